@@ -1,0 +1,1 @@
+"""Train one neural network on many CPU processes, with the same bits as one process."""

@@ -1,0 +1,1 @@
+"""The tree, kernels, elementary functions and random numbers."""

@@ -1,0 +1,186 @@
+"""What a user can set, as typed sections, and how a TOML file becomes them.
+
+The sections down to `Schedule` go into the spec and decide the bits. The rest decide only speed
+and safety, and may change at any restart.
+"""
+
+import difflib
+import math
+import re
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from samebits.errors import Refused
+
+Count = Annotated[int, Meta(ge=1, lt=2**31)]
+Whole = Annotated[int, Meta(ge=0, lt=2**31)]
+Seed = Annotated[int, Meta(ge=0, lt=2**63 - 1)]
+Positive = Annotated[float, Meta(gt=0)]
+NonNegative = Annotated[float, Meta(ge=0)]
+Decay = Annotated[float, Meta(ge=0, lt=1)]
+Precision = Literal["fp32", "bf16"]
+
+MAX_CONFIG_BYTES = 1 << 20
+
+
+class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A table of the config."""
+
+
+class Train(Section, frozen=True):
+    steps: Count
+    batch: Count
+    seed: Seed = 0
+    precision: Precision = "fp32"
+    max_tp: Annotated[int, Meta(ge=1, le=256)] = 16
+    leaf_rows: Count = 1
+    non_finite: Literal["stop", "skip"] = "stop"
+
+
+class DecayGroup(Section, frozen=True):
+    match: str
+    weight_decay: NonNegative
+
+
+class Optimizer(Section, frozen=True):
+    kind: Literal["adamw", "sgd"] = "adamw"
+    lr: NonNegative = 1e-3
+    beta1: Decay = 0.9
+    beta2: Decay = 0.95
+    eps: Annotated[float, Meta(ge=1e-30)] = 1e-8
+    momentum: Decay = 0.9
+    weight_decay: NonNegative = 0.1
+    groups: tuple[DecayGroup, ...] = ()
+    clip: NonNegative = 1.0
+
+
+class Schedule(Section, frozen=True):
+    kind: Literal["constant", "linear", "cosine"] = "cosine"
+    warmup: Whole = 0
+    final: Annotated[float, Meta(ge=0, le=1)] = 0.1
+
+
+class Checkpoints(Section, frozen=True):
+    every: Count | None = None
+    seconds: Positive | None = None
+    keep: Annotated[int, Meta(ge=2)] = 3
+    keep_every: Whole = 1000
+
+
+class LayoutWishes(Section, frozen=True):
+    """What the user fixed about the layout. samebits chooses whatever is None."""
+
+    tp: Count | None = None
+    threads: Count | None = None
+    micro_batch: Count | None = None
+    recompute: bool | None = None
+    isa: str | None = None
+
+
+class Cluster(Section, frozen=True):
+    timeout: Positive = 15.0
+    watchdog: Positive = 600.0
+    min_hosts: Count = 1
+
+
+class Evaluation(Section, frozen=True):
+    every: Count = 100
+    batches: Count = 8
+
+
+class Settings(Section, frozen=True):
+    """Everything that may change at a restart without changing a bit."""
+
+    checkpoint: Checkpoints = Checkpoints()
+    layout: LayoutWishes = LayoutWishes()
+    cluster: Cluster = Cluster()
+    eval: Evaluation = Evaluation()
+
+
+Table = dict[str, Any]
+Typed = TypeVar("Typed", bound=msgspec.Struct)
+
+
+def read_tables(path: Path, overrides: Iterable[str] = ()) -> Table:
+    """The tables of a TOML file, with each `key=value` override applied."""
+    try:
+        with path.open("rb") as file:
+            raw = file.read(MAX_CONFIG_BYTES + 1)
+        if len(raw) > MAX_CONFIG_BYTES:
+            raise Refused(f"{path} is over 1 MiB, the limit for a config file.")
+        tables = tomllib.loads(raw.decode("utf-8-sig"))
+    except OSError as error:
+        raise Refused(f"Can't read the config {path}: {error.strerror}.") from None
+    except UnicodeDecodeError:
+        raise Refused(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
+    except tomllib.TOMLDecodeError as error:
+        raise Refused(f"{path} is not valid TOML: {error}.") from None
+    for override in overrides:
+        _apply(tables, override)
+    return tables
+
+
+def _apply(tables: Table, override: str) -> None:
+    key, equals, text = override.partition("=")
+    *parents, last = key.strip().split(".")
+    if not equals or not parents:
+        raise Refused(f"--set takes section.key=value, such as train.seed=1, not {override!r}.")
+    for parent in parents:
+        tables = tables.setdefault(parent, {})
+        if not isinstance(tables, dict):
+            raise Refused(f"--set {key}: {parent} is a value, not a section.")
+    try:
+        tables[last] = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        tables[last] = text
+
+
+def convert(table: object, kind: type[Typed], where: str = "") -> Typed:
+    """`table` as a `kind`, with every key and range checked. `where` is its name in the config."""
+    builtins = msgspec.to_builtins(table)
+    _refuse_non_finite(builtins, where)
+    try:
+        return msgspec.convert(builtins, kind)
+    except msgspec.ValidationError as error:
+        problem, _, at = str(error).partition(" - at `$")
+        path = at.rstrip("`")
+        place = (where + path).lstrip(".")
+        if unknown := re.fullmatch(r"Object contains unknown field `(.*)`", problem, re.DOTALL):
+            raise Refused(unknown_key(place, unknown[1], _keys(kind, path))) from None
+        if missing := re.fullmatch(r"Object missing required field `(.*)`", problem):
+            raise Refused(f"The config needs {f'{place}.{missing[1]}'.lstrip('.')}.") from None
+        raise Refused(f"Bad value for {place or 'the config'}: {problem}.") from None
+
+
+def unknown_key(section: str, key: str, known: Iterable[str]) -> str:
+    """The message for a key that `section` doesn't have."""
+    known = sorted(known)
+    close = difflib.get_close_matches(key, known, 1)
+    hint = f"Did you mean {close[0]}?" if close else f"Known keys: {', '.join(known)}."
+    return f"Unknown config key {f'{section}.{key}'.lstrip('.')}. {hint}"
+
+
+def _keys(kind: type[msgspec.Struct], path: str) -> list[str]:
+    info: Any = msgspec.inspect.type_info(kind)
+    for name in [*re.findall(r"\.(\w+)", path), None]:
+        while not hasattr(info, "fields"):
+            info = info.types[0] if hasattr(info, "types") else info.item_type
+        if name is not None:
+            info = next(field.type for field in info.fields if field.encode_name == name)
+    return [field.encode_name for field in info.fields]
+
+
+def _refuse_non_finite(value: object, where: str) -> None:
+    if isinstance(value, float) and not math.isfinite(value):
+        raise Refused(f"Bad value for {where.lstrip('.')}: {value} is not a finite number.")
+    if isinstance(value, dict):
+        for key, item in value.items():
+            _refuse_non_finite(item, f"{where}.{key}")
+    elif isinstance(value, list | tuple):
+        for index, item in enumerate(value):
+            _refuse_non_finite(item, f"{where}[{index}]")

@@ -1,0 +1,37 @@
+"""The errors that samebits raises. Each kind has the exit code that the command line gives it."""
+
+
+class SamebitsError(Exception):
+    """A failure that would repeat if the same command were run again."""
+
+    exit_code = 1
+
+
+class Refused(SamebitsError):
+    """Bad input or a mismatch, found before it could change a run."""
+
+    exit_code = 2
+
+
+class Damaged(SamebitsError):
+    """Stored bytes are missing, or are not the ones that were written."""
+
+    exit_code = 3
+
+
+class Diverged(SamebitsError):
+    """Bits that must be equal differ: bad hardware or a bug."""
+
+    exit_code = 4
+
+
+class NonFinite(SamebitsError):
+    """A step's loss or gradient is infinite or NaN, and the spec says to stop."""
+
+    exit_code = 5
+
+
+class Unavailable(SamebitsError):
+    """A store, host or network failed. Nothing saved is lost, and trying again may work."""
+
+    exit_code = 75  # EX_TEMPFAIL in sysexits.h
