@@ -1,0 +1,3 @@
+from samebits.cli import main
+
+main(prog_name="samebits")

@@ -1,0 +1,20 @@
+"""Arguments and options that several commands share."""
+
+from pathlib import Path
+
+import click
+
+COUNT = click.IntRange(min=1)
+
+config = click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+run = click.option(
+    "--run", required=True, metavar="STORE", help="The run's directory, or s3://bucket/prefix."
+)
+overrides = click.option(
+    "--set", "overrides", multiple=True, metavar="KEY=VALUE", help="Override a config key."
+)
+until = click.option(
+    "--until", type=COUNT, metavar="STEP", help="Stop after this step, with a checkpoint."
+)
+tp = click.option("--tp", type=COUNT, help="Tensor-parallel degree. [default: chosen for speed]")
+threads = click.option("--threads", type=COUNT, help="Threads for each rank.")
