@@ -1,0 +1,65 @@
+"""The layout: everything about a generation that decides its speed, and none of its bits."""
+
+from bisect import bisect_right
+from itertools import accumulate
+
+import msgspec
+
+
+class HostShape(msgspec.Struct, frozen=True):
+    """What a host offers: ranks, and the cores and bytes of memory that they share."""
+
+    ranks: int
+    cores: int
+    memory: int
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """Ranks are numbered host by host, and every `tp` consecutive ranks are one replica.
+
+    The ranks with the same TP index are a column: they hold the same slice of the model.
+    """
+
+    ranks: tuple[int, ...]  # in use on each host, which may be fewer than it offered
+    tp: int
+    threads: tuple[int, ...]  # for each rank, on each host
+    micro_batch: int  # the most leaves in one pass
+    recompute: bool = False
+    isa: str | None = None
+    levels: int = 0  # gradient copies that a replica may hold beyond what even shares need
+
+    @property
+    def size(self) -> int:
+        return sum(self.ranks)
+
+    @property
+    def replicas(self) -> int:
+        return self.size // self.tp
+
+    def ranks_on(self, host: int) -> range:
+        first = sum(self.ranks[:host])
+        return range(first, first + self.ranks[host])
+
+    def host_of(self, rank: int) -> int:
+        return bisect_right(list(accumulate(self.ranks)), rank)
+
+    def group_of(self, rank: int) -> range:
+        """The ranks of the replica that `rank` is part of."""
+        first = rank - rank % self.tp
+        return range(first, first + self.tp)
+
+    def column_on(self, host: int, column: int) -> range:
+        """The ranks on `host` whose TP index is `column`."""
+        ranks = self.ranks_on(host)
+        return ranks[(column - ranks.start) % self.tp :: self.tp]
+
+    def describe(self) -> str:
+        def some(count: int, noun: str) -> str:
+            return f"{count} {noun}{'' if count == 1 else 's'}"
+
+        return (
+            f"{some(self.size, 'rank')} on {some(sum(map(bool, self.ranks)), 'host')}: "
+            f"TP {self.tp} x {some(self.replicas, 'replica')}, "
+            f"{some(max(self.threads), 'thread')} a rank, micro-batch {self.micro_batch}"
+            f"{', recomputing' if self.recompute else ''}"
+        )
