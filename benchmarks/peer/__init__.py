@@ -1,0 +1,1 @@
+"""The peer: the same jobs in PyTorch, tuned as far as we could."""
