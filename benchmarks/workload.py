@@ -21,7 +21,7 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     head_dim: int | None = None
     ffn: int | None = None
     tied: bool | None = None
-    context: int | None = None
+    positions: int | None = None
     features: int = 0
 
     @property

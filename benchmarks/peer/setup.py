@@ -56,7 +56,7 @@ class Setup(config.Section, frozen=True, omit_defaults=True):
                 "OMP_NUM_THREADS": str(self.threads),
                 "GLOO_SOCKET_IFNAME": "lo",
                 "TORCHINDUCTOR_VEC_ISA_OK": "1",  # skips a test compilation at every start
-                "TORCHINDUCTOR_COMPILE_THREADS": "1",  # no pool of idle compilers in the memory figure
+                "TORCHINDUCTOR_COMPILE_THREADS": "1",  # no idle compilers in the memory figure
             }
         )
 
