@@ -1,0 +1,138 @@
+"""A job: a spec, together with the data and starting weights that its fingerprints stand for."""
+
+from collections.abc import Iterable
+from fnmatch import fnmatchcase
+from os import PathLike
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits import config, models, nn
+from samebits import data as datasets
+from samebits.arithmetic.tree import Span
+from samebits.config import Optimizer, Schedule, Settings, Train
+from samebits.errors import Refused
+from samebits.spec import ARITHMETIC, Spec
+
+
+class Job:
+    """What to train, on what, and how. The model is traced at once, and its code isn't kept.
+
+    `model(batch)` returns an `nn.Loss`. `data` is a `Dataset`, a dict of arrays, or any object
+    with `__len__` and `__getitem__`. `weights` come from `pretrained`.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        data: Any,
+        train: Train,
+        optimizer: Optimizer | None = None,
+        schedule: Schedule | None = None,
+        *,
+        weights: models.Weights | None = None,
+        held_out: Any = None,
+        sources: dict[str, Any] | None = None,
+    ) -> None:
+        self.data = datasets.as_dataset(data)
+        self.held_out = None if held_out is None else datasets.as_dataset(held_out)
+        self.weights = weights
+        self.sources = sources or {}
+        train = config.convert(train, Train, "train")
+        self._spec = Spec(
+            ARITHMETIC,
+            train,
+            config.convert(optimizer or {}, Optimizer, "optimizer"),
+            config.convert(schedule or {}, Schedule, "schedule"),
+            nn.trace(model, self.data.fields, train),
+            data="",
+            model=models.to_table(model),
+        )
+        self._sealed = False
+        self._check()
+
+    @classmethod
+    def stored(
+        cls, spec: Spec, data: datasets.Dataset, weights: models.Weights | None = None
+    ) -> "Job":
+        """The job of a spec from a store. The caller compares the fingerprints."""
+        job = cls.__new__(cls)
+        job.data, job.held_out, job.weights, job.sources = data, None, weights, {}
+        job._spec, job._sealed = spec, True
+        return job
+
+    @property
+    def spec(self) -> Spec:
+        return self.seal()
+
+    def seal(self, memo: datasets.Memo | None = None) -> Spec:
+        """Complete the spec with fingerprints. A `memo` spares reading large files twice."""
+        if not self._sealed:
+            if self.held_out is not None:
+                self.held_out.seal(memo)
+            weights = None if self.weights is None else self.weights.seal(memo)
+            self._spec = msgspec.structs.replace(
+                self._spec, data=self.data.seal(memo), weights=weights
+            )
+            self._sealed = True
+        return self._spec
+
+    def initial_rows(self, info: nn.ParameterInfo, start: int, stop: int) -> NDArray[np.float32]:
+        """Rows of a stored parameter before the first step. Padding is zero."""
+        if self.weights is None or info.name not in self.weights:
+            return nn.initial_rows(info, self._spec.train.seed, start, stop)
+        rows = np.zeros((stop - start, *info.shape[1:]), np.float32)
+        if start < (real := min(stop, info.rows)):
+            rows[: real - start] = self.weights.read(info.name, start, real)
+        return rows
+
+    def batch(self, step: int, leaves: Span) -> dict[str, NDArray[Any]]:
+        """The rows of some leaves of a step's global batch."""
+        train = self._spec.train
+        rows = Span(leaves.lo * train.leaf_rows, leaves.hi * train.leaf_rows)
+        return datasets.batch_rows(self.data, train.seed, step, train.batch, rows)
+
+    def _check(self) -> None:
+        names = [info.name for info in self._spec.graph.parameters]
+        for group in self._spec.optimizer.groups:
+            if not any(fnmatchcase(name, group.match) for name in names):
+                raise Refused(
+                    f"optimizer.groups: {group.match!r} matches no parameter. "
+                    f"Their names look like {', '.join(names[:4])}."
+                )
+        if self.held_out is not None and self.held_out.fields != self.data.fields:
+            raise Refused(
+                f"The held-out data has the fields {dict(self.held_out.fields)}, "
+                f"but the training data has {dict(self.data.fields)}."
+            )
+
+
+class _File(Settings, frozen=True, kw_only=True):
+    model: config.Table
+    data: config.Table
+    train: Train
+    optimizer: Optimizer = Optimizer()
+    schedule: Schedule = Schedule()
+
+
+def load(path: str | PathLike[str], overrides: Iterable[str] = ()) -> tuple[Job, Settings]:
+    """The job and settings of a TOML config. Paths in it are relative to its folder."""
+    file = config.convert(config.read_tables(Path(path), overrides), _File)
+    base = Path(path).absolute().parent
+    model, weights = models.from_table(file.model, base)
+    data, held_out = datasets.from_table(file.data, base, model.config.vocab)
+    sources = {"model": models.resolve(file.model, base), "data": datasets.resolve(file.data, base)}
+    job = Job(
+        model,
+        data,
+        file.train,
+        file.optimizer,
+        file.schedule,
+        weights=weights,
+        held_out=held_out,
+        sources=sources,
+    )
+    return job, Settings(file.checkpoint, file.layout, file.cluster, file.eval)

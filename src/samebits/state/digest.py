@@ -1,0 +1,37 @@
+"""The step digest: a lattice hash of all state, so that blocks can be added in any order."""
+
+import struct
+from collections.abc import Iterable
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from samebits.state.blocks import Block
+
+LANES = 1024
+Lanes = NDArray[np.uint16]
+
+
+def block_lanes(block: Block, arrays: Iterable[NDArray[np.float32]]) -> Lanes:
+    """A block's part of the digest. `arrays` are its rows of the master weights and moments."""
+    hasher = blake3()
+    for array in arrays:
+        hasher.update(array.data.cast("B"))
+    # The label goes last: BLAKE3 is fastest on input that starts at a chunk boundary.
+    name = block.parameter.encode()
+    hasher.update(name + struct.pack("<II", len(name), block.index))
+    return np.frombuffer(hasher.digest(2 * LANES), "<u2")
+
+
+def add(parts: Iterable[Lanes]) -> Lanes:
+    """The sum of parts, lane by lane, with wrap-around."""
+    total = np.zeros(LANES, np.uint16)
+    for part in parts:
+        total += part
+    return total
+
+
+def finish(lanes: Lanes) -> str:
+    """The digest of the state whose blocks add up to `lanes`."""
+    return blake3(lanes.tobytes()).hexdigest()
