@@ -8,7 +8,7 @@ import difflib
 import math
 import re
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -103,11 +103,12 @@ class Settings(Section, frozen=True):
 
 
 Table = dict[str, Any]
+Overrides = Mapping[str, Any] | Iterable[str]  # {"train.seed": 1} or ["train.seed=1"]
 Typed = TypeVar("Typed", bound=msgspec.Struct)
 
 
-def read_tables(path: Path, overrides: Iterable[str] = ()) -> Table:
-    """The tables of a TOML file, with each `key=value` override applied."""
+def read_tables(path: Path, overrides: Overrides = ()) -> Table:
+    """The tables of a TOML file, with the overrides applied."""
     try:
         with path.open("rb") as file:
             raw = file.read(MAX_CONFIG_BYTES + 1)
@@ -120,24 +121,32 @@ def read_tables(path: Path, overrides: Iterable[str] = ()) -> Table:
         raise Refused(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
     except tomllib.TOMLDecodeError as error:
         raise Refused(f"{path} is not valid TOML: {error}.") from None
-    for override in overrides:
-        _apply(tables, override)
+    return override(tables, overrides)
+
+
+def override(tables: Table, overrides: Overrides) -> Table:
+    """Set each dotted key in `tables`, and return them."""
+    for key, value in (
+        overrides.items() if isinstance(overrides, Mapping) else map(_pair, overrides)
+    ):
+        *parents, last = key.split(".")
+        table = tables
+        for parent in parents:
+            table = table.setdefault(parent, {})
+            if not isinstance(table, dict):
+                raise Refused(f"Can't set {key}: {parent} is a value, not a section.")
+        table[last] = value
     return tables
 
 
-def _apply(tables: Table, override: str) -> None:
-    key, equals, text = override.partition("=")
-    *parents, last = key.strip().split(".")
-    if not equals or not parents:
-        raise Refused(f"--set takes section.key=value, such as train.seed=1, not {override!r}.")
-    for parent in parents:
-        tables = tables.setdefault(parent, {})
-        if not isinstance(tables, dict):
-            raise Refused(f"--set {key}: {parent} is a value, not a section.")
+def _pair(setting: str) -> tuple[str, Any]:
+    key, equals, text = setting.partition("=")
+    if not equals:
+        raise Refused(f"--set takes section.key=value, such as train.seed=1, not {setting!r}.")
     try:
-        tables[last] = tomllib.loads(f"value = {text}")["value"]
+        return key.strip(), tomllib.loads(f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
-        tables[last] = text
+        return key.strip(), text.strip()
 
 
 def convert(table: object, kind: type[Typed], where: str = "") -> Typed:

@@ -1,6 +1,5 @@
 """A job: a spec, together with the data and starting weights that its fingerprints stand for."""
 
-from collections.abc import Iterable
 from fnmatch import fnmatchcase
 from os import PathLike
 from pathlib import Path
@@ -118,7 +117,7 @@ class _File(Settings, frozen=True, kw_only=True):
     schedule: Schedule = Schedule()
 
 
-def load(path: str | PathLike[str], overrides: Iterable[str] = ()) -> tuple[Job, Settings]:
+def load(path: str | PathLike[str], overrides: config.Overrides = ()) -> tuple[Job, Settings]:
     """The job and settings of a TOML config. Paths in it are relative to its folder."""
     file = config.convert(config.read_tables(Path(path), overrides), _File)
     base = Path(path).absolute().parent
@@ -136,3 +135,12 @@ def load(path: str | PathLike[str], overrides: Iterable[str] = ()) -> tuple[Job,
         sources=sources,
     )
     return job, Settings(file.checkpoint, file.layout, file.cluster, file.eval)
+
+
+def resolve(
+    job: Job | str | PathLike[str], overrides: config.Overrides = ()
+) -> tuple[Job, Settings]:
+    """Like `load`, but it takes a Job too. Its spec is fixed, so only settings can be overridden."""
+    if not isinstance(job, Job):
+        return load(job, overrides)
+    return job, config.convert(config.override({}, overrides), Settings)
