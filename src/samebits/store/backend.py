@@ -1,0 +1,34 @@
+"""What a place must offer to hold a run."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+
+class Backend(Protocol):
+    """Files by name, such as `log/000000/000000007.json`. Each call is one attempt.
+
+    A call raises `OSError` if trying again may work, and `Refused` if it can't.
+    """
+
+    remote: bool
+    """Whether each call waits for a network, so that small reads gain from threads."""
+
+    def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
+        """Makes the file, whole and durable, unless it exists. Returns whether it made it."""
+
+    def replace(self, name: str, data: bytes) -> None:
+        """Overwrites the file atomically. It need not survive a loss of power."""
+
+    def read(self, name: str, most: int) -> bytes | None:
+        """The file's first `most` bytes, or None if there is no such file."""
+
+    def read_into(self, name: str, offset: int, parts: Sequence[memoryview]) -> int:
+        """Fills `parts` in order from `offset`, until the file ends. Returns the bytes read."""
+
+    def size(self, name: str) -> int | None: ...
+
+    def list(self, folder: str) -> list[str]:
+        """The names of the files and folders directly in `folder`."""
+
+    def delete(self, name: str) -> None:
+        """Removes a file, or a folder and all in it, if it exists."""

@@ -1,0 +1,102 @@
+"""Checkpoints: a manifest that names every shard, reading blocks through it, and deleting."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec import Struct
+
+from samebits.errors import Damaged, Refused
+from samebits.store.entries import Checkpoint, Number, RunState, checkpoint_folder
+from samebits.store.files import MAX_DOCUMENT_BYTES, Buffer, Store, in_threads
+from samebits.store.retention import is_garbage
+from samebits.store.sealed import seal, unseal
+from samebits.store.shards import Shard, read_shard
+
+
+class Manifest(Struct, frozen=True):
+    spec: str
+    step: Number
+    generation: Number
+    digest: str
+    shards: tuple[Shard, ...]
+
+    @property
+    def size(self) -> int:
+        return sum(shard.size for shard in self.shards)
+
+
+def write_manifest(
+    store: Store,
+    spec: str,
+    step: int,
+    generation: int,
+    digest: str,
+    shards: Iterable[Shard],
+    blocks: int | None = None,
+) -> Checkpoint:
+    """Stores the manifest of durable `shards`, which must hold each of `blocks` blocks once.
+
+    The checkpoint is saved only when the log has a `Saved` entry for it.
+    """
+    ordered = tuple(sorted(shards, key=lambda shard: (shard.rank, shard.part)))
+    manifest = Manifest(spec, step, generation, digest, ordered)
+    if problem := _problem(manifest, blocks):
+        raise Refused(f"The checkpoint of step {step} can't be committed: {problem}.")
+    data, hash = seal(manifest)
+    if len(data) > MAX_DOCUMENT_BYTES:
+        raise Refused(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
+    checkpoint = Checkpoint(step, generation, digest, hash)
+    if store.claim(manifest_name(checkpoint), data) != data:
+        raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
+    return checkpoint
+
+
+def read_manifest(store: Store, checkpoint: Checkpoint) -> Manifest:
+    name = manifest_name(checkpoint)
+    where = f"The manifest {store.path(name)}"
+    manifest, hash = unseal(store.read(name), Manifest, where)
+    if Checkpoint(manifest.step, manifest.generation, manifest.digest, hash) != checkpoint:
+        raise Damaged(f"{where} is not the one that the log committed.")
+    if problem := _problem(manifest, None):
+        raise Damaged(f"{where} is malformed: {problem}.")
+    return manifest
+
+
+def read_blocks(store: Store, manifest: Manifest, wanted: Mapping[int, Sequence[Buffer]]) -> None:
+    """Fills each wanted block's arrays, in any layout. After `Damaged` they hold rubbish."""
+    count = sum(len(shard.blocks) for shard in manifest.shards)
+    if absent := [id for id in wanted if not 0 <= id < count]:
+        folder = store.path(checkpoint_folder(manifest.step, manifest.generation))
+        raise Damaged(f"The checkpoint {folder} has no block {absent[0]}.")
+    needed = [s for s in manifest.shards if any(block.id in wanted for block in s.blocks)]
+    in_threads(lambda shard: read_shard(store, shard, wanted), needed)
+
+
+def sweep(store: Store, state: RunState) -> None:
+    """Deletes retired checkpoints and the remains of failed saves, and nothing else."""
+    for name in store.list("checkpoints"):
+        found = re.fullmatch(r"step-([0-9]{9,15})-gen-([0-9]{6,15})", name)
+        if found and is_garbage(state, int(found[1]), int(found[2])):
+            store.delete(f"checkpoints/{name}")
+
+
+def manifest_name(checkpoint: Checkpoint) -> str:
+    return f"{checkpoint.folder}/manifest.json"
+
+
+def _problem(manifest: Manifest, blocks: int | None) -> str | None:
+    for shard in manifest.shards:
+        if (shard.step, shard.generation) != (manifest.step, manifest.generation):
+            return (
+                f"rank {shard.rank}'s shard is of step {shard.step}, generation {shard.generation}"
+            )
+    owners: dict[int, int] = {}
+    for shard in manifest.shards:
+        for block in shard.blocks:
+            if block.id in owners:
+                return f"ranks {owners[block.id]} and {shard.rank} both hold block {block.id}"
+            owners[block.id] = shard.rank
+    count = len(owners) if blocks is None else blocks
+    if odd := owners.keys() ^ range(count):
+        return f"block {min(odd)} is {'unknown' if min(odd) in owners else 'in no shard'}"
+    return None

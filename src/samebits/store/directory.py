@@ -1,0 +1,158 @@
+"""A store in a directory: local, NFS or Lustre."""
+
+import errno
+import os
+import shutil
+import stat
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from samebits.errors import Refused
+
+MOST_BUFFERS = 1024  # IOV_MAX
+
+
+class Directory:
+    """Creates a file by writing a hidden one, syncing it, and giving it its name with `link`.
+
+    `link` fails if the name is taken, on NFS too, where `rename` can only overwrite. Every read
+    opens the file anew, because an NFS client checks its cache only then.
+    """
+
+    remote = False
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._durable: set[Path] = set()
+
+    def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
+        path = self._root / name
+        with self._hidden(path, 0o600 if private else 0o666) as (hidden, file):
+            _transfer(os.pwritev, file, 0, parts)
+            os.fsync(file)
+            created = self._link(hidden, path)
+        # The loser syncs too: the name may be from its own attempt that failed at this point.
+        _sync(path.parent)
+        return created
+
+    def replace(self, name: str, data: bytes) -> None:
+        path = self._root / name
+        with self._hidden(path, 0o666) as (hidden, file):
+            _transfer(os.pwritev, file, 0, [memoryview(data)])
+            os.close(os.dup(file))  # Makes NFS send the bytes before the new name can be seen.
+            os.replace(hidden, path)
+
+    def read(self, name: str, most: int) -> bytes | None:
+        with self._opened(name) as file:
+            if file is None:
+                return None
+            with open(file, "rb", closefd=False) as reader:
+                return reader.read(min(most, os.fstat(file).st_size))
+
+    def read_into(self, name: str, offset: int, parts: Sequence[memoryview]) -> int:
+        with self._opened(name) as file:
+            return 0 if file is None else _transfer(os.preadv, file, offset, parts)
+
+    def size(self, name: str) -> int | None:
+        with self._opened(name) as file:
+            return None if file is None else os.fstat(file).st_size
+
+    def list(self, folder: str) -> list[str]:
+        try:
+            return [name for name in os.listdir(self._root / folder) if not name.startswith(".")]
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+
+    def delete(self, name: str) -> None:
+        path = self._root / name
+        self._durable.discard(path)
+        while os.path.lexists(path):
+            with suppress(FileNotFoundError):  # Another writer is deleting it too.
+                if path.is_dir() and not path.is_symlink():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
+                return
+
+    def _link(self, hidden: Path, path: Path) -> bool:
+        try:
+            os.link(hidden, path)
+        except FileExistsError:
+            # NFS reports this when it resends a request that had worked.
+            return hidden.stat().st_nlink == 2
+        except OSError as error:
+            if error.errno not in (errno.EPERM, errno.ENOTSUP, errno.ENOSYS):
+                raise
+            raise Refused(
+                f"The file system of {self._root} has no hard links, so it can't create a file "
+                "atomically. Use a local disk, NFS, Lustre or an s3:// address."
+            ) from None
+        return True
+
+    @contextmanager
+    def _hidden(self, path: Path, mode: int) -> Iterator[tuple[Path, int]]:
+        self._make(path.parent)
+        hidden = path.with_name(f".{path.name}.{os.urandom(8).hex()}")
+        file = os.open(hidden, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+        try:
+            yield hidden, file
+        finally:
+            os.close(file)
+            hidden.unlink(missing_ok=True)
+
+    @contextmanager
+    def _opened(self, name: str) -> Iterator[int | None]:
+        try:
+            file = os.open(self._root / name, os.O_RDONLY | os.O_NONBLOCK)
+        except (FileNotFoundError, NotADirectoryError):
+            yield None
+            return
+        try:
+            yield file if stat.S_ISREG(os.fstat(file).st_mode) else None
+        finally:
+            os.close(file)
+
+    def _make(self, folder: Path) -> None:
+        """Makes `folder`, and syncs each directory on the way, even if another writer made it."""
+        inside = self._root in folder.parents
+        if folder.is_dir() and (folder in self._durable or not inside):
+            self._durable.add(folder)
+            return
+        if folder == self._root and folder in self._durable:
+            # Making it again would put the rest of the run under an empty mount point.
+            raise FileNotFoundError(errno.ENOENT, "Its directory has disappeared")
+        self._make(folder.parent)
+        folder.mkdir(exist_ok=True)
+        _sync(folder.parent)
+        self._durable.add(folder)
+
+
+def _sync(folder: Path) -> None:
+    file = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(file)
+    finally:
+        os.close(file)
+
+
+def _transfer(
+    call: Callable[[int, Sequence[memoryview], int], int],
+    file: int,
+    offset: int,
+    parts: Sequence[memoryview],
+) -> int:
+    """Repeats `preadv` or `pwritev` until all `parts` are done or the file ends."""
+    left = [part for part in parts if part]
+    first = total = 0
+    while first < len(left):
+        done = call(file, left[first : first + MOST_BUFFERS], offset + total)
+        if not done:
+            break
+        total += done
+        while first < len(left) and done >= len(left[first]):
+            done -= len(left[first])
+            first += 1
+        if done:
+            left[first] = left[first][done:]
+    return total

@@ -1,0 +1,266 @@
+"""The entries of the run log, and the pure fold that turns them into the state of a run.
+
+The fold holds every rule about what may follow what. Writers fold an entry before they store it
+and readers fold it again, so a history that breaks a rule can neither be written nor believed.
+"""
+
+from collections.abc import Iterable
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from samebits.state.record import StepRecord
+
+Number = Annotated[int, Meta(ge=0, lt=2**48)]
+Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+
+
+class Illegal(ValueError):
+    """An entry that can't follow the ones before it."""
+
+
+def checkpoint_folder(step: int, generation: int) -> str:
+    return f"checkpoints/step-{step:09d}-gen-{generation:06d}"
+
+
+class Checkpoint(Struct, frozen=True):
+    """The state after `step`, as `generation` saved it. `manifest` is its manifest's hash."""
+
+    step: Number
+    generation: Number
+    digest: str
+    manifest: str
+
+    @property
+    def folder(self) -> str:
+        return checkpoint_folder(self.step, self.generation)
+
+
+class Host(Struct, frozen=True):
+    name: str
+    ranks: int
+    address: str = ""
+    machine: str = ""
+
+
+class Parent(Struct, frozen=True):
+    """Where a fork came from: the run, its log's head and its spec then, and the step."""
+
+    url: str
+    head: str
+    spec: str
+    step: Number
+
+
+class Lost(Struct, frozen=True):
+    """A damaged entry that was given up on. `previous` keeps the chain whole across the gap."""
+
+    index: Number
+    previous: str
+
+
+class Start(Struct, frozen=True, tag="start"):
+    """The first entry. A fork has a parent, and starts from its own copy of a checkpoint."""
+
+    spec: Hash
+    sources: dict[str, Any] = {}
+    parent: Parent | None = None
+    origin: Checkpoint | None = None
+
+
+class Generation(Struct, frozen=True, tag="generation"):
+    """An election and a fence: from here on, no earlier generation can commit anything."""
+
+    number: Number
+    leader: str
+    hosts: tuple[Host, ...]
+    checkpoint: Checkpoint | None
+    layout: dict[str, Any] = {}
+    cause: str = ""
+    versions: dict[str, str] = {}
+
+
+class Steps(Struct, frozen=True, tag="steps"):
+    """Commits consecutive steps. Steps that are redone after a resume are recorded again."""
+
+    generation: Number
+    records: tuple[StepRecord, ...]
+
+
+class Saved(Struct, frozen=True, tag="saved"):
+    """Commits a manifest."""
+
+    checkpoint: Checkpoint
+
+
+class Retired(Struct, frozen=True, tag="retired"):
+    """Allows checkpoints to be deleted: they are old, or `damage` says what is wrong with them."""
+
+    checkpoints: tuple[Checkpoint, ...]
+    damage: str = ""
+
+
+class Ended(Struct, frozen=True, tag="ended"):
+    """A generation ended on purpose. One that crashes leaves no such entry."""
+
+    generation: Number
+    outcome: Literal["finished", "stopped", "failed"]
+    cause: str = ""
+    exit_code: int = 0
+
+
+class Rewound(Struct, frozen=True, tag="rewound"):
+    """Voids the steps and checkpoints after `step`. `lost` lists damaged entries given up on."""
+
+    step: Number
+    reason: str = ""
+    lost: tuple[Lost, ...] = ()
+
+
+Entry = Start | Generation | Steps | Saved | Retired | Ended | Rewound
+
+
+class RunState(Struct, frozen=True):
+    """What a log's first `entries` entries add up to.
+
+    `step` is the last committed step. `position` is the last one that the current generation has
+    reached, which is less while it redoes steps. Only a `live` generation can commit.
+    """
+
+    entries: Number = 0
+    start: Start | None = None
+    generation: Number = 0
+    current: Generation | None = None
+    live: bool = False
+    ended: Ended | None = None
+    step: Number = 0
+    position: Number = 0
+    checkpoints: tuple[Checkpoint, ...] = ()
+    voided: tuple[Checkpoint, ...] = ()
+    lost: tuple[Lost, ...] = ()
+
+    @property
+    def latest(self) -> Checkpoint | None:
+        """The checkpoint to resume from: the last in log order, not the highest step."""
+        return self.checkpoints[-1] if self.checkpoints else None
+
+    @property
+    def origin(self) -> Checkpoint | None:
+        return self.start.origin if self.start else None
+
+    @property
+    def first_step(self) -> int:
+        """The step whose state the run began with: 0, or more for a fork."""
+        return self.origin.step if self.origin else 0
+
+
+def fold(state: RunState, entry: Entry) -> RunState:
+    """The state after `entry`. Raises `Illegal` if it can't follow `state`."""
+    _require(isinstance(entry, Start) == (state.entries == 0), "a log has one start, at entry 0")
+    state = replace(state, entries=state.entries + 1)
+    match entry:
+        case Start(origin=None):
+            return replace(state, start=entry)
+        case Start(origin=Checkpoint(step=step) as origin):
+            return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
+        case Generation():
+            return _begin(state, entry)
+        case Steps():
+            return _advance(state, entry)
+        case Saved():
+            return _save(state, entry.checkpoint)
+        case Retired():
+            return _retire(state, entry.checkpoints)
+        case Ended():
+            _require_live(state, entry.generation)
+            return replace(state, live=False, ended=entry)
+        case Rewound():
+            return replace(_rewind(state, entry.step), lost=state.lost + entry.lost)
+    raise Illegal(f"{entry!r} is not an entry")
+
+
+def logged_steps(newest_first: Iterable[Entry], after: int, last: int) -> dict[int, StepRecord]:
+    """The records of steps `after` + 1 to `last` that no rewind has voided.
+
+    It reads only as far back as it must.
+    """
+    found: dict[int, StepRecord] = {}
+    ceiling = last
+    entries = iter(newest_first)
+    while len(found) < last - after and ceiling > after and (entry := next(entries, None)):
+        if isinstance(entry, Rewound):
+            ceiling = min(ceiling, entry.step)
+        elif isinstance(entry, Steps):
+            for record in entry.records:
+                if after < record.step <= ceiling:
+                    found.setdefault(record.step, record)
+    return dict(sorted(found.items()))
+
+
+def _begin(state: RunState, entry: Generation) -> RunState:
+    _require(
+        entry.number == state.generation + 1,
+        f"generation {entry.number} can't follow generation {state.generation}",
+    )
+    _require(
+        entry.checkpoint in state.checkpoints if entry.checkpoint else not state.checkpoints,
+        f"generation {entry.number} doesn't start from a kept checkpoint",
+    )
+    position = entry.checkpoint.step if entry.checkpoint else 0
+    return replace(
+        state, generation=entry.number, current=entry, live=True, ended=None, position=position
+    )
+
+
+def _advance(state: RunState, entry: Steps) -> RunState:
+    _require_live(state, entry.generation)
+    steps = [record.step for record in entry.records]
+    position = state.position + len(steps)
+    _require(
+        bool(steps) and steps == list(range(state.position + 1, position + 1)),
+        f"steps {steps[:8]} don't go on from step {state.position}",
+    )
+    return replace(state, position=position, step=max(state.step, position))
+
+
+def _save(state: RunState, checkpoint: Checkpoint) -> RunState:
+    _require_live(state, checkpoint.generation)
+    _require(checkpoint.step <= state.position, f"step {checkpoint.step} is not committed yet")
+    _require(
+        all(
+            c.step < checkpoint.step for c in state.checkpoints if c.generation == state.generation
+        ),
+        f"generation {state.generation} has already saved step {checkpoint.step} or a later one",
+    )
+    return replace(state, checkpoints=(*state.checkpoints, checkpoint))
+
+
+def _retire(state: RunState, retired: tuple[Checkpoint, ...]) -> RunState:
+    gone = set(retired)
+    _require(gone <= set(state.checkpoints), "only a kept checkpoint can be retired")
+    kept = tuple(c for c in state.checkpoints if c not in gone)
+    _require(bool(kept), "the last checkpoint can't be retired")
+    return replace(state, checkpoints=kept)
+
+
+def _rewind(state: RunState, step: int) -> RunState:
+    _require(
+        state.first_step <= step <= state.step,
+        f"step {step} is not between {state.first_step} and {state.step}",
+    )
+    kept = tuple(c for c in state.checkpoints if c.step <= step)
+    _require(bool(kept) or not state.origin, "a fork can't go on without a checkpoint")
+    voided = (*state.voided, *(c for c in state.checkpoints if c.step > step))
+    return replace(
+        state, live=False, ended=None, step=step, position=step, checkpoints=kept, voided=voided
+    )
+
+
+def _require_live(state: RunState, generation: int) -> None:
+    _require(state.live and generation == state.generation, f"generation {generation} is over")
+
+
+def _require(holds: bool, problem: str) -> None:
+    if not holds:
+        raise Illegal(problem)

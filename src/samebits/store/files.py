@@ -1,0 +1,160 @@
+"""The store as the rest of samebits sees it: files by name, with retries, on any backend."""
+
+import errno
+import os
+import re
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
+from pathlib import Path
+from typing import Any, TypeAlias, TypeVar
+
+from numpy.typing import NDArray
+
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.store.backend import Backend
+from samebits.store.directory import Directory
+
+Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+PATIENCE = 30.0
+MAX_DOCUMENT_BYTES = 64 << 20
+THREADS = 8
+_PERMANENT = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP)
+
+
+class Store:
+    """Where a run lives. Calls block, are safe across threads, and retry for `patience` seconds."""
+
+    def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
+        self.url = url
+        self.patience = patience
+        if backend is not None:
+            self.backend = backend
+
+    def __reduce__(self) -> tuple[type["Store"], tuple[str, float]]:
+        return Store, (self.url, self.patience)
+
+    @cached_property
+    def backend(self) -> Backend:
+        """Opened at first use, so that a process can hold a store and still fork."""
+        if not self.url.startswith("s3://"):
+            return Directory(Path(self.url))
+        try:
+            from samebits.store.s3 import Bucket
+        except ModuleNotFoundError:
+            raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
+        return Bucket(self.url)
+
+    def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
+        """Makes the file, whole and durable, unless it exists. Returns whether it made it.
+
+        After a lost reply the file that exists is the caller's own, so on False read it.
+        Only its owner can read a `private` file in a directory.
+        """
+        views = [as_bytes(part) for part in parts]
+        return self.retry(f"write {name}", lambda: self.backend.create(name, views, private))
+
+    def claim(self, name: str, data: bytes) -> bytes:
+        """Creates the file unless it exists, and returns what it holds, `data` or another's."""
+
+        def attempt() -> bytes:
+            if self.backend.create(name, [memoryview(data)], False):
+                return data
+            found = self.backend.read(name, MAX_DOCUMENT_BYTES)
+            if found is None:  # NFS remembers missing names; on S3 the other writer may yet fail.
+                raise OSError("It is said to exist, but can't be read")
+            return found
+
+        return self.retry(f"write {name}", attempt)
+
+    def replace(self, name: str, data: bytes) -> None:
+        """Overwrites the file atomically. It may not survive a loss of power."""
+        self.retry(f"write {name}", lambda: self.backend.replace(name, data))
+
+    def read(self, name: str, limit: int = MAX_DOCUMENT_BYTES) -> bytes | None:
+        """The whole file, or None if there is none."""
+        data = self.retry(f"read {name}", lambda: self.backend.read(name, limit + 1))
+        if data is not None and len(data) > limit:
+            raise Damaged(f"{self.path(name)} is over its limit of {limit:,} bytes.")
+        return data
+
+    def read_into(self, name: str, offset: int, parts: Sequence[Buffer]) -> int:
+        """Fills `parts` in order from `offset`, until the file ends. Returns the bytes read."""
+        views = [as_bytes(part) for part in parts]
+        return self.retry(f"read {name}", lambda: self.backend.read_into(name, offset, views))
+
+    def size(self, name: str) -> int | None:
+        return self.retry(f"read {name}", lambda: self.backend.size(name))
+
+    def delete(self, name: str) -> None:
+        """Removes a file, or a folder and all in it, if it exists."""
+        self.retry(f"delete {name}", lambda: self.backend.delete(name))
+
+    def list(self, folder: str) -> list[str]:
+        """The names of the files and folders directly in `folder`, sorted."""
+        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder)))
+
+    def path(self, name: str) -> str:
+        """How a message shows the file."""
+        return f"{self.url}/{name}"
+
+    def retry(self, what: str, attempt: Callable[[], Result]) -> Result:
+        deadline = time.monotonic() + self.patience
+        pause = 0.01
+        while True:
+            try:
+                return attempt()
+            except OSError as error:
+                problem = f"Can't {what} in the store {self.url}: {error.strerror or error}."
+                if error.errno in _PERMANENT:
+                    raise Refused(f"{problem} It must be a directory that you can use.") from None
+                if time.monotonic() >= deadline:
+                    raise Unavailable(
+                        f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
+                        "once the store works and has space, run the same command again."
+                    ) from None
+            time.sleep(min(pause, max(deadline - time.monotonic(), 0)))
+            pause = min(2 * pause, 2.0)
+
+
+def open_store(url: str | os.PathLike[str], patience: float = PATIENCE) -> Store:
+    """The store at a directory's path or at `s3://bucket/prefix`. This does no I/O."""
+    text = os.fspath(url)
+    if re.match(r"s3://[^/]", text):
+        return Store(text.rstrip("/"), patience)
+    # pathlib turns "s3://a" into "s3:/a", which must not become a local directory.
+    if not text or re.match(r"[A-Za-z][\w+.-]*://|s3:/", text):
+        raise Refused(f"A store is a directory or s3://bucket/prefix, not {text!r}.")
+    return Store(os.path.abspath(os.path.expanduser(text)), patience)
+
+
+def probe(store: Store) -> None:
+    """Refuses a store on which two writers can both create the same file."""
+    name = f"probes/{os.urandom(8).hex()}"
+    *racers, late = (bytes([writer]) for writer in range(5))
+    store.backend  # noqa: B018 (opened once, not by each thread)
+    seen = {*in_threads(lambda data: store.claim(name, data), racers), store.claim(name, late)}
+    store.delete(name)
+    if len(seen) > 1:
+        raise Refused(
+            f"The store {store.url} let {len(seen)} writers create the same file, so it can't keep "
+            "one history. Use a local disk, NFS, Lustre, or S3 that honours If-None-Match."
+        )
+
+
+def in_threads(call: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    """`call` on each item, several at a time. No call is still running when this ends."""
+    if len(items) < 2:
+        return [call(item) for item in items]
+    with ThreadPoolExecutor(min(THREADS, len(items))) as pool:
+        return list(pool.map(call, items))
+
+
+def as_bytes(buffer: Buffer) -> memoryview:
+    """A flat view of a C-contiguous buffer."""
+    view = memoryview(buffer)  # type: ignore[arg-type]
+    return view.cast("B") if view.nbytes else memoryview(bytearray())

@@ -1,0 +1,243 @@
+"""The run log: entries numbered from 0, each chained to the one before, never changed."""
+
+import os
+import shlex
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
+
+from samebits.errors import Damaged, Refused
+from samebits.state.record import StepRecord
+from samebits.store.entries import (
+    Checkpoint,
+    Entry,
+    Lost,
+    Parent,
+    Rewound,
+    RunState,
+    Start,
+    Steps,
+    fold,
+    logged_steps,
+)
+from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
+from samebits.store.records import (
+    Flaw,
+    Record,
+    entry_name,
+    follow,
+    last_index,
+    parse,
+    read_record,
+    scan,
+)
+from samebits.store.sealed import seal
+
+STATE_EVERY = 64
+MAX_SPEC_BYTES = 1 << 30
+
+
+class RunLog:
+    """One reader's and writer's view of a log. Not safe across threads.
+
+    `state` is the fold of the entries seen so far, and `head` the hash of the last of them.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.state = RunState()
+        self.head = ""
+        self._writer = os.urandom(8).hex()
+        with _way_past(store):
+            tail: list[Record] = []
+            for index in range(last_index(store), -1, -1):
+                record = read_record(store, index)
+                if record.state:
+                    self.state, self.head = record.state, record.hash
+                    break
+                tail.append(record)
+            for record in reversed(tail):
+                self._accept(record)
+        self.refresh()
+
+    @classmethod
+    def open(cls, url: str | os.PathLike[str]) -> "RunLog":
+        """The log of a run that must exist."""
+        log = cls(open_store(url))
+        if not log.state.entries:
+            raise no_run(log.store)
+        return log
+
+    def refresh(self) -> list[Entry]:
+        """Reads and folds the entries that others have appended, and returns them."""
+        new = []
+        with _way_past(self.store):
+            while (data := self.store.read(entry_name(self.state.entries))) is not None:
+                record = parse(self.store, self.state.entries, data)
+                self._accept(record)
+                new.append(record.entry)
+        return new
+
+    def append(self, entry: Entry) -> bool:
+        """Puts `entry` in the next slot. False means that another writer has it: `refresh`.
+
+        If this raises `Unavailable`, the entry may be stored. Appending it again is safe.
+        """
+        record = _claim(self.store, self.state, self.head, self._writer, entry)
+        if record is not None:
+            self._accept(record)
+        return record is not None
+
+    def start(
+        self,
+        spec: bytes,
+        sources: Mapping[str, Any] | None = None,
+        parent: Parent | None = None,
+        origin: Checkpoint | None = None,
+    ) -> bool:
+        """Starts the run. False means that it has a start already, which `state` now shows."""
+        if self.state.entries:
+            return False
+        if len(spec) > MAX_SPEC_BYTES:
+            raise Refused(f"The spec has {len(spec):,} bytes, and the limit is 1 GiB.")
+        hash = blake3(spec).hexdigest()
+        self.store.create(spec_name(hash), [spec])
+        if self.append(Start(hash, dict(sources or {}), parent, origin)):
+            return True
+        self.refresh()
+        return False
+
+    def spec(self) -> bytes:
+        return read_spec(self.store, self.state)
+
+    def history(self) -> Iterator[Record]:
+        """Every entry up to `head`, checked from the first, but for those given up as lost."""
+        lost = frozenset(gap.index for gap in self.state.lost)
+        with _way_past(self.store):
+            for found in scan(self.store, self.state.entries, lost):
+                if isinstance(found, Flaw):
+                    raise Damaged(found.problem)
+                yield found
+
+    def steps(self) -> list[StepRecord]:
+        """Each committed step once, in order, as it was first recorded."""
+        return committed(self.history())
+
+    def steps_after(self, step: int) -> dict[int, StepRecord]:
+        """The committed steps after `step`, read from the tail."""
+        lost = {gap.index for gap in self.state.lost}
+        indices = (i for i in range(self.state.entries - 1, -1, -1) if i not in lost)
+        with _way_past(self.store):
+            entries = (read_record(self.store, index).entry for index in indices)
+            return logged_steps(entries, step, self.state.step)
+
+    def _accept(self, record: Record) -> None:
+        self.state = follow(self.store, self.state, self.head, record)
+        self.head = record.hash
+
+
+def committed(records: Iterable[Record]) -> list[StepRecord]:
+    """The steps that `records` commit and don't void, each as it was first recorded."""
+    steps: list[StepRecord] = []
+    for record in records:
+        if isinstance(record.entry, Steps):
+            last = steps[-1].step if steps else 0
+            steps.extend(step for step in record.entry.records if step.step > last)
+        while record.state and steps and steps[-1].step > record.state.step:
+            steps.pop()
+    return steps
+
+
+def spec_name(hash: str) -> str:
+    return f"specs/{hash}.json"
+
+
+def read_spec(store: Store, state: RunState) -> bytes:
+    if state.start is None:
+        raise no_run(store)
+    name = spec_name(state.start.spec)
+    spec = store.read(name, MAX_SPEC_BYTES)
+    if spec is None or blake3(spec).hexdigest() != state.start.spec:
+        raise Damaged(
+            f"The spec {store.path(name)} is {'missing' if spec is None else 'damaged'}. "
+            "Copy that file from a backup, or from a new run of the same config."
+        )
+    return spec
+
+
+def no_run(store: Store) -> Refused:
+    return Refused(f"There is no run in {store.url}. Give the place that you passed to --run.")
+
+
+def last_good_state(found: Iterable[Record | Flaw]) -> RunState:
+    """The state after the last entry that an unbroken chain joins to a stored state."""
+    state, joined = RunState(), False
+    for record in found:
+        if isinstance(record, Flaw) or (not record.state and record.index != state.entries):
+            joined = False
+        elif record.state:
+            state, joined = record.state, True
+        elif joined:
+            state = fold(state, record.entry)
+    return state
+
+
+def skip_damage(store: Store) -> tuple[Flaw, ...]:
+    """Appends an entry that gives up on the damaged ones, and returns what was wrong with them.
+
+    The run goes on from the last state that is certain. Steps after it are done again.
+    """
+    entries = last_index(store) + 1
+    if not entries:
+        raise no_run(store)
+    lost = frozenset(gap.index for gap in last_good_state(scan(store, entries, frozenset())).lost)
+    found = list(scan(store, entries, lost))
+    flaws = tuple(flaw for flaw in found if isinstance(flaw, Flaw))
+    if not flaws:
+        return ()
+    state = last_good_state(found)
+    if not state.entries:
+        raise Damaged(f"{flaws[0].problem} No entry that describes the run is left.")
+    # Any of the unreadable entries may have begun a generation, and a number is never used twice.
+    unknown = sum(flaw.index >= state.entries for flaw in flaws)
+    state = replace(state, entries=entries, generation=state.generation + unknown)
+    gaps = tuple(Lost(flaw.index, flaw.previous) for flaw in flaws)
+    head = found[-1].hash if isinstance(found[-1], Record) else ""
+    entry = Rewound(state.step, "damaged entries were skipped", gaps)
+    if not _claim(store, state, head, os.urandom(8).hex(), entry):
+        raise Refused(f"Something is still writing to {store.url}. Stop it first.")
+    return flaws
+
+
+def _claim(store: Store, state: RunState, head: str, writer: str, entry: Entry) -> Record | None:
+    """The record in the next slot, if it is this writer's `entry`."""
+    index = state.entries
+    after = fold(state, entry)
+    carried = None if isinstance(entry, Steps) and index % STATE_EVERY else after
+    data, _ = seal(Record(index, head, round(time.time(), 3), writer, entry, carried))
+    if len(data) > MAX_DOCUMENT_BYTES:
+        raise Refused(f"A log entry would have {len(data):,} bytes, and the limit is 64 MiB.")
+    ours = parse(store, index, data)  # Never store what can't be read back.
+    found = store.claim(entry_name(index), data)
+    if found == data:
+        return ours
+    with _way_past(store):
+        record = parse(store, index, found)
+    same = msgspec.json.encode(record.entry) == msgspec.json.encode(ours.entry)
+    return record if same and record.writer == writer else None
+
+
+@contextmanager
+def _way_past(store: Store) -> Iterator[None]:
+    try:
+        yield
+    except Damaged as error:
+        raise Damaged(
+            f"{error} Restore it from a copy, or go on without it: "
+            f"samebits rewind {shlex.quote(store.url)} --skip-damaged"
+        ) from None

@@ -1,0 +1,122 @@
+"""A store in an S3-compatible bucket. Address and keys come from the usual AWS_* variables."""
+
+import os
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+
+import obstore
+from obstore import exceptions
+from obstore.store import S3Store
+
+from samebits.errors import Refused
+
+
+class Bucket:
+    """Creates an object with one `If-None-Match` request.
+
+    There are no multipart uploads: they can't be conditional here, and a killed one leaves parts
+    that no listing shows. Shards are kept small enough for one request.
+    """
+
+    remote = True
+
+    def __init__(self, url: str) -> None:
+        self._url = url
+        self._process = os.getpid()
+        bucket, _, prefix = url.removeprefix("s3://").partition("/")
+        with self._translated():
+            self._client = S3Store(
+                bucket,
+                prefix=prefix or None,
+                # Plain HTTP is used only if the user's own endpoint asks for it.
+                client_options={
+                    "allow_http": True,
+                    "connect_timeout": timedelta(seconds=5),
+                    "read_timeout": timedelta(seconds=60),
+                    "timeout": timedelta(seconds=600),
+                },
+                retry_config={"max_retries": 0},  # `Store` retries, the same for every backend.
+            )
+
+    def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
+        with self._translated(), suppress(exceptions.AlreadyExistsError):
+            obstore.put(self._client, name, b"".join(parts), mode="create", use_multipart=False)
+            return True
+        return False
+
+    def replace(self, name: str, data: bytes) -> None:
+        with self._translated():
+            obstore.put(self._client, name, data, use_multipart=False)
+
+    def read(self, name: str, most: int) -> bytes | None:
+        with self._translated(), suppress(FileNotFoundError):
+            reply = obstore.get(self._client, name)
+            if reply.meta["size"] > most:
+                return bytes(obstore.get_range(self._client, name, start=0, end=most))
+            return bytes(reply.bytes())
+        return None
+
+    def read_into(self, name: str, offset: int, parts: Sequence[memoryview]) -> int:
+        end = offset + sum(map(len, parts))
+        if end == offset:
+            return 0
+        done = 0
+        with self._translated(), suppress(FileNotFoundError):
+            try:
+                data = memoryview(obstore.get_range(self._client, name, start=offset, end=end))
+            except exceptions.GenericError:
+                # A range that ends past the end comes back short; one that starts there fails.
+                if offset >= (self.size(name) or 0):
+                    return 0
+                raise
+            for part in parts:
+                piece = data[done : done + len(part)]
+                part[: len(piece)] = piece
+                done += len(piece)
+        return done
+
+    def size(self, name: str) -> int | None:
+        with self._translated(), suppress(FileNotFoundError):
+            return obstore.head(self._client, name)["size"]
+        return None
+
+    def list(self, folder: str) -> list[str]:
+        with self._translated():
+            found = obstore.list_with_delimiter(self._client, folder or None)
+        paths = {*found["common_prefixes"], *(item["path"] for item in found["objects"])}
+        return [path.rpartition("/")[2] for path in paths]
+
+    def delete(self, name: str) -> None:
+        with self._translated():
+            for batch in obstore.list(self._client, name, chunk_size=1000):
+                obstore.delete(self._client, [item["path"] for item in batch])
+            with suppress(FileNotFoundError):
+                obstore.delete(self._client, name)
+
+    @contextmanager
+    def _translated(self) -> Iterator[None]:
+        """Turns obstore's errors into the two kinds that a backend raises."""
+        if os.getpid() != self._process:
+            raise RuntimeError("An S3 client would hang after a fork. Open the store after it.")
+        try:
+            yield
+        except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
+            text = str(error).partition("\n\nDebug source")[0]
+            reason = re.search(r"<Message>(.*?)</Message>", text)
+            problem = (reason[1] if reason else text).rstrip(". ")
+            if "NoSuchBucket" in text:
+                raise Refused(
+                    f"The bucket of {self._url} doesn't exist. Create it first."
+                ) from None
+            if "501 Not Implemented" in text:
+                raise Refused(f"The store {self._url} lacks a needed feature: {problem}.") from None
+            if "403 Forbidden" in text or "401 Unauthorized" in text:
+                raise Refused(
+                    f"The store {self._url} denied access: {problem}. Check AWS_ACCESS_KEY_ID, "
+                    "AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL."
+                ) from None
+            if isinstance(error, ValueError | exceptions.InvalidPathError):
+                raise Refused(f"{self._url} is not a usable S3 address: {problem}.") from None
+            raise OSError(problem) from None

@@ -1,0 +1,156 @@
+"""Shards: files of blocks, written from and read into the caller's own arrays."""
+
+import struct
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from xxhash import xxh3_128
+
+from samebits.errors import Damaged
+from samebits.store.entries import Number, checkpoint_folder
+from samebits.store.files import Buffer, Store, as_bytes, in_threads
+from samebits.store.sealed import FORMAT
+
+SHARD_BYTES = 64 << 20
+_READ_BYTES = 8 << 20
+_MAGIC = b"samebits shard\0\0"
+_HEADER = struct.Struct("<16s4Q16s")  # magic, format, step, generation, file size, checksum
+
+Checksum = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+_Views = list[memoryview]
+
+
+class StoredBlock(Struct, frozen=True, array_like=True, gc=False):
+    id: Number
+    size: Annotated[int, Meta(ge=0, lt=2**40)]
+    checksum: str
+
+
+class Shard(Struct, frozen=True):
+    """One file of a checkpoint. Its blocks follow its header in this order, with no gaps."""
+
+    step: Number
+    generation: Number
+    rank: Number
+    part: Number
+    checksum: Checksum
+    blocks: Annotated[tuple[StoredBlock, ...], Meta(min_length=1, max_length=2**22)]
+
+    @property
+    def name(self) -> str:
+        folder = checkpoint_folder(self.step, self.generation)
+        return f"{folder}/rank-{self.rank:05d}-{self.part:03d}.shard"
+
+    @property
+    def size(self) -> int:
+        return _HEADER.size + sum(block.size for block in self.blocks)
+
+    @property
+    def header(self) -> bytes:
+        checksum = bytes.fromhex(self.checksum)
+        return _HEADER.pack(_MAGIC, FORMAT, self.step, self.generation, self.size, checksum)
+
+
+def write_shards(
+    store: Store,
+    step: int,
+    generation: int,
+    rank: int,
+    blocks: Sequence[tuple[int, Sequence[Buffer]]],
+) -> tuple[Shard, ...]:
+    """Makes one rank's blocks durable, in files of at most 64 MiB, or of one larger block.
+
+    A block is its id and its arrays, which must not change until this returns.
+    """
+    views = [(id, [as_bytes(array) for array in arrays]) for id, arrays in blocks]
+    parts = [views[run] for run in batches([sum(map(len, v)) for _, v in views], SHARD_BYTES)]
+
+    def write(part: int) -> Shard:
+        stored = tuple(StoredBlock(id, sum(map(len, v)), _checksum(v)) for id, v in parts[part])
+        shard = Shard(step, generation, rank, part, _table_checksum(stored), stored)
+        body = [view for _, arrays in parts[part] for view in arrays]
+        if not store.create(shard.name, [shard.header, *body]):
+            check_header(store, shard)  # It can only be this rank's own, after a lost reply.
+        return shard
+
+    return tuple(in_threads(write, range(len(parts))))
+
+
+def read_shard(store: Store, shard: Shard, wanted: Mapping[int, Sequence[Buffer]]) -> None:
+    """Fills the arrays of those `wanted` blocks that `shard` holds, and checks every byte."""
+    check_header(store, shard)
+    for offset, blocks in _ranges(shard, wanted):
+        views = [[as_bytes(array) for array in wanted[block.id]] for block in blocks]
+        for block, arrays in zip(blocks, views, strict=True):
+            if (size := sum(map(len, arrays))) != block.size:
+                raise _damaged(
+                    store, shard, f"has {block.size} bytes of block {block.id}, not {size}"
+                )
+        read = store.read_into(shard.name, offset, [view for arrays in views for view in arrays])
+        if read != sum(block.size for block in blocks):
+            raise _damaged(store, shard, "was cut short or deleted while it was being read")
+        for block, arrays in zip(blocks, views, strict=True):
+            if _checksum(arrays) != block.checksum:
+                raise _damaged(store, shard, f"is damaged: block {block.id} fails its checksum")
+
+
+def check_header(store: Store, shard: Shard) -> None:
+    """Checks that the file is there, has the right length and says that it is `shard`."""
+    size = store.size(shard.name)
+    if size is None:
+        raise _damaged(store, shard, "is missing")
+    header = bytearray(_HEADER.size)
+    store.read_into(shard.name, 0, [header])
+    magic, _, step, generation, *_ = _HEADER.unpack(header)
+    if (
+        size >= _HEADER.size
+        and magic == _MAGIC
+        and (step, generation) != (shard.step, shard.generation)
+    ):
+        raise _damaged(store, shard, f"says that it is of step {step}, generation {generation}")
+    if size != shard.size:
+        raise _damaged(store, shard, f"has {size:,} bytes, not {shard.size:,}")
+    if header != shard.header or shard.checksum != _table_checksum(shard.blocks):
+        raise _damaged(store, shard, "is damaged, or is another shard: its header doesn't match")
+
+
+def batches(sizes: Sequence[int], limit: int) -> Iterator[slice]:
+    """Cuts items into consecutive runs whose sizes add up to at most `limit`, or of one item."""
+    first = total = 0
+    for index, size in enumerate(sizes):
+        if index > first and total + size > limit:
+            yield slice(first, index)
+            first, total = index, 0
+        total += size
+    if sizes:
+        yield slice(first, len(sizes))
+
+
+def _ranges(shard: Shard, wanted: Mapping[int, object]) -> list[tuple[int, list[StoredBlock]]]:
+    """Runs of adjacent wanted blocks and their offsets, short enough to be checked from cache."""
+    ranges: list[tuple[int, list[StoredBlock]]] = []
+    offset, end = _HEADER.size, 0
+    for block in shard.blocks:
+        if block.id in wanted:
+            if offset != end or offset - ranges[-1][0] >= _READ_BYTES:
+                ranges.append((offset, []))
+            ranges[-1][1].append(block)
+            end = offset + block.size
+        offset += block.size
+    return ranges
+
+
+def _checksum(views: _Views) -> str:
+    hasher = xxh3_128()
+    for view in views:
+        hasher.update(view)
+    return hasher.hexdigest()
+
+
+def _table_checksum(blocks: Sequence[StoredBlock]) -> str:
+    return xxh3_128("".join(f"{b.id} {b.size} {b.checksum}\n" for b in blocks).encode()).hexdigest()
+
+
+def _damaged(store: Store, shard: Shard, problem: str) -> Damaged:
+    return Damaged(f"The shard {store.path(shard.name)} {problem}.")
