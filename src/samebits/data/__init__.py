@@ -1,0 +1,25 @@
+"""Datasets, their fingerprints, and the order of their rows."""
+
+from samebits.data.arrays import Arrays, Source, as_dataset, hold_out
+from samebits.data.chunks import Memo
+from samebits.data.dataset import Batch, Dataset, batch_rows, sample_order
+from samebits.data.table import from_table, resolve
+from samebits.data.tokens import Text, Tokens, Zipf, token_fields
+
+__all__ = [
+    "Arrays",
+    "Batch",
+    "Dataset",
+    "Memo",
+    "Source",
+    "Text",
+    "Tokens",
+    "Zipf",
+    "as_dataset",
+    "batch_rows",
+    "from_table",
+    "hold_out",
+    "resolve",
+    "sample_order",
+    "token_fields",
+]

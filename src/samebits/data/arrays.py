@@ -1,0 +1,194 @@
+"""Datasets that are not tokens: named arrays, and users' own classes."""
+
+import math
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, Protocol
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import ArrayLike, NDArray
+from xxhash import xxh3_64_intdigest
+
+from samebits import nn
+from samebits.data.chunks import CheckedFiles, Memo, digest
+from samebits.data.dataset import Batch, Dataset, Indices, split_off
+from samebits.data.formats import open_npy
+from samebits.errors import Refused
+
+_TYPES = {"f": "float32", "i": "int32", "u": "int32", "b": "bool"}
+
+
+class Indexable(Protocol):
+    """A dataset as PyTorch has them. A row is a dict of arrays, or a pair (inputs, targets)."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, index: int, /) -> Any: ...
+
+
+Source = Dataset | Mapping[str, ArrayLike] | Indexable
+
+
+def as_dataset(source: Source) -> Dataset:
+    """A dataset from anything that may stand for one."""
+    if isinstance(source, Dataset):
+        return source
+    if isinstance(source, Mapping):
+        return Arrays(**source)
+    if isinstance(source, str) or not all(hasattr(source, f) for f in ("__len__", "__getitem__")):
+        raise Refused(
+            f"A {type(source).__name__} is not a dataset. Pass Tokens, Arrays, or an object with "
+            "__len__ and __getitem__."
+        )
+    return _Items(source)
+
+
+def hold_out(source: Source, rows: int) -> tuple[Dataset, Dataset]:
+    """A training set and a held-out set, which has the last `rows` rows of `source`."""
+    return split_off(as_dataset(source), rows)
+
+
+class Arrays(Dataset):
+    """Named arrays with one row for each sample. A path stands for a memory-mapped `.npy` file."""
+
+    def __init__(self, /, **arrays: ArrayLike | os.PathLike[str]) -> None:
+        self._columns = {
+            name: _Mapped(name, Path(array))
+            if isinstance(array, str | os.PathLike)
+            else _Held(name, array)
+            for name, array in sorted(arrays.items())
+        }
+        lengths = {name: column.shape[0] for name, column in self._columns.items()}
+        if len(set(lengths.values())) != 1 or 0 in lengths.values():
+            raise Refused(f"Arrays need the same number of rows, at least one, but have {lengths}.")
+        self._rows = max(lengths.values())
+        self.fields = {
+            name: nn.Field(column.shape[1:], column.dtype) for name, column in self._columns.items()
+        }
+
+    def __len__(self) -> int:
+        return self._rows
+
+    def read(self, indices: Indices) -> Batch:
+        return {name: column.read(indices) for name, column in self._columns.items()}
+
+    def seal(self, memo: Memo | None = None) -> str:
+        columns = self._columns.items()
+        return digest("arrays", *(digest(n, *c.shape, c.seal(memo)) for n, c in columns))
+
+
+class _Held:
+    """A copy of an array, so that later changes to the original can't reach training."""
+
+    def __init__(self, name: str, array: ArrayLike) -> None:
+        self._array = _narrowed(array, f"The array {name}")
+        if not self._array.ndim:
+            raise Refused(f"The array {name} is one number. It needs a row for each sample.")
+        self.shape, self.dtype = self._array.shape, self._array.dtype.name
+
+    def read(self, indices: Indices) -> NDArray[Any]:
+        return self._array[indices]
+
+    def seal(self, memo: Memo | None) -> str:
+        return digest(self.dtype, blake3(self._array.reshape(-1).view(np.uint8).data).hexdigest())
+
+
+class _Mapped:
+    def __init__(self, name: str, path: Path) -> None:
+        self._file = open_npy(path.expanduser().absolute())
+        self._bytes = CheckedFiles([self._file.extent])
+        self.shape, self.dtype = self._file.shape, _TYPES[self._file.dtype.kind]
+
+    def read(self, indices: Indices) -> NDArray[Any]:
+        size = math.prod(self.shape[1:]) * self._file.dtype.itemsize
+        data = b"".join(self._bytes.read(0, i * size, (i + 1) * size) for i in indices.tolist())
+        rows = np.frombuffer(data, self._file.dtype).reshape(len(indices), *self.shape[1:])
+        return _narrowed(rows, str(self._file.extent.path))
+
+    def seal(self, memo: Memo | None) -> str:
+        return digest(self._file.dtype.str, self._bytes.seal(memo))
+
+
+class _Items(Dataset):
+    """A user's class. Every row is read once to be hashed, and checked when it is read again.
+
+    A class with a `fingerprint` string skips both, and answers for its own content.
+    """
+
+    def __init__(self, items: Indexable) -> None:
+        self._items = items
+        self._name = type(items).__name__
+        self._rows = len(items)
+        if not self._rows:
+            raise Refused(f"The dataset {self._name} has no rows.")
+        self.fields = _fields_of(self._row(0))
+        self._hashes: NDArray[np.uint64] | None = None
+
+    def __len__(self) -> int:
+        return self._rows
+
+    def read(self, indices: Indices) -> Batch:
+        rows = [self._checked_row(index) for index in indices.tolist()]
+        return {name: np.stack([row[name] for row in rows]) for name in self.fields}
+
+    def seal(self, memo: Memo | None = None) -> str:
+        stated = getattr(self._items, "fingerprint", None)
+        if not isinstance(stated, str):
+            if self._hashes is None:
+                hashes = (_hash_row(self._checked_row(index)) for index in range(self._rows))
+                self._hashes = np.fromiter(hashes, np.uint64, self._rows)
+            stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
+        return digest("items", self._rows, _describe(self.fields), stated)
+
+    def _row(self, index: int) -> Batch:
+        row = self._items[index]
+        if isinstance(row, tuple | list) and len(row) == 2:
+            row = {"inputs": row[0], "targets": row[1]}
+        if not isinstance(row, Mapping):
+            raise Refused(
+                f"{self._name}[{index}] is a {type(row).__name__}. A row must be a dict of "
+                "arrays, or a pair (inputs, targets)."
+            )
+        return {key: _narrowed(row[key], f"{self._name}[{index}][{key!r}]") for key in sorted(row)}
+
+    def _checked_row(self, index: int) -> Batch:
+        row = self._row(index)
+        if _fields_of(row) != self.fields:
+            raise Refused(
+                f"{self._name}[{index}] has {_describe(_fields_of(row))}, but row 0 has "
+                f"{_describe(self.fields)}. Pad rows to one shape, and mask the padding."
+            )
+        if self._hashes is not None and _hash_row(row) != self._hashes[index]:
+            raise Refused(
+                f"{self._name}[{index}] has changed since it was first read. A row must depend "
+                "on its index alone: seed any random augmentation with the index."
+            )
+        return row
+
+
+def _fields_of(row: Batch) -> dict[str, nn.Field]:
+    return {name: nn.Field(array.shape, array.dtype.name) for name, array in row.items()}
+
+
+def _describe(fields: Mapping[str, nn.Field]) -> str:
+    return ", ".join(f"{name} {field.dtype}{list(field.shape)}" for name, field in fields.items())
+
+
+def _hash_row(row: Batch) -> int:
+    return xxh3_64_intdigest(b"".join(array.tobytes() for array in row.values()))
+
+
+def _narrowed(value: ArrayLike, where: str) -> NDArray[Any]:
+    """A copy of `value` as float32, int32 or bool."""
+    try:
+        array = np.asarray(value)
+    except ValueError:
+        raise Refused(f"{where} is ragged. Pad its rows to one length.") from None
+    if array.dtype.kind not in _TYPES:
+        raise Refused(f"{where} holds {array.dtype}. Only numbers and booleans can be trained on.")
+    narrow = array.astype(_TYPES[array.dtype.kind], order="C")
+    if array.dtype.kind in "iu" and (lost := narrow != array).any():
+        raise Refused(f"{where} holds {array[lost].flat[0]}, which doesn't fit in 32 bits.")
+    return narrow

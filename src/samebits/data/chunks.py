@@ -1,0 +1,170 @@
+"""Memory-mapped files whose bytes are checked against chunk hashes every time they are read.
+
+The fingerprint is a hash of the chunk hashes. Whoever has those can therefore state the
+fingerprint without reading the files, and still never uses a byte that differs from it.
+"""
+
+import mmap
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from itertools import accumulate
+from pathlib import Path
+from typing import Any, BinaryIO, NamedTuple, Protocol
+
+from blake3 import blake3
+
+from samebits.errors import Refused
+
+CHUNK = 1 << 16
+HASH = 16
+ALWAYS_READ = 256 << 20  # up to here, hashing everything costs less than 0.1 s
+_PIECE = 64 * CHUNK  # what one thread hashes at a time
+_SAMPLE = 4096
+_MOST_MAPS = 64  # each map holds a file descriptor
+_THREADS = 8
+
+Inspect = Callable[[int, int, memoryview], None]
+
+
+class Memo(Protocol):
+    """Somewhere to keep chunk hashes between starts: the run's store."""
+
+    def get(self, key: str) -> bytes | None: ...
+
+    def put(self, key: str, value: bytes) -> None: ...
+
+
+class Extent(NamedTuple):
+    """The part of a file that holds content, without its header."""
+
+    path: Path
+    offset: int
+    size: int
+
+
+@contextmanager
+def opened(path: Path) -> Iterator[BinaryIO]:
+    """`path` for reading, with any failure to open or read it as a refusal."""
+    try:
+        with path.open("rb") as file:
+            yield file
+    except OSError as error:
+        raise Refused(f"Can't read {path}: {error.strerror or error}.") from None
+
+
+def digest(*parts: object) -> str:
+    """A fingerprint of some numbers, names and other fingerprints."""
+    return blake3(" ".join(map(str, parts)).encode()).hexdigest()
+
+
+class CheckedFiles:
+    """Extents of files, hashed once by `seal` and checked by every `read` after it."""
+
+    def __init__(self, extents: Sequence[Extent]) -> None:
+        self.extents = tuple(extents)
+        self._first_chunk = [0, *accumulate(-(-extent.size // CHUNK) for extent in extents)]
+        self._hashes: bytes | None = None
+        self._maps: dict[int, mmap.mmap] = {}
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_maps": {}}
+
+    def seal(self, memo: Memo | None = None, inspect: Inspect | None = None) -> str:
+        """The fingerprint. If the files must be read, `inspect(extent, offset, bytes)` sees all."""
+        if self._hashes is None:
+            if memo is None or sum(extent.size for extent in self.extents) <= ALWAYS_READ:
+                self._hashes = self._hash_all(inspect)
+            else:
+                self._hashes = self._recall(memo, inspect)
+        return digest(*(extent.size for extent in self.extents), blake3(self._hashes).hexdigest())
+
+    def read(self, index: int, start: int, stop: int) -> memoryview:
+        """Bytes `start` to `stop` of an extent, as they were when it was sealed."""
+        if self._hashes is None:
+            self._hashes = self._hash_all(None)
+        extent = self.extents[index]
+        low = start // CHUNK * CHUNK
+        high = min(-(-stop // CHUNK) * CHUNK, extent.size)
+        # Hash a copy: the mapped bytes could change between the check and their use.
+        data = memoryview(self._map(index)[extent.offset + low : extent.offset + high])
+        at = (self._first_chunk[index] + low // CHUNK) * HASH
+        for chunk, found in enumerate(_hash_chunks(data)):
+            if found != self._hashes[at + chunk * HASH : at + (chunk + 1) * HASH]:
+                first = extent.offset + low + chunk * CHUNK
+                last = min(first + CHUNK, extent.offset + extent.size) - 1
+                raise Refused(
+                    f"{extent.path} has changed since the run first read it, between bytes "
+                    f"{first} and {last}. Restore the file, or start a new run."
+                )
+        return data[start - low : stop - low]
+
+    def _map(self, index: int) -> mmap.mmap:
+        extent = self.extents[index]
+        mapped = self._maps.get(index)
+        # Touching a page that was cut off the file would end the process with a bus error.
+        if mapped is None or mapped.size() < extent.offset + extent.size:
+            with opened(extent.path) as file:
+                _check_length(extent, file)
+                mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            if len(self._maps) >= _MOST_MAPS:
+                self._maps = {}
+            self._maps[index] = mapped
+        return mapped
+
+    def _recall(self, memo: Memo, inspect: Inspect | None) -> bytes:
+        # The key holds no path or time, so a copy of the data on another host finds the hashes.
+        sample = blake3()
+        for extent in self.extents:
+            ends = min(_SAMPLE, extent.size)
+            sample.update(extent.size.to_bytes(8, "little"))
+            sample.update(_load(extent, 0, ends) + _load(extent, extent.size - ends, ends))
+        key = sample.hexdigest(16)
+        kept = memo.get(key) or b""
+        hashes = kept[HASH:]
+        if len(hashes) != self._first_chunk[-1] * HASH or kept[:HASH] != _hash(hashes):
+            hashes = self._hash_all(inspect)
+            memo.put(key, _hash(hashes) + hashes)
+        return hashes
+
+    def _hash_all(self, inspect: Inspect | None) -> bytes:
+        def hash_piece(piece: tuple[int, int]) -> bytes:
+            index, start = piece
+            extent = self.extents[index]
+            data = memoryview(_load(extent, start, min(_PIECE, extent.size - start)))
+            if inspect:
+                inspect(index, start, data)
+            return b"".join(_hash_chunks(data))
+
+        pieces = [
+            (index, start)
+            for index, extent in enumerate(self.extents)
+            for start in range(0, extent.size, _PIECE)
+        ]
+        with ThreadPoolExecutor(_THREADS) as pool:
+            return b"".join(pool.map(hash_piece, pieces))
+
+
+def _hash(data: bytes | memoryview) -> bytes:
+    return blake3(data).digest(HASH)
+
+
+def _hash_chunks(data: memoryview) -> Iterator[bytes]:
+    return (_hash(data[start : start + CHUNK]) for start in range(0, len(data), CHUNK))
+
+
+def _load(extent: Extent, start: int, size: int) -> bytes:
+    with opened(extent.path) as file:
+        _check_length(extent, file)
+        file.seek(extent.offset + start)
+        return file.read(size)
+
+
+def _check_length(extent: Extent, file: BinaryIO) -> None:
+    length = os.fstat(file.fileno()).st_size
+    if length < extent.offset + extent.size:
+        raise Refused(
+            f"{extent.path} has {length} bytes, but had {extent.offset + extent.size} when it was "
+            "first opened. Restore the file, or start a new run."
+        )

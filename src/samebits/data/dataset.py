@@ -1,0 +1,81 @@
+"""What a dataset is, and the order in which its rows are trained on."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits import nn
+from samebits.arithmetic import random
+from samebits.arithmetic.tree import Span
+from samebits.data.chunks import Memo, digest
+from samebits.errors import Refused
+
+Batch = dict[str, NDArray[Any]]
+Indices = NDArray[np.int64]
+
+
+class Dataset(ABC):
+    """Numbered rows that never change. Each has the same named fields."""
+
+    fields: Mapping[str, nn.Field]
+
+    @abstractmethod
+    def __len__(self) -> int: ...
+
+    @abstractmethod
+    def read(self, indices: Indices) -> Batch:
+        """New arrays that hold these rows, one array for each field."""
+
+    @abstractmethod
+    def seal(self, memo: Memo | None = None) -> str:
+        """Fixes the content and returns its fingerprint. `read` then refuses anything else."""
+
+    @cached_property
+    def fingerprint(self) -> str:
+        return self.seal()
+
+
+class Rows(Dataset):
+    """A range of another dataset's rows."""
+
+    def __init__(self, whole: Dataset, span: Span) -> None:
+        self.fields = whole.fields
+        self._whole = whole
+        self._span = span
+
+    def __len__(self) -> int:
+        return self._span.size
+
+    def read(self, indices: Indices) -> Batch:
+        return self._whole.read(indices + self._span.lo)
+
+    def seal(self, memo: Memo | None = None) -> str:
+        return digest("rows", *self._span, self._whole.seal(memo))
+
+
+def split_off(dataset: Dataset, rows: int) -> tuple[Dataset, Dataset]:
+    """`dataset` without its last `rows` rows, and those rows."""
+    total = len(dataset)
+    if not 0 < rows < total:
+        raise Refused(f"Can't hold out {rows} rows of {total}: both parts need at least one.")
+    return Rows(dataset, Span(0, total - rows)), Rows(dataset, Span(total - rows, total))
+
+
+def sample_order(rows: int, seed: int, positions: Span) -> Indices:
+    """Which of `rows` rows stand at these positions of the endless, shuffled sample sequence."""
+    parts = []
+    for epoch in range(positions.lo // rows, (positions.hi - 1) // rows + 1):
+        first = epoch * rows
+        places = np.arange(max(positions.lo - first, 0), min(positions.hi - first, rows))
+        parts.append(random.permute(seed, "data", epoch, rows, places))
+    return np.concatenate(parts).astype(np.int64, copy=False)
+
+
+def batch_rows(dataset: Dataset, seed: int, step: int, batch: int, span: Span) -> Batch:
+    """The rows in `span` of a step's global batch. Steps count from 1."""
+    first = (step - 1) * batch
+    return dataset.read(sample_order(len(dataset), seed, Span(first + span.lo, first + span.hi)))

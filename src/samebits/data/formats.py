@@ -1,0 +1,159 @@
+"""Finds token files and reads their headers: NumPy, llm.c, Megatron, and bare (nanoGPT, Dolma)."""
+
+import glob
+import math
+import os
+import struct
+import tokenize
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, BinaryIO, NamedTuple
+
+import numpy as np
+from numpy.lib import format as npy
+
+from samebits.data.chunks import Extent, opened
+from samebits.errors import Refused
+
+Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
+
+_LLMC = {20240520: (1, "<u2"), 20240801: (7, "<u4")}
+_LLMC_HEADER = 1024
+_MEGATRON_MAGIC = b"MMIDIDX\0\0"
+_MEGATRON_HEADER = struct.Struct("<9sQBQQ")
+_MEGATRON_TYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
+_NOT_TOKENS = {
+    b"PK\x03\x04": "a zip or .npz archive. Save the array with numpy.save",
+    b"\x1f\x8b\x08": "compressed with gzip. Unpack it first",
+    b"\x28\xb5\x2f\xfd": "compressed with zstd. Unpack it first",
+    b"version https://git-lfs": "a Git LFS pointer. Fetch the file with git lfs pull",
+}
+
+
+class ArrayFile(NamedTuple):
+    """An array in a file, in C order."""
+
+    extent: Extent
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+
+
+def find(patterns: Paths, base: Path = Path()) -> list[Path]:
+    """The files that `patterns` name: in the order given, and each pattern's sorted by name."""
+    found: list[Path] = []
+    for pattern in [patterns] if isinstance(patterns, str | os.PathLike) else patterns:
+        pattern = os.path.expanduser(pattern)
+        path = base / pattern
+        if path.is_dir():
+            raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*.npy'}.")
+        if path.exists():
+            found.append(path)
+        elif Path(f"{path}.idx").exists():
+            found.append(Path(f"{path}.bin"))
+        elif matches := sorted(glob.glob(pattern, root_dir=base, recursive=True)):
+            paths = [base / match for match in matches if (base / match).is_file()]
+            named = set(paths)
+            # A pattern that matches both halves of a Megatron pair means the pair, once.
+            found += [p for p in paths if p.suffix != ".idx" or p.with_suffix(".bin") not in named]
+        else:
+            raise Refused(f"No file matches {path}.")
+    if not found:
+        raise Refused(f"No files were named by {patterns!r}.")
+    return [path.absolute() for path in found]
+
+
+def open_tokens(path: Path, bare: str | None) -> ArrayFile:
+    """The array in `path`, whose format is told by its content. A bare file holds `bare`s."""
+    with opened(path) as file:
+        head = file.read(32)
+        size = os.fstat(file.fileno()).st_size
+    if head.startswith(npy.MAGIC_PREFIX):
+        return open_npy(path)
+    if head.startswith(_MEGATRON_MAGIC):
+        return _megatron(path, path.with_suffix(".bin"))
+    if path.suffix == ".bin" and path.with_suffix(".idx").exists():
+        return _megatron(path.with_suffix(".idx"), path)
+    if int.from_bytes(head[:4], "little") in _LLMC:
+        return _llmc(path, head, size)
+    for magic, what in _NOT_TOKENS.items():
+        if head.startswith(magic):
+            raise Refused(f"{path} is {what}.")
+    if path.suffix.lower() in (".txt", ".jsonl", ".json", ".md", ".csv"):
+        raise Refused(f"{path} is text. Turn it into tokens with samebits prepare.")
+    if bare is None:
+        raise Refused(
+            f"{path} has no header, so its token type must be given. "
+            'Set data.dtype: "uint16" for nanoGPT files, or "uint32" for a larger vocabulary.'
+        )
+    dtype = np.dtype(bare).newbyteorder("<")
+    if size % dtype.itemsize:
+        raise Refused(f"{path} has {size} bytes, which is not a whole number of {bare} tokens.")
+    return ArrayFile(Extent(path, 0, size), dtype, (size // dtype.itemsize,))
+
+
+def open_npy(path: Path) -> ArrayFile:
+    """The array in a NumPy `.npy` file."""
+    with opened(path) as file:
+        try:
+            shape, by_columns, dtype = _npy_header(file)
+        except (ValueError, TypeError, SyntaxError, tokenize.TokenError) as error:
+            raise Refused(f"{path} is not a valid .npy file: {error}.") from None
+        offset, size = file.tell(), os.fstat(file.fileno()).st_size
+    if dtype.kind not in "biuf" or not shape or min(shape) < 0:
+        raise Refused(f"{path} holds {dtype} in the shape {shape}. It must hold rows of numbers.")
+    if by_columns and len(shape) > 1:
+        raise Refused(f"{path} is in Fortran order. Save numpy.ascontiguousarray of it.")
+    return _array(path, offset, size, dtype, shape)
+
+
+def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    if npy.read_magic(file) == (1, 0):
+        return npy.read_array_header_1_0(file)
+    # NumPy would read a header of any stated length before it checked that length.
+    if int.from_bytes(os.pread(file.fileno(), 4, file.tell()), "little") > 1 << 16:
+        raise ValueError("its header is over 64 KiB")
+    return npy.read_array_header_2_0(file)
+
+
+def _llmc(path: Path, head: bytes, size: int) -> ArrayFile:
+    magic, version, count = struct.unpack("<III", head[:12].ljust(12, b"\0"))
+    known, dtype = _LLMC[magic]
+    if version != known:
+        raise Refused(f"{path} is an llm.c file of version {version}. Only {known} is known.")
+    return _array(path, _LLMC_HEADER, size, np.dtype(dtype), (count,))
+
+
+def _megatron(index: Path, path: Path) -> ArrayFile:
+    with opened(index) as file:
+        head = file.read(_MEGATRON_HEADER.size)
+        if len(head) < _MEGATRON_HEADER.size or not head.startswith(_MEGATRON_MAGIC):
+            raise Refused(f"{index} is not a Megatron index: it lacks the MMIDIDX header.")
+        _, version, code, sequences, documents = _MEGATRON_HEADER.unpack(head)
+        if version != 1:
+            raise Refused(f"{index} is a Megatron index of version {version}. Only 1 is known.")
+        if code not in _MEGATRON_TYPES:
+            raise Refused(f"{index} has the type code {code}, which is not an integer type.")
+        lengths = _MEGATRON_HEADER.size
+        offsets = lengths + 4 * sequences
+        if os.fstat(file.fileno()).st_size < offsets + 8 * (sequences + documents):
+            raise Refused(f"{index} is cut short: it should list {sequences} sequences.")
+        dtype, end = np.dtype(_MEGATRON_TYPES[code]), 0
+        if sequences:
+            # Sequences lie end to end, so the last one says how long the .bin must be.
+            (length,) = struct.unpack("<I", os.pread(file.fileno(), 4, offsets - 4))
+            (start,) = struct.unpack("<Q", os.pread(file.fileno(), 8, offsets + 8 * sequences - 8))
+            end = start // dtype.itemsize + length
+    with opened(path) as file:
+        return _array(path, 0, os.fstat(file.fileno()).st_size, dtype, (end,))
+
+
+def _array(
+    path: Path, offset: int, size: int, dtype: np.dtype[Any], shape: tuple[int, ...]
+) -> ArrayFile:
+    count = math.prod(shape)
+    if size != offset + count * dtype.itemsize:
+        raise Refused(
+            f"{path} should have {offset + count * dtype.itemsize} bytes for its {count} "
+            f"{dtype.name} values, but has {size}. Write or copy it again."
+        )
+    return ArrayFile(Extent(path, offset, size - offset), dtype, shape)

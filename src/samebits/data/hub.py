@@ -1,0 +1,74 @@
+"""Files of a Hugging Face model, from a folder or by name."""
+
+import importlib
+import os
+import re
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from samebits.config import Table
+from samebits.data.chunks import opened
+from samebits.errors import Refused, Unavailable
+
+MAX_JSON_BYTES = 64 << 20
+TOKENIZER_FILES = (
+    *("tokenizer.json", "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
+    *("vocab.json", "merges.txt", "tokenizer.model", "chat_template.jinja"),
+    "generation_config.json",
+)
+
+
+def fetch(
+    source: str | os.PathLike[str], patterns: Sequence[str], revision: str | None = None
+) -> Path:
+    """The folder `source`, or the cache's folder with those files of the model of that name."""
+    path = Path(source).expanduser()
+    if path.is_dir():
+        return path.absolute()
+    if path.exists():
+        raise Refused(f"{path} is a file. Name the folder that holds it.")
+    if not isinstance(source, str) or not re.fullmatch(r"\w[\w.-]*(/[\w.-]+)?", source):
+        raise Refused(f"There is no folder {path}.")
+    client = extra("huggingface_hub")
+    errors = extra("huggingface_hub.errors")
+    try:
+        with extra("huggingface_hub.utils").disable_progress_bars():
+            found = client.snapshot_download(
+                source, revision=revision, allow_patterns=list(patterns), ignore_patterns="*/*"
+            )
+    except errors.HFValidationError:
+        raise Refused(f"There is no folder {path}, and it is not a model's name.") from None
+    except (errors.RepositoryNotFoundError, errors.RevisionNotFoundError):
+        raise Refused(
+            f"{source} is not a folder, and the Hugging Face hub gives us no such model or "
+            "revision. Check the name. A gated or private model needs hf auth login."
+        ) from None
+    except OSError as error:
+        reason = str(error).strip().partition("\n")[0]
+        raise Unavailable(f"{source} is not a folder, and can't be downloaded: {reason}") from None
+    return Path(found)
+
+
+def read_json(path: Path) -> Table:
+    """The JSON object in a file."""
+    with opened(path) as file:
+        raw = file.read(MAX_JSON_BYTES + 1)
+    if len(raw) > MAX_JSON_BYTES:
+        raise Refused(f"{path} is over the limit of {MAX_JSON_BYTES >> 20} MiB.")
+    try:
+        return msgspec.json.decode(raw.decode("utf-8-sig"), type=dict[str, Any])
+    except UnicodeDecodeError:
+        raise Refused(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
+    except (msgspec.MsgspecError, RecursionError) as error:
+        raise Refused(f"{path} is not a JSON object: {error}.") from None
+
+
+def extra(module: str) -> Any:
+    """A module that the `hf` extra installs."""
+    try:
+        return importlib.import_module(module)
+    except ImportError:
+        raise Refused(f"This needs {module}. Run: pip install 'samebits[hf]'") from None

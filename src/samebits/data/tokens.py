@@ -1,0 +1,208 @@
+"""Datasets for language models: rows of `seq` inputs, each with the next token as its target."""
+
+import math
+from bisect import bisect_right
+from collections.abc import Sequence
+from itertools import accumulate
+from typing import Any
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from samebits import nn
+from samebits.arithmetic import random
+from samebits.data.chunks import CheckedFiles, Memo, digest
+from samebits.data.dataset import Batch, Dataset, Indices
+from samebits.data.formats import ArrayFile, Paths, find, open_tokens
+from samebits.errors import Refused
+
+
+def token_fields(seq: int) -> dict[str, nn.Field]:
+    """The fields of every language-model dataset."""
+    if seq < 1:
+        raise Refused(f"seq is {seq}, but a row needs at least one token.")
+    tokens = nn.Field((seq,), "int32")
+    return {"inputs": tokens, "targets": tokens, "mask": nn.Field((seq,), "bool")}
+
+
+class Tokens(Dataset):
+    """Token files: flat ones read as one stream, or tables with `seq + 1` tokens a row.
+
+    `mask` names one file for each token file, of the same shape: 1 where the token is a target,
+    and 0 where it is not. `dtype` is the token type of files that have no header.
+    """
+
+    def __init__(
+        self,
+        files: Paths,
+        *,
+        seq: int,
+        vocab: int,
+        dtype: str | None = None,
+        mask: Paths | None = None,
+    ) -> None:
+        self.fields = token_fields(seq)
+        self._seq = seq
+        arrays = [open_tokens(path, dtype) for path in find(files)]
+        self._tokens = _Stream(arrays, vocab, "token")
+        self._mask = None if mask is None else _Stream(_masks(mask, arrays), 2, "mask value")
+        self._stride = _stride(arrays, seq)
+        self._rows = _count_rows(self._tokens.length, seq, self._stride, arrays[0].extent.path)
+
+    def __len__(self) -> int:
+        return self._rows
+
+    def read(self, indices: Indices) -> Batch:
+        starts, width = indices * self._stride, self._seq + 1
+        mask = self._mask.rows(starts, width) if self._mask else None
+        return _shifted(self._tokens.rows(starts, width), mask)
+
+    def seal(self, memo: Memo | None = None) -> str:
+        streams = [stream.seal(memo) for stream in (self._tokens, self._mask) if stream]
+        return digest("tokens", self._seq, self._stride, *streams)
+
+
+class Text(Dataset):
+    """Text held in memory, with one token for each byte of its UTF-8."""
+
+    def __init__(self, text: bytes, name: str, *, seq: int, vocab: int) -> None:
+        self.fields = token_fields(seq)
+        self._seq = seq
+        self._tokens = np.frombuffer(text, np.uint8)
+        self._rows = _count_rows(len(text), seq, seq, name)
+        _check_range(self._tokens, vocab, "token", name, 0)
+
+    def __len__(self) -> int:
+        return self._rows
+
+    def read(self, indices: Indices) -> Batch:
+        return _shifted(self._tokens[indices[:, None] * self._seq + np.arange(self._seq + 1)])
+
+    def seal(self, memo: Memo | None = None) -> str:
+        return digest("text", self._seq, blake3(self._tokens.data).hexdigest())
+
+
+class Zipf(Dataset):
+    """Independent random tokens. Token k comes with a weight of 1 / (k + 1), as words do."""
+
+    def __init__(self, *, seq: int, vocab: int, seed: int = 0) -> None:
+        self.fields = token_fields(seq)
+        self._seq = seq
+        self._seed = seed
+        self._bounds = np.cumsum((1 << 40) // np.arange(1, vocab + 1)).astype(np.uint64)
+
+    def __len__(self) -> int:
+        return 1 << 30
+
+    def read(self, indices: Indices) -> Batch:
+        width = self._seq + 1
+        words = [random.words(self._seed, "zipf", 0, i * width, width) for i in indices.tolist()]
+        return _shifted(np.searchsorted(self._bounds, np.array(words) % self._bounds[-1], "right"))
+
+    def seal(self, memo: Memo | None = None) -> str:
+        return digest("zipf", self._seq, len(self._bounds), self._seed)
+
+
+class _Stream:
+    """The values of several files, end to end. Each is at least 0 and under `limit`."""
+
+    def __init__(self, arrays: Sequence[ArrayFile], limit: int, what: str) -> None:
+        for array in arrays:
+            if array.dtype.kind not in "biu":
+                raise Refused(f"{array.extent.path} holds {array.dtype.name}, not integers.")
+        self._arrays = arrays
+        self._limit = limit
+        self._what = what
+        self._files = CheckedFiles([array.extent for array in arrays])
+        self._starts = [0, *accumulate(math.prod(array.shape) for array in arrays)]
+        self.length = self._starts[-1]
+
+    def seal(self, memo: Memo | None) -> str:
+        def inspect(index: int, offset: int, data: memoryview) -> None:
+            self._decode(index, offset, data)
+
+        content = self._files.seal(memo, inspect)
+        return digest(*(array.dtype.str for array in self._arrays), content)
+
+    def rows(self, starts: Indices, width: int) -> NDArray[np.int32]:
+        rows = np.empty((len(starts), width), np.int32)
+        for row, start in zip(rows, starts.tolist(), strict=True):
+            done = 0
+            while done < width:
+                index = bisect_right(self._starts, start + done) - 1
+                count = min(width - done, self._starts[index + 1] - start - done)
+                size = self._arrays[index].dtype.itemsize
+                offset = (start + done - self._starts[index]) * size
+                data = self._files.read(index, offset, offset + count * size)
+                row[done : done + count] = self._decode(index, offset, data)
+                done += count
+        return rows
+
+    def _decode(self, index: int, offset: int, data: memoryview) -> NDArray[Any]:
+        array = self._arrays[index]
+        values = np.frombuffer(data, np.uint8 if array.dtype.kind == "b" else array.dtype)
+        _check_range(values, self._limit, self._what, array.extent.path, offset // values.itemsize)
+        return values
+
+
+def _check_range(values: NDArray[Any], limit: int, what: str, where: object, first: int) -> None:
+    if int(values.max()) >= limit or (values.dtype.kind == "i" and values.min() < 0):
+        at = int(np.argmax((values >= limit) | (values < 0)))
+        rule = (
+            f"outside the model's vocabulary of {limit}. Check the tokenizer and model.vocab"
+            if what == "token"
+            else "which is neither 0 nor 1"
+        )
+        raise Refused(f"{where} has the {what} {values[at]} at offset {first + at}, {rule}.")
+
+
+def _masks(patterns: Paths, arrays: Sequence[ArrayFile]) -> list[ArrayFile]:
+    masks = [open_tokens(path, "uint8") for path in find(patterns)]
+    if len(masks) != len(arrays):
+        raise Refused(f"There are {len(arrays)} token files but {len(masks)} mask files.")
+    for mask, array in zip(masks, arrays, strict=True):
+        if mask.extent.path == array.extent.path:
+            raise Refused(f"{mask.extent.path} is named as both tokens and mask.")
+        if mask.shape != array.shape:
+            raise Refused(
+                f"The mask {mask.extent.path} has the shape {mask.shape}, but its tokens in "
+                f"{array.extent.path} have {array.shape}."
+            )
+    return masks
+
+
+def _stride(arrays: Sequence[ArrayFile], seq: int) -> int:
+    """Tokens from one row's start to the next. In a stream, a row's last target starts the next."""
+    first = arrays[0]
+    for array in arrays:
+        if array.shape[1:] != first.shape[1:]:
+            raise Refused(
+                f"{first.extent.path} has the shape {first.shape} and {array.extent.path} has "
+                f"{array.shape}. Files must all be flat, or all have rows of one length."
+            )
+    if len(first.shape) == 1:
+        return seq
+    if first.shape[1:] != (seq + 1,):
+        raise Refused(
+            f"{first.extent.path} has the shape {first.shape}, but seq = {seq} needs rows of "
+            f"{seq + 1} tokens. Set seq to {first.shape[-1] - 1}, or flatten the array."
+        )
+    return seq + 1
+
+
+def _count_rows(tokens: int, seq: int, stride: int, where: object) -> int:
+    if tokens <= seq:
+        raise Refused(
+            f"The data ({where}) has {tokens} tokens, but one row of seq = {seq} needs {seq + 1}."
+        )
+    return (tokens - seq - 1) // stride + 1
+
+
+def _shifted(rows: NDArray[Any], mask: NDArray[Any] | None = None) -> Batch:
+    targets = rows[:, 1:].astype(np.int32)
+    return {
+        "inputs": rows[:, :-1].astype(np.int32),
+        "targets": targets,
+        "mask": np.ones(targets.shape, np.bool_) if mask is None else mask[:, 1:].astype(np.bool_),
+    }

@@ -1,0 +1,6 @@
+"""Llama and GPT-2, and their published weights."""
+
+from samebits.models.table import LanguageModel, from_table, pretrained, resolve, to_table
+from samebits.models.weights import Weights
+
+__all__ = ["LanguageModel", "Weights", "from_table", "pretrained", "resolve", "to_table"]

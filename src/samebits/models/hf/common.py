@@ -1,0 +1,74 @@
+"""What the maps of all model families share."""
+
+from collections.abc import Collection
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from samebits.config import Table
+from samebits.errors import Refused
+
+# Keys that say how to tokenize, generate or label, and change nothing that a model computes.
+CARRIED = ("bos_token_id", "eos_token_id", "pad_token_id", "max_position_embeddings")
+_INERT = (
+    *CARRIED,
+    *("architectures", "dtype", "torch_dtype", "transformers_version", "transformers.js_config"),
+    *("use_cache", "gradient_checkpointing", "return_dict", "torchscript", "use_bfloat16"),
+    *("output_attentions", "output_hidden_states", "output_past", "chunk_size_feed_forward"),
+    *("id2label", "label2id", "num_labels", "problem_type", "finetuning_task"),
+    *("task_specific_params", "tokenizer_class", "unk_token_id", "sep_token_id"),
+    *("do_sample", "max_length", "temperature", "top_k", "top_p", "unsloth_version"),
+)
+
+
+class Place(NamedTuple):
+    """Where one of our parameters lies in a published tensor."""
+
+    tensor: str
+    transposed: bool = False
+    part: int = 0  # of the tensor's last axis, which is cut into `parts`
+    parts: int = 1
+
+
+class Settings:
+    """The keys of a `config.json`. Each must be taken by name, or `finish` refuses it."""
+
+    def __init__(self, keys: Table, path: Path, ignore: Collection[str] = ()) -> None:
+        self._keys = {
+            key: value
+            for key, value in keys.items()
+            if not (key in _INERT or key in ignore or key.startswith("_"))
+        }
+        self._path = path
+
+    def take(self, key: str, default: Any = ...) -> Any:
+        value = self._keys.pop(key, None)
+        if value is None and default is ...:
+            raise Refused(f"{self._path} has no {key}.")
+        return default if value is None else value
+
+    def only(self, key: str, *supported: Any) -> Any:
+        """The value of `key`, which must be one of `supported`. The first is its default."""
+        value = self.take(key, supported[0])
+        if value not in supported:
+            raise self.refusal(key, value, f"Supported: {', '.join(map(repr, supported))}.")
+        return value
+
+    def skip(self, *keys: str) -> None:
+        for key in keys:
+            self._keys.pop(key, None)
+
+    def within(self, key: str) -> "Settings":
+        """The settings in a nested table."""
+        table = self.take(key, {})
+        if not isinstance(table, dict):
+            raise self.refusal(key, table, "It must be a table.")
+        return Settings(table, self._path)
+
+    def finish(self) -> None:
+        for key, value in self._keys.items():
+            if value is not None:
+                advice = f'If it changes nothing, set model.ignore = ["{key}"].'
+                raise self.refusal(key, value, advice)
+
+    def refusal(self, key: str, value: object, advice: str) -> Refused:
+        return Refused(f"{self._path} sets {key} = {value!r}, which is not supported. {advice}")

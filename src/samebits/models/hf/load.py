@@ -1,0 +1,140 @@
+"""Reads a model's settings and weights from a Hugging Face folder."""
+
+import math
+import os
+from collections.abc import Collection, Mapping, Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits.config import Table
+from samebits.data import Memo, hub
+from samebits.data.chunks import CheckedFiles, digest
+from samebits.errors import Refused
+from samebits.models.gpt2 import GPT2
+from samebits.models.hf import gpt2, llama
+from samebits.models.hf.common import Place, Settings
+from samebits.models.hf.tensors import TYPES, Entry, read_header, widened
+from samebits.models.llama import Llama
+
+WEIGHTS = "model.safetensors"
+INDEX = "model.safetensors.index.json"
+
+
+class Folder:
+    """A published model. Its weights are downloaded only once its settings have been accepted."""
+
+    def __init__(self, source: str | os.PathLike[str], revision: str | None = None) -> None:
+        self._source, self._revision = source, revision
+        self._config = hub.fetch(source, ["config.json"], revision) / "config.json"
+
+    def table(self, ignore: Collection[str] = ()) -> Table:
+        """Our `[model]` table for it."""
+        settings = Settings(hub.read_json(self._config), self._config, ignore)
+        model_type = settings.take("model_type")
+        if model_type not in ("llama", "qwen2", "gpt2"):
+            raise settings.refusal("model_type", model_type, "Supported: llama, qwen2, gpt2.")
+        table = (gpt2 if model_type == "gpt2" else llama).read(settings, model_type)
+        settings.finish()
+        return table
+
+    def weights(self, model: Llama | GPT2) -> "Published":
+        wanted = ["model*.safetensors", INDEX, *hub.TOKENIZER_FILES]
+        folder = hub.fetch(self._source, wanted, self._revision)
+        return Published(_weight_files(folder), model)
+
+
+class Published:
+    """A model's weights in safetensors files. Only the rows that are asked for are read."""
+
+    def __init__(self, paths: Sequence[Path], model: Llama | GPT2) -> None:
+        family = gpt2 if isinstance(model, GPT2) else llama
+        headers = [read_header(path) for path in paths]
+        self._files = CheckedFiles([extent for extent, _ in headers])
+        self._tensors: dict[str, tuple[int, Entry]] = {}
+        for index, (_, entries) in enumerate(headers):
+            for name, entry in entries.items():
+                # A model that was saved without its output layer has no prefix on its names.
+                prefix = "" if name.startswith((family.PREFIX, "lm_head.")) else family.PREFIX
+                if not name.endswith(family.DERIVED):
+                    self._tensors[prefix + name] = index, entry
+        shapes = {name: tuple(parameter.shape) for name, parameter in model.named_parameters()}
+        self._places = {name: family.place(name) for name in shapes}
+        self._check(shapes, paths[0].parent)
+        self._last: tuple[str, NDArray[Any]] | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_last": None}
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._places
+
+    def seal(self, memo: Memo | None = None) -> str:
+        return digest("safetensors", self._files.seal(memo))
+
+    @cached_property
+    def fingerprint(self) -> str:
+        return self.seal()
+
+    def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
+        place = self._places[name]
+        if not place.transposed:
+            return widened(self._rows(place.tensor, start, stop))
+        # Our rows are its columns, which touch every chunk. Check those once, not once a block.
+        if self._last is None or self._last[0] != place.tensor:
+            self._last = place.tensor, self._rows(place.tensor, 0, None)
+        whole = self._last[1]
+        first = whole.shape[-1] // place.parts * place.part
+        return widened(whole[..., first + start : first + stop].T)
+
+    def _rows(self, tensor: str, start: int, stop: int | None) -> NDArray[Any]:
+        index, entry = self._tensors[tensor]
+        stop = entry.shape[0] if stop is None else stop
+        dtype, first = TYPES[entry.dtype], entry.data_offsets[0]
+        row = math.prod(entry.shape[1:]) * dtype.itemsize
+        data = self._files.read(index, first + start * row, first + stop * row)
+        return np.frombuffer(data, dtype).reshape(stop - start, *entry.shape[1:])
+
+    def _check(self, shapes: Mapping[str, tuple[int, ...]], folder: Path) -> None:
+        for name, place in self._places.items():
+            if place.tensor not in self._tensors:
+                raise Refused(f"The weights in {folder} have no {place.tensor}.")
+            entry = self._tensors[place.tensor][1]
+            if entry.dtype not in TYPES:
+                raise Refused(
+                    f"{place.tensor} in {folder} is {entry.dtype}. Supported: {', '.join(TYPES)}."
+                )
+            if entry.shape != (expected := published_shape(place, shapes[name])):
+                raise Refused(
+                    f"{place.tensor} in {folder} has the shape {entry.shape}, but the model's "
+                    f"settings need {expected}."
+                )
+        unused = self._tensors.keys() - {place.tensor for place in self._places.values()}
+        # A tied model may have been saved with a second copy of its embedding.
+        if unused := unused - {"lm_head.weight"}:
+            raise Refused(
+                f"The weights in {folder} have {min(unused)}, which the model has no place for."
+            )
+
+
+def published_shape(place: Place, shape: tuple[int, ...]) -> tuple[int, ...]:
+    """The shape of the tensor that holds a parameter of `shape`."""
+    return (*shape[:0:-1], shape[0] * place.parts) if place.transposed else shape
+
+
+def _weight_files(folder: Path) -> list[Path]:
+    if (folder / WEIGHTS).exists():
+        return [folder / WEIGHTS]
+    if not (folder / INDEX).exists():
+        raise Refused(
+            f"{folder} has no {WEIGHTS}. Pickled weights (pytorch_model.bin) are never read: "
+            "load them in transformers and save them again with save_pretrained."
+        )
+    files = hub.read_json(folder / INDEX).get("weight_map")
+    names = files.values() if isinstance(files, dict) else ()
+    if not names or not all(isinstance(name, str) and Path(name).name == name for name in names):
+        raise Refused(f"{folder / INDEX} has no weight_map that names files beside it.")
+    return [folder / name for name in sorted(set(names))]

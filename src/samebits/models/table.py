@@ -1,0 +1,76 @@
+"""The `[model]` table of a config."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from samebits import nn
+from samebits.config import Table, convert
+from samebits.errors import Refused
+from samebits.models.gpt2 import GPT2, GPT2Config
+from samebits.models.llama import Llama, LlamaConfig
+from samebits.models.weights import Weights
+
+LanguageModel = Llama | GPT2
+
+
+def from_table(table: Table, base: Path) -> tuple[LanguageModel, Weights | None]:
+    """The model, and the weights that it starts from if it is pretrained."""
+    keys = resolve(table, base)
+    if "pretrained" in keys:
+        return pretrained(keys.pop("pretrained"), **keys)
+    return _build(keys), None
+
+
+def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[LanguageModel, Weights]:
+    """A Llama, Qwen2 or GPT-2 model and its weights, from a Hugging Face name or folder.
+
+    `keys` replace settings of the model, such as `dropout`. Two are special: `revision` picks a
+    commit on the hub, and `ignore` lists keys of `config.json` that are known not to matter.
+    """
+    from samebits.models.hf import load
+
+    revision, ignore = keys.pop("revision", None), keys.pop("ignore", ())
+    if not isinstance(revision, str | None):
+        raise Refused(f"model.revision must be a string, not {revision!r}.")
+    if not isinstance(ignore, list | tuple):
+        raise Refused(f"model.ignore must be a list of keys, not {ignore!r}.")
+    folder = load.Folder(source, revision)
+    table = folder.table(ignore)
+    if keys.get("kind", table["kind"]) != table["kind"]:
+        raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")
+    model = _build(table | keys)
+    return model, folder.weights(model)
+
+
+def to_table(model: nn.Module) -> Table | None:
+    """The table that builds `model` again, or None if it is not exactly a built-in model."""
+    if not isinstance(model, LanguageModel) or type(model) not in (Llama, GPT2):
+        return None
+    kind = "llama" if isinstance(model, Llama) else "gpt2"
+    return {"kind": kind, **msgspec.to_builtins(model.config)}
+
+
+def resolve(table: Table, base: Path) -> Table:
+    """`table` with an absolute path for `pretrained`, if that names a folder."""
+    source = table.get("pretrained")
+    if source is None:
+        return dict(table)
+    if not isinstance(source, str):
+        raise Refused(f"model.pretrained must be a name or a folder, not {source!r}.")
+    local = base / os.path.expanduser(source)
+    is_path = local.exists() or source.startswith((".", "~"))
+    return table | {"pretrained": str(local.absolute()) if is_path else source}
+
+
+def _build(table: Table) -> LanguageModel:
+    keys = dict(table)
+    kind = keys.pop("kind", None)
+    if kind == "llama":
+        return Llama(convert(keys, LlamaConfig, "model"))
+    if kind == "gpt2":
+        return GPT2(convert(keys, GPT2Config, "model"))
+    given = "The config needs model.kind" if kind is None else f"model.kind can't be {kind!r}"
+    raise Refused(f'{given}. Set it to "llama" or "gpt2", or set model.pretrained.')

@@ -1,0 +1,23 @@
+"""Weights that a run starts from."""
+
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits.data import Memo
+
+
+class Weights(Protocol):
+    """Values for some or all of a model's parameters. The rest start from their initializers."""
+
+    @property
+    def fingerprint(self) -> str: ...
+
+    def seal(self, memo: Memo | None = None) -> str:
+        """Fixes the content and returns its fingerprint, as for a dataset."""
+
+    def __contains__(self, name: str) -> bool: ...
+
+    def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
+        """Rows of a parameter as it is stored: split axis first, and no padding."""
