@@ -1,0 +1,1 @@
+"""Bytes between processes: shared memory inside a host, and checked TCP frames between hosts."""

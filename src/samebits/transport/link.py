@@ -1,0 +1,294 @@
+"""One connection that carries frames without blocking, and the listener that accepts them."""
+
+import errno
+import itertools
+import os
+import select
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Protocol
+
+from samebits.transport import frames
+from samebits.transport.addresses import Address
+from samebits.transport.frames import BadFrame, Header, Reader, Tag
+from samebits.transport.loop import Callback, Loop
+
+MAX_STRANGERS = 512
+REDIAL_SECONDS = 0.05
+_MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
+_READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
+
+
+class Receiver(Protocol):
+    """What a link tells its owner, always in the loop's thread."""
+
+    limit: int
+
+    def frame(self, link: "Link", header: Header) -> tuple[list[memoryview], Callback]:
+        """Where the frame's bytes go, and what to call once they have passed the checksum."""
+
+    def closed(self, link: "Link", reason: str) -> None: ...
+
+
+class Link:
+    """Frames sent before the link is open wait their turn. `send` is for any thread."""
+
+    def __init__(self, loop: Loop, receiver: Receiver, peer: int = 0) -> None:
+        self.peer = peer
+        self.receiver = receiver
+        self._loop = loop
+        self._sock: socket.socket | None = None
+        self._open = self._closed = self._blocked = False
+        self._lock = threading.Lock()
+        self._outgoing: deque[tuple[deque[memoryview], Callback | None]] = deque()
+        self._incoming: deque[memoryview] = deque()
+        self._reader = self._frames()
+        self._redial: Callable[[str], None] | None = None
+
+    def adopt(self, sock: socket.socket) -> None:
+        """Use a private socket, whose other end needs no proof."""
+        self._attach(sock, self._frames())
+
+    def accept(self, sock: socket.socket, key: bytes, proved: Callback) -> None:
+        def conversation() -> Reader[None]:
+            self.peer = yield from frames.answer(key, self._say)
+            proved()
+            yield from self._frames()
+
+        self._attach(sock, conversation())
+
+    def dial(self, address: Address, key: bytes, number: int, timeout: float) -> None:
+        """Connect. A listener that hangs up may be a generation behind, so it is tried again."""
+        deadline: float | None = None
+
+        def conversation() -> Reader[None]:
+            yield from frames.greet(key, number, self._say)
+            self._redial = None
+            yield from self._frames()
+
+        def connected(sock: socket.socket) -> None:
+            if self._sock is not sock:
+                return
+            problem = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            if problem:
+                return self._fail(f"can't connect to {address}: {os.strerror(problem)}")
+            self._redial = redial
+            self._loop.unwatch(sock)
+            return self._attach(sock, conversation())
+
+        def connect() -> None:
+            if self._closed:
+                return
+            self._sock = sock = socket.socket(address.family)
+            _tune(sock, timeout)
+            self._loop.watch(sock, lambda _: connected(sock))
+            self._loop.want_writes(sock, True)
+            if (problem := sock.connect_ex(address)) not in (0, errno.EINPROGRESS):
+                self._fail(f"can't connect to {address}: {os.strerror(problem)}")
+
+        def redial(reason: str) -> None:
+            nonlocal deadline
+            deadline = deadline or time.monotonic() + timeout
+            if time.monotonic() > deadline:
+                self._fail(f"{address} did not accept the run's secret: {reason}")
+            else:
+                self._loop.later(REDIAL_SECONDS, connect)
+
+        self._loop.soon(connect)
+
+    def send(self, tag: Tag, parts: list[memoryview], sent: Callback | None = None) -> None:
+        """Queue a frame. `sent` runs once the kernel has it all, and `parts` are free again."""
+        frame = deque([memoryview(frames.pack_header(tag, parts)), *parts])
+        with self._lock:
+            if not self._closed:
+                self._outgoing.append((frame, sent))
+                if self._open and not self._blocked:
+                    self._write()
+
+    @property
+    def idle(self) -> bool:
+        """Nothing is left to send."""
+        return not self._outgoing
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            self._outgoing.clear()
+            self._hang_up()
+
+    def _hang_up(self) -> None:
+        if self._sock:
+            self._loop.unwatch(self._sock)
+            self._sock.close()
+        self._sock = None
+        self._incoming.clear()
+
+    def _fail(self, reason: str) -> None:
+        redial, self._redial = self._redial, None
+        if redial:
+            self._hang_up()
+            redial(reason)
+        elif not self._closed:
+            self.close()
+            self.receiver.closed(self, reason)
+
+    def _attach(self, sock: socket.socket, reader: Reader[None]) -> None:
+        self._sock, self._reader = sock, reader
+        self._loop.watch(sock, self._ready)
+        self._incoming.extend(next(reader))
+
+    def _say(self, proof: bytes) -> None:
+        """A part of the proof always fits an empty socket. The reader meets any failure."""
+        if self._sock:
+            with suppress(OSError):
+                self._sock.send(proof, socket.MSG_NOSIGNAL)
+
+    def _frames(self) -> Reader[None]:
+        with self._lock:
+            self._open = True
+            self._write()
+        while True:
+            raw = yield from frames.read(frames.HEADER_BYTES)
+            header = frames.unpack_header(raw, self.receiver.limit)
+            parts, arrived = self.receiver.frame(self, header)
+            if header.size:
+                yield parts
+            if frames.checksum(parts) != header.checksum:
+                raise BadFrame(f"a frame of step {header.tag.step} failed its checksum")
+            arrived()
+
+    def _ready(self, events: int) -> None:
+        if events & select.EPOLLOUT:
+            with self._lock:
+                self._write()
+        if events & ~select.EPOLLOUT:
+            self._read()
+
+    def _read(self) -> None:
+        for _ in range(_READS_IN_A_ROW):
+            if self._sock is None:
+                return
+            try:
+                count = self._sock.recvmsg_into(itertools.islice(self._incoming, _MAX_BUFFERS))[0]
+            except BlockingIOError:
+                return
+            except OSError as error:
+                self._fail(str(error.strerror))
+                return
+            if not count:
+                self._fail("the connection was closed")
+                return
+            _advance(self._incoming, count)
+            if self._incoming:
+                return
+            try:
+                self._incoming.extend(next(self._reader))
+            except BadFrame as error:
+                self._fail(str(error))
+
+    def _write(self) -> None:
+        """Send what the kernel will take. The caller holds the lock."""
+        if self._sock is None:
+            return
+        # After a failed write the reader drains what has come, and then meets the same failure.
+        with suppress(OSError):
+            while self._outgoing:
+                frame, sent = self._outgoing[0]
+                parts = itertools.islice(frame, _MAX_BUFFERS)
+                _advance(frame, self._sock.sendmsg(parts, (), socket.MSG_NOSIGNAL))
+                if not frame:
+                    self._outgoing.popleft()
+                    if sent:
+                        sent()
+        if self._blocked != bool(self._outgoing):
+            self._blocked = not self._blocked
+            self._loop.want_writes(self._sock, self._blocked)
+
+
+class Listener:
+    """Accepts connections, and hands over those that prove the secret.
+
+    The others cost a socket each, for a bounded time, and the oldest makes room for the newest.
+    """
+
+    limit = 0
+
+    def __init__(
+        self,
+        loop: Loop,
+        sock: socket.socket,
+        key: bytes,
+        timeout: float,
+        welcome: Callable[[Link], Receiver],
+    ) -> None:
+        self._loop, self._sock, self._key = loop, sock, key
+        self._timeout, self._welcome = timeout, welcome
+        self._strangers: dict[Link, float] = {}
+        self._sweeping = False
+        loop.watch(sock, self._accept)
+
+    def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
+        raise BadFrame("a frame came before the proof")
+
+    def closed(self, link: Link, reason: str) -> None:
+        self._strangers.pop(link, None)
+
+    def _accept(self, _: int) -> None:
+        try:
+            sock = self._sock.accept()[0]
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE) and self._strangers:
+                self._evict()
+            return
+        if len(self._strangers) >= MAX_STRANGERS:
+            self._evict()
+        _tune(sock, self._timeout)
+        link = Link(self._loop, self)
+
+        def proved() -> None:
+            del self._strangers[link]
+            link.receiver = self._welcome(link)
+
+        self._strangers[link] = time.monotonic() + self._timeout
+        link.accept(sock, self._key, proved)
+        if not self._sweeping:
+            self._sweep()
+
+    def _evict(self) -> None:
+        oldest = next(iter(self._strangers))
+        del self._strangers[oldest]
+        oldest.close()
+
+    def _sweep(self) -> None:
+        while self._strangers and next(iter(self._strangers.values())) < time.monotonic():
+            self._evict()
+        self._sweeping = bool(self._strangers)
+        if self._sweeping:
+            self._loop.later(self._timeout, self._sweep)
+
+
+def views(buffers: Sequence[object]) -> list[memoryview]:
+    """The bytes of contiguous buffers, without a copy."""
+    whole = (memoryview(buffer) for buffer in buffers)  # type: ignore[arg-type]
+    return [view.cast("B") for view in whole if view.nbytes]
+
+
+def _advance(parts: deque[memoryview], count: int) -> None:
+    while parts and count >= len(parts[0]):
+        count -= len(parts.popleft())
+    if count:
+        parts[0] = parts[0][count:]
+
+
+def _tune(sock: socket.socket, timeout: float) -> None:
+    """Send at once, and have the kernel notice a silent cut within `timeout`, idle or busy."""
+    probe = min(max(int(timeout / 3), 1), 600)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, probe)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(min(timeout, 1e6) * 1000))

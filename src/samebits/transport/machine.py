@@ -1,0 +1,80 @@
+"""The cores and memory that this process may use, within its container's limits."""
+
+import math
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+CGROUPS = Path("/sys/fs/cgroup")
+
+
+def cores() -> list[int]:
+    """The CPUs that this process may run on, with the threads of one core side by side."""
+
+    def place(cpu: int) -> tuple[list[int], int]:
+        folder = Path(f"/sys/devices/system/cpu/cpu{cpu}/topology")
+        return _numbers(folder / "physical_package_id") + _numbers(folder / "core_id"), cpu
+
+    return sorted(os.sched_getaffinity(0), key=place)
+
+
+def core_count() -> int:
+    """How many CPUs can be busy at once. A container's quota may allow fewer than it shows."""
+    counts = [len(os.sched_getaffinity(0))]
+    for group in _groups("cpu"):
+        match _numbers(group / "cpu.max", group / "cpu.cfs_quota_us", group / "cpu.cfs_period_us"):
+            case [quota, period]:
+                counts.append(math.ceil(quota / period))
+    return min(counts)
+
+
+def pin(weights: Sequence[int], index: int) -> None:
+    """Keep this process on its share of the CPUs, if there are at least `sum(weights)` of them.
+
+    The shares always cover every CPU. So jobs that know nothing of each other spread evenly, where
+    giving each rank the next free CPU would pile them all on the first ones.
+    """
+    cpus, total, before = cores(), sum(weights), sum(weights[:index])
+    if total <= len(cpus):
+        share = cpus[before * len(cpus) // total : (before + weights[index]) * len(cpus) // total]
+        os.sched_setaffinity(0, share)
+
+
+def available_memory() -> int:
+    """Bytes that can be used without swapping, or being killed by a container's limit."""
+    limits = [_table(Path("/proc/meminfo"))["MemAvailable:"] * 1024]
+    for group in _groups("memory"):
+        limit = _numbers(group / "memory.max", group / "memory.limit_in_bytes")
+        used = _numbers(group / "memory.current", group / "memory.usage_in_bytes")
+        if limit and used:
+            stat = _table(group / "memory.stat")
+            cache = (
+                stat.get(f"total_{k}", stat.get(k, 0)) for k in ("active_file", "inactive_file")
+            )
+            limits.append(limit[0] - used[0] + sum(cache))
+    return max(min(limits), 0)
+
+
+def _groups(controller: str) -> Iterator[Path]:
+    """The folders of this process's control group and of those above it, in either version."""
+    for line in _text(Path("/proc/self/cgroup")).splitlines():
+        _, controllers, path = line.split(":", 2)
+        if not controllers or controller in controllers.split(","):
+            own = Path(path.lstrip("/"))
+            yield from (CGROUPS / controllers / folder for folder in [own, *own.parents])
+
+
+def _numbers(*paths: Path) -> list[int]:
+    """The counts in these files. "max" and -1, which mean no limit, are left out."""
+    return [int(word) for path in paths for word in _text(path).split() if word.isdigit()]
+
+
+def _table(path: Path) -> dict[str, int]:
+    return {row[0]: int(row[1]) for row in map(str.split, _text(path).splitlines())}
+
+
+def _text(path: Path) -> str:
+    try:
+        return path.read_text()
+    except OSError:
+        return ""

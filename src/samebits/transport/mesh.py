@@ -1,0 +1,211 @@
+"""Tagged, asynchronous sends and receives between the ranks of one generation."""
+
+import os
+import socket
+import threading
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+from xxhash import xxh3_64_intdigest
+
+from samebits.errors import Unavailable
+from samebits.transport.addresses import Address
+from samebits.transport.frames import BadFrame, Header, Tag, derive_key
+from samebits.transport.link import Link, Listener, views
+from samebits.transport.loop import Callback, Loop
+
+
+Item = TypeVar("Item")
+
+
+class PeerLost(Unavailable):
+    def __init__(self, rank: int, reason: str) -> None:
+        super().__init__(rank, reason)
+        self.rank, self.reason = rank, reason
+
+    def __str__(self) -> str:
+        return f"Lost rank {self.rank}: {self.reason}."
+
+
+class Transfer:
+    """One send or receive. Its buffers belong to the mesh until it is done."""
+
+    __slots__ = ("_failure", "_gate", "data", "done", "parts", "then")
+
+    def __init__(self, parts: list[memoryview] | None, then: Callback | None = None) -> None:
+        self.parts, self.then = parts, then
+        self.data = bytearray()
+        self.done = False
+        self._failure: BaseException | None = None
+        self._gate = threading.Lock()
+        self._gate.acquire()
+
+    def wait(self) -> bytearray:
+        """Wait for the end. A receive that was given no buffers gives its bytes."""
+        if not self.done:
+            with self._gate:
+                if self._failure:
+                    raise self._failure
+        return self.data
+
+    def finish(self, failure: BaseException | None = None) -> None:
+        self._failure, self.done, self.parts = failure, failure is None, None
+        self._gate.release()
+
+
+class Mesh:
+    """A rank's connections, made when first needed and served by the thread that runs `loop`.
+
+    A receive takes the oldest frame with its peer, step and operation. A frame that comes before
+    its receive is kept, at the cost of a copy, so that it never holds up the frames behind it.
+    The first failure ends every transfer: the generation is over.
+    """
+
+    limit = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+
+    def __init__(
+        self,
+        loop: Loop,
+        rank: int,
+        listener: socket.socket,
+        addresses: Sequence[Address],
+        secret: bytes,
+        *,
+        generation: int = 0,
+        timeout: float = 60.0,
+        spin: bool = False,
+        on_failure: Callable[[PeerLost], None] | None = None,
+    ) -> None:
+        self.rank, self.spin = rank, spin
+        self.sent_bytes = self.received_bytes = 0
+        self._loop, self._addresses, self._secret = loop, addresses, secret
+        self._generation, self._timeout, self._on_failure = generation, timeout, on_failure
+        self._lock = threading.Lock()
+        self._links: dict[int, Link] = {}
+        self._posted: dict[tuple[int, Tag], deque[Transfer]] = {}
+        self._early: dict[tuple[int, Tag], deque[bytearray]] = {}
+        self._pending: set[Transfer] = set()
+        self._failure: PeerLost | None = None
+        Listener(loop, listener, self._key(rank), timeout, self._welcome)
+
+    def send(self, peer: int, step: int, op: str, buffers: Sequence[object]) -> Transfer:
+        parts = views(buffers)
+        transfer = Transfer(parts)
+        with self._lock:
+            if not self._admit(transfer):
+                return transfer
+            self.sent_bytes += sum(map(len, parts))
+            if (link := self._links.get(peer)) is None:
+                link = self._links[peer] = Link(self._loop, self, peer)
+                link.dial(self._addresses[peer], self._key(peer), self.rank, self._timeout)
+        link.send(self._tag(step, op), parts, partial(self._finish, transfer))
+        return transfer
+
+    def receive(
+        self,
+        peer: int,
+        step: int,
+        op: str,
+        buffers: Sequence[object] | None = None,
+        then: Callback | None = None,
+    ) -> Transfer:
+        """`then` runs once the bytes are in place: in the loop's thread, unless they came early."""
+        transfer = Transfer(None if buffers is None else views(buffers), then)
+        key = peer, self._tag(step, op)
+        with self._lock:
+            if not self._admit(transfer):
+                return transfer
+            if key not in self._early:
+                self._posted.setdefault(key, deque()).append(transfer)
+                return transfer
+            data = _take(self._early, key)
+        self._deliver(peer, transfer, data)
+        return transfer
+
+    @property
+    def connections(self) -> int:
+        """How many peers this rank has been connected to."""
+        return len(self._links)
+
+    def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
+        if header.tag.generation != self._generation:
+            raise BadFrame(f"it sent a frame of generation {header.tag.generation}")
+        key = link.peer, header.tag
+        with self._lock:
+            self.received_bytes += header.size
+            parts = self._posted[key][0].parts if key in self._posted else None
+            if parts is not None and sum(map(len, parts)) == header.size:
+                return parts, partial(self._finish, _take(self._posted, key))
+        data = bytearray(header.size)
+        return views([data]), partial(self._arrived, key, data)
+
+    def closed(self, link: Link, reason: str) -> None:
+        self._fail(PeerLost(link.peer, reason))
+
+    def _key(self, listener: int) -> bytes:
+        return derive_key(self._secret, f"generation {self._generation} rank {listener}")
+
+    def _tag(self, step: int, op: str) -> Tag:
+        return Tag(self._generation, step, xxh3_64_intdigest(op.encode()))
+
+    def _welcome(self, link: Link) -> "Mesh":
+        # If both ranks dialed at once, each goes on sending on the link that it dialed.
+        with self._lock:
+            self._links.setdefault(link.peer, link)
+        return self
+
+    def _admit(self, transfer: Transfer) -> bool:
+        if self._failure:
+            transfer.finish(self._failure)
+        else:
+            self._pending.add(transfer)
+        return self._failure is None
+
+    def _arrived(self, key: tuple[int, Tag], data: bytearray) -> None:
+        with self._lock:
+            if key not in self._posted:
+                self._early.setdefault(key, deque()).append(data)
+                return
+            transfer = _take(self._posted, key)
+        self._deliver(key[0], transfer, data)
+
+    def _deliver(self, peer: int, transfer: Transfer, data: bytearray) -> None:
+        parts = transfer.parts
+        if parts is None:
+            transfer.data = data
+        elif (wanted := sum(map(len, parts))) != len(data):
+            raise ValueError(
+                f"rank {peer} sent {len(data)} bytes, and rank {self.rank} expected {wanted}"
+            )
+        else:
+            rest = memoryview(data)
+            for part in parts:
+                part[:], rest = rest[: len(part)], rest[len(part) :]
+        self._finish(transfer)
+
+    def _finish(self, transfer: Transfer) -> None:
+        if transfer.then:
+            transfer.then()
+        with self._lock:
+            if transfer in self._pending:
+                self._pending.remove(transfer)
+                transfer.finish()
+
+    def _fail(self, failure: PeerLost) -> None:
+        with self._lock:
+            if self._failure:
+                return
+            self._failure = failure
+            while self._pending:
+                self._pending.pop().finish(failure)
+        if self._on_failure:
+            self._on_failure(failure)
+
+
+def _take(queues: dict[tuple[int, Tag], deque[Item]], key: tuple[int, Tag]) -> Item:
+    item = queues[key].popleft()
+    if not queues[key]:
+        del queues[key]
+    return item

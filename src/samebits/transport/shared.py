@@ -1,0 +1,110 @@
+"""Memory that forked processes share, and the counters that they wait on.
+
+All of it is made before the fork. It has no name and no file, so the size of /dev/shm doesn't
+limit it, and the kernel frees it with the last process, however that ends.
+"""
+
+import math
+import mmap
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from samebits.arithmetic import wait
+from samebits.errors import Refused
+from samebits.transport import machine
+
+SPINS = 20_000  # about 0.4 ms: longer than ranks in step differ by, shorter than a time slice
+_LINE = 16  # words in a cache line
+_WORD = 2**32
+_NO_RESERVE = 0x4000  # MAP_NORESERVE, which the mmap module names only from Python 3.13
+
+
+def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """A page-aligned array of zeros. Only the pages that are touched take memory."""
+    count = shape if isinstance(shape, int) else math.prod(shape)
+    size = max(count * np.dtype(dtype).itemsize, 1)
+    try:
+        memory = mmap.mmap(-1, size, flags=mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE)
+    except (OSError, OverflowError) as error:
+        raise Refused(
+            f"Can't map {size / 2**30:.1f} GiB of shared memory: {error}. "
+            "Raise `ulimit -v`, or use more hosts."
+        ) from None
+    with suppress(OSError):  # a kernel built without huge pages
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(memory, dtype, count).reshape(shape)
+
+
+def require_memory(nbytes: int, what: str) -> None:
+    """Refuse now, where touching the pages later would get a rank killed."""
+    if nbytes > (available := machine.available_memory()):
+        raise Refused(
+            f"{what} needs {nbytes / 2**30:.1f} GiB of memory, and this host has "
+            f"{available / 2**30:.1f} GiB free. Use more hosts, or free some memory."
+        )
+
+
+class Counters:
+    """32-bit counters, from 0. What was written before a change is seen by whoever sees it.
+
+    Each has a cache line, in which a second word counts its sleepers: a change makes a system
+    call only if there are any.
+    """
+
+    def __init__(self, count: int) -> None:
+        self._words = array(count * _LINE, np.uint32)
+
+    def get(self, index: int) -> int:
+        return wait.load(self._words, index * _LINE)
+
+    def set(self, index: int, value: int) -> None:
+        wait.store(self._words, index * _LINE, value % _WORD)
+        self._wake(index * _LINE)
+
+    def add(self, index: int, amount: int = 1) -> int:
+        value = wait.add(self._words, index * _LINE, amount % _WORD)
+        self._wake(index * _LINE)
+        return value
+
+    def wait(self, index: int, at_least: int, spin: bool = False) -> None:
+        """Wait until the counter is `at_least`, or up to 2**31 past it, counting with wrap-around.
+
+        There is no time-out: if the process that should move it dies, this one is killed.
+        """
+        words, at = self._words, index * _LINE
+        value = wait.load(words, at)
+        while (value - at_least) % _WORD >= _WORD // 2:
+            old = value
+            if spin:
+                value = wait.wait(words, at, old, SPINS, 0.0)
+            if value == old:
+                wait.add(words, at + 1, 1)
+                value = wait.wait(words, at, old, 0, 3600.0)
+                wait.add(words, at + 1, _WORD - 1)
+
+    def _wake(self, at: int) -> None:
+        # Adding 0, unlike a load, can't be reordered before the change, and so miss a sleeper.
+        if wait.add(self._words, at + 1, 0):
+            wait.wake(self._words, at)
+
+
+class Barrier:
+    """Holds each of `parties` processes until all have come. Sleepers wake once a round."""
+
+    _ARRIVED, _ROUND = range(2)
+
+    def __init__(self, parties: int) -> None:
+        self._parties = parties
+        self._counters = Counters(2)
+
+    def wait(self, spin: bool = False) -> None:
+        counters = self._counters
+        next_round = counters.get(self._ROUND) + 1
+        if counters.add(self._ARRIVED) == self._parties:
+            counters.set(self._ARRIVED, 0)
+            counters.add(self._ROUND)
+        else:
+            counters.wait(self._ROUND, next_round, spin)
