@@ -126,6 +126,7 @@ class RunState(Struct, frozen=True):
 
     `step` is the last committed step. `position` is the last one that the current generation has
     reached, which is less while it redoes steps. Only a `live` generation can commit.
+    `elections` are the slots of the generation entries, to find them without reading the rest.
     """
 
     entries: Number = 0
@@ -139,6 +140,7 @@ class RunState(Struct, frozen=True):
     checkpoints: tuple[Checkpoint, ...] = ()
     voided: tuple[Checkpoint, ...] = ()
     lost: tuple[Lost, ...] = ()
+    elections: tuple[Number, ...] = ()
 
     @property
     def latest(self) -> Checkpoint | None:
@@ -165,7 +167,7 @@ def fold(state: RunState, entry: Entry) -> RunState:
         case Start(origin=Checkpoint(step=step) as origin):
             return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
         case Generation():
-            return _begin(state, entry)
+            return replace(_begin(state, entry), elections=(*state.elections, state.entries - 1))
         case Steps():
             return _advance(state, entry)
         case Saved():

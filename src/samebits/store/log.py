@@ -115,6 +115,16 @@ class RunLog:
     def spec(self) -> bytes:
         return read_spec(self.store, self.state)
 
+    def checkpoint(self, step: int | None = None) -> Checkpoint:
+        """The kept checkpoint of `step`, or the last one."""
+        found = [c for c in self.state.checkpoints if step in (None, c.step)]
+        if found:
+            return found[-1]
+        if not self.state.checkpoints:
+            raise Refused(f"The run in {self.store.url} has no checkpoint yet.")
+        kept = ", ".join(map(str, sorted({c.step for c in self.state.checkpoints})))
+        raise Refused(f"{self.store.url} has no checkpoint of step {step}. It has steps {kept}.")
+
     def history(self) -> Iterator[Record]:
         """Every entry up to `head`, checked from the first, but for those given up as lost."""
         lost = frozenset(gap.index for gap in self.state.lost)
@@ -130,11 +140,14 @@ class RunLog:
 
     def steps_after(self, step: int) -> dict[int, StepRecord]:
         """The committed steps after `step`, read from the tail."""
+        newest_first = self.records(range(self.state.entries - 1, -1, -1))
+        return logged_steps((record.entry for record in newest_first), step, self.state.step)
+
+    def records(self, slots: Iterable[int]) -> Iterator[Record]:
+        """The entries in some slots, but for lost ones. Seals are checked, the chain is not."""
         lost = {gap.index for gap in self.state.lost}
-        indices = (i for i in range(self.state.entries - 1, -1, -1) if i not in lost)
         with _way_past(self.store):
-            entries = (read_record(self.store, index).entry for index in indices)
-            return logged_steps(entries, step, self.state.step)
+            yield from (read_record(self.store, index) for index in slots if index not in lost)
 
     def _accept(self, record: Record) -> None:
         self.state = follow(self.store, self.state, self.head, record)
@@ -174,6 +187,16 @@ def no_run(store: Store) -> Refused:
     return Refused(f"There is no run in {store.url}. Give the place that you passed to --run.")
 
 
+def survey(store: Store) -> list[Record | Flaw]:
+    """Every entry that has not been given up as lost, or what is wrong with it."""
+    entries = last_index(store) + 1
+    if not entries:
+        raise no_run(store)
+    found = list(scan(store, entries, frozenset()))
+    lost = frozenset(gap.index for gap in last_good_state(found).lost if gap.index < entries - 1)
+    return list(scan(store, entries, lost)) if lost else found
+
+
 def last_good_state(found: Iterable[Record | Flaw]) -> RunState:
     """The state after the last entry that an unbroken chain joins to a stored state."""
     state, joined = RunState(), False
@@ -192,11 +215,8 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
 
     The run goes on from the last state that is certain. Steps after it are done again.
     """
-    entries = last_index(store) + 1
-    if not entries:
-        raise no_run(store)
-    lost = frozenset(gap.index for gap in last_good_state(scan(store, entries, frozenset())).lost)
-    found = list(scan(store, entries, lost))
+    found = survey(store)
+    entries = found[-1].index + 1
     flaws = tuple(flaw for flaw in found if isinstance(flaw, Flaw))
     if not flaws:
         return ()

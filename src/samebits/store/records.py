@@ -3,7 +3,8 @@
 import re
 from collections.abc import Iterator
 
-from msgspec import Struct
+from typing import Annotated
+from msgspec import Meta, Struct
 
 from samebits.errors import Damaged
 from samebits.store.entries import Entry, Illegal, Number, RunState, fold
@@ -23,7 +24,7 @@ class Record(Struct, frozen=True, omit_defaults=True):
 
     index: Number
     previous: str
-    time: float
+    time: Annotated[float, Meta(ge=0, lt=2**37)]
     writer: str
     entry: Entry
     state: RunState | None = None

@@ -1,0 +1,106 @@
+"""The two ways to leave a run's history: rewind it, or fork it into a new run."""
+
+import secrets
+from collections.abc import Iterator
+from os import PathLike
+
+from samebits import config
+from samebits import job as jobs
+from samebits.audit.status import Run
+from samebits.errors import Refused
+from samebits.spec import Spec, differences
+from samebits.state.optimizer import Floats, slots
+from samebits.store import Checkpoint, Parent, Rewound, RunLog, Shard, Store, log, open_store, probe, write_manifest, write_shards
+from samebits.store.contents import Contents
+
+
+def rewind(run: Run, step: int, reason: str = "") -> int:
+    """Voids the steps and checkpoints after `step`. They stay on record, and nothing is deleted.
+
+    Returns the step that training will resume from: that of the last checkpoint left, or 0.
+    """
+    run_log = RunLog.open(run)
+    while True:
+        state = run_log.state
+        if not state.first_step <= step <= state.step:
+            raise Refused(
+                f"Can't rewind to step {step}: the run has steps {state.first_step} to {state.step}."
+            )
+        if state.origin and all(checkpoint.step > step for checkpoint in state.checkpoints):
+            raise Refused(f"This fork has no checkpoint left at or before step {step}.")
+        if run_log.append(Rewound(step, reason)):
+            return run_log.state.latest.step if run_log.state.latest else 0
+        run_log.refresh()
+
+
+def skip_damaged(run: Run) -> list[str]:
+    """Lets a run go on without its damaged log entries. Returns what was wrong with each."""
+    return [flaw.problem for flaw in log.skip_damage(open_store(run))]
+
+
+def fork(
+    parent: Run,
+    job: jobs.Job | str | PathLike[str],
+    run: Run,
+    *,
+    step: int | None = None,
+    overrides: config.Overrides = (),
+) -> tuple[Parent, list[str]]:
+    """Starts `run` from a copy of `parent`'s checkpoint of `step`, or of its last, with a new job.
+
+    Training `job` in `run` then goes on from the next step. Returns the recorded parentage and the
+    fields of the spec that changed.
+    """
+    source = RunLog.open(parent)
+    checkpoint, old = source.checkpoint(step), Spec.decode(source.spec())
+    job, _ = jobs.resolve(job, overrides)
+    new = job.spec
+    if misfit := next(_misfits(old, new), None):
+        raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
+    if new.train.steps <= checkpoint.step:
+        raise Refused(
+            f"train.steps is {new.train.steps}, but the fork's steps go on from "
+            f"{checkpoint.step + 1}. Give the total, such as --set train.steps={2 * checkpoint.step}."
+        )
+    target = RunLog(open_store(run))
+    taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
+    if target.state.entries:
+        raise taken
+    probe(target.store)
+    origin = _copy(Contents(source.store, old, checkpoint), target.store, new.hash)
+    parentage = Parent(source.store.url, source.head, old.hash, checkpoint.step)
+    if not target.start(new.encode(), job.sources, parentage, origin):
+        raise taken
+    return parentage, differences(old, new)
+
+
+def _misfits(old: Spec, new: Spec) -> Iterator[str]:
+    if old.optimizer.kind != new.optimizer.kind:
+        yield f"it has the moments of {old.optimizer.kind}, not of {new.optimizer.kind}"
+    before, after = ([info.name for info in spec.graph.parameters] for spec in (old, new))
+    yield from (f"it has no parameter {name}" for name in after if name not in before)
+    yield from (f"the new model has no parameter {name}" for name in before if name not in after)
+    if before != after:
+        yield "the parameters are in another order"
+    if old.graph.grain != new.graph.grain:
+        yield f"its grain is {old.graph.grain}, not {new.graph.grain} (see train.max_tp)"
+    for a, b in zip(old.graph.parameters, new.graph.parameters, strict=True):
+        if (a.shape, a.rows) != (b.shape, b.rows):
+            yield f"{a.name} has shape {(a.rows, *a.shape[1:])}, not {(b.rows, *b.shape[1:])}"
+        if a.split != b.split:
+            yield f"{a.name} is split in one model only"
+        if slots(old, a) != slots(new, b):
+            yield f"{a.name} is frozen in one model only"
+
+
+def _copy(contents: Contents, store: Store, spec: str) -> Checkpoint:
+    """Copies a checkpoint as generation 0's, checking it on the way."""
+    step, digest = contents.manifest.step, contents.manifest.digest
+    shards: list[Shard] = []
+
+    def write(number: int, arrays: dict[int, Floats]) -> None:
+        blocks = [(id, [array]) for id, array in arrays.items()]
+        shards.extend(write_shards(store, step, 0, number, blocks))
+
+    contents.check(write)
+    return write_manifest(store, spec, step, 0, digest, shards)

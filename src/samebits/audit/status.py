@@ -1,0 +1,91 @@
+"""Where a run stands and what it has committed, from its log alone."""
+
+from os import PathLike
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from samebits.spec import Spec
+from samebits.state.record import StepRecord
+from samebits.store import Generation, Host, Parent, RunLog
+from samebits.store.records import read_record
+
+Run = str | PathLike[str]
+_RATE_STEPS = 20
+
+
+class Period(Struct, frozen=True):
+    """A generation. It began at `time`, after `step`, and had `redone` logged steps to do again."""
+
+    generation: int
+    time: float
+    step: int
+    redone: int
+    cause: str
+    leader: str
+    hosts: tuple[Host, ...]
+    layout: dict[str, Any]
+    versions: dict[str, str]
+
+
+class Status(Struct, frozen=True):
+    """`condition` is "open" while the last generation has not ended: it is training, or it died.
+
+    `updated` is the Unix time of the last entry, and `rate` the recent steps' tokens a second.
+    """
+
+    url: str
+    condition: Literal["new", "open", "finished", "stopped", "failed", "rewound"]
+    cause: str
+    step: int
+    steps: int
+    saved: int | None
+    checkpoints: tuple[int, ...]
+    last: StepRecord | None
+    rate: float | None
+    updated: float
+    head: str
+    parent: Parent | None
+    generations: tuple[Period, ...]
+
+
+def committed_steps(run: Run) -> list[StepRecord]:
+    """Each committed step once, in order. A fork's steps go on from its parent's."""
+    return RunLog.open(run).steps()
+
+
+def status(run: Run) -> Status:
+    """The state of a run. It reads the log's tail and its generation entries, and nothing more."""
+    return status_of(RunLog.open(run))
+
+
+def status_of(log: RunLog) -> Status:
+    state = log.state
+    recent = list(log.steps_after(max(state.first_step, state.step - _RATE_STEPS)).values())
+    seconds = sum(record.seconds for record in recent)
+    idle: Literal["new", "rewound"] = "rewound" if state.current else "new"
+    return Status(
+        url=log.store.url,
+        condition="open" if state.live else state.ended.outcome if state.ended else idle,
+        cause=state.ended.cause if state.ended else "",
+        step=state.step,
+        steps=Spec.decode(log.spec()).train.steps,
+        saved=state.latest.step if state.latest else None,
+        checkpoints=tuple(sorted({checkpoint.step for checkpoint in state.checkpoints})),
+        last=recent[-1] if recent else None,
+        rate=sum(record.tokens for record in recent) / seconds if seconds > 0 else None,
+        updated=read_record(log.store, state.entries - 1).time,
+        head=log.head,
+        parent=state.start.parent if state.start else None,
+        generations=tuple(_periods(log)),
+    )
+
+
+def _periods(log: RunLog) -> list[Period]:
+    periods = []
+    for record in log.records(log.state.elections):
+        if isinstance(entry := record.entry, Generation) and (state := record.state):
+            periods.append(
+                Period(entry.number, record.time, state.position, state.step - state.position, entry.cause, entry.leader, entry.hosts, entry.layout, entry.versions)
+            )
+    return periods

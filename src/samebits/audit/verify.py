@@ -1,0 +1,133 @@
+"""Checks everything that a run has stored, and names all that is wrong."""
+
+import re
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct
+
+from samebits.audit.status import Run
+from samebits.errors import Damaged, Refused
+from samebits.spec import Spec
+from samebits.store import Checkpoint, Record, Retired, RunLog, RunState, Saved, Start, Steps, Store, open_store
+from samebits.store.contents import Contents
+from samebits.store.log import last_good_state, no_run, read_spec, survey
+from samebits.store.records import Flaw
+
+
+class Verification(Struct, frozen=True):
+    """`problems` is empty for a sound run. `notes` tell of past damage that the run went round."""
+
+    problems: tuple[str, ...]
+    notes: tuple[str, ...]
+    head: str
+    entries: int
+    step: int
+    checkpoints: tuple[int, ...]
+
+    @property
+    def ok(self) -> bool:
+        return not self.problems
+
+
+def verify(
+    run: Run, head: str | None = None, *, on_checkpoint: Callable[[int], None] | None = None
+) -> Verification:
+    """Checks the log, the spec and every byte of every kept checkpoint. It never writes.
+
+    `head` is a hash that the log's head once had. With it, any later change to the entries up to
+    that one is found, even if the chain was rebuilt. `on_checkpoint` gets each sound one's step.
+    """
+    if head is not None and not re.fullmatch(r"[0-9a-f]{64}", head := head.strip().lower()):
+        raise Refused(f"A head hash has 64 hexadecimal digits, unlike {head!r}.")
+    store = open_store(run)
+    found = survey(store)
+    records = [record for record in found if isinstance(record, Record)]
+    state = last_good_state(found)
+    problems = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]
+    problems += _contradictions(records)
+    problems += _broken_pins(records, state, head)
+    sound = []
+    try:
+        spec = Spec.decode(read_spec(store, state)) if state.start else None
+    except Damaged as error:
+        spec = None
+        problems.append(str(error))
+    for checkpoint in state.checkpoints:
+        try:
+            if spec is None:
+                break
+            Contents(store, spec, checkpoint).check()
+        except Damaged as error:
+            if not _just_retired(store, checkpoint):
+                problems += str(error).splitlines()
+        else:
+            sound.append(checkpoint.step)
+            if on_checkpoint:
+                on_checkpoint(checkpoint.step)
+    last = found[-1].hash if isinstance(found[-1], Record) else ""
+    notes = _notes(records, state)
+    return Verification(tuple(problems), notes, last, found[-1].index + 1, state.step, tuple(sound))
+
+
+def _just_retired(store: Store, checkpoint: Checkpoint) -> bool:
+    """Whether a job that is still training retired the checkpoint while it was being read."""
+    try:
+        return checkpoint not in RunLog(store).state.checkpoints
+    except Damaged:
+        return False
+
+
+def _contradictions(records: Sequence[Record]) -> list[str]:
+    """Finds a step that has two digests with no rewind between them."""
+    digests: dict[int, str] = {}
+    problems = []
+    for record in records:
+        claims: list[tuple[int, str]] = []
+        match record.entry:
+            case Steps(records=steps):
+                claims = [(step.step, step.digest) for step in steps]
+            case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
+                claims = [(saved.step, saved.digest)]
+        for step, digest in claims:
+            if digests.setdefault(step, digest) != digest:
+                problems.append(
+                    f"Log entry {record.index} gives step {step} the digest {digest[:16]}, "
+                    f"but an earlier entry gave it {digests[step][:16]}."
+                )
+                break
+        while record.state and digests and next(reversed(digests)) > record.state.step:
+            digests.popitem()
+    return problems
+
+
+def _broken_pins(records: Sequence[Record], state: RunState, head: str | None) -> list[str]:
+    """Checks the hashes that reach where the chain can't: across gaps, and from outside."""
+    hashes = {record.index: record.hash for record in records}
+    problems = [
+        f"Log entry {gap.index - 1} has changed since entry {gap.index} was skipped."
+        for gap in state.lost
+        if hashes.get(gap.index - 1, gap.previous) != gap.previous
+    ]
+    if head is None:
+        return problems
+    pinned = next((record for record in records if record.hash == head), None)
+    if pinned is None:
+        return [*problems, f"No log entry has the hash {head}: the log was edited or shortened."]
+    known = last_good_state(r for r in records if r.index <= pinned.index).lost
+    return problems + [
+        f"Log entry {gap.index} was lost after the head hash was taken, so that hash no longer "
+        "vouches for the entries before it."
+        for gap in state.lost
+        if gap.index < pinned.index and gap not in known
+    ]
+
+
+def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
+    lost = [f"Log entry {gap.index} was damaged, and was skipped." for gap in state.lost]
+    dropped = [
+        f"The checkpoint of step {checkpoint.step} was retired as damaged: {record.entry.damage}"
+        for record in records
+        if isinstance(record.entry, Retired) and record.entry.damage
+        for checkpoint in record.entry.checkpoints
+    ]
+    return (*lost, *dropped)

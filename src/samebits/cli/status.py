@@ -1,0 +1,51 @@
+"""samebits status"""
+
+import time
+from collections.abc import Iterator
+
+import click
+import msgspec
+
+from samebits.audit import text
+from samebits.audit.status import Status, status
+
+
+@click.command()
+@click.argument("run")
+@click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
+def command(run: str, as_json: bool) -> None:
+    """Show RUN's progress, hosts, layout and recoveries."""
+    found = status(run)
+    if as_json:
+        click.echo(msgspec.json.encode(found))
+        return
+    for label, value in _lines(found):
+        click.echo(f"{label:<12}{text.printable(value)}".replace("\n", "\n" + " " * 12))
+
+
+def _lines(run: Status) -> Iterator[tuple[str, str]]:
+    age = text.duration(max(time.time() - run.updated, 0))
+    condition = "training, or ended by a crash" if run.condition == "open" else run.condition
+    yield "run", run.url
+    if run.parent:
+        yield "forked from", f"{run.parent.url} at step {run.parent.step}"
+    yield "state", f"{condition} (last log entry {age} ago){run.cause and ': ' + run.cause}"
+    loss = f", loss {run.last.loss:.4f}" if run.last and run.last.loss is not None else ""
+    yield "step", f"{run.step} of {run.steps}{loss}"
+    kept = ", ".join(map(str, run.checkpoints))
+    yield "last saved", "nothing yet" if run.saved is None else f"step {run.saved} (kept: {kept})"
+    if run.rate is not None:
+        yield "rate", f"{run.rate:,.0f} tokens/s"
+    for current in run.generations[-1:]:
+        yield "layout", text.layout(current.layout, current.hosts)
+        for index, host in enumerate(current.hosts):
+            role = "leader" * (host.name == current.leader)
+            facts = (host.name, text.count(host.ranks, "rank"), host.address, host.machine, role)
+            yield "" if index else "hosts", ", ".join(filter(None, facts))
+    for index, period in enumerate(run.generations):
+        redone = f", {text.count(period.redone, 'step')} to redo" if period.redone else ""
+        yield "" if index else "generations", (
+            f"{period.generation}: {text.moment(period.time)}, from step {period.step} on "
+            f"{text.count(len(period.hosts), 'host')}{redone}{period.cause and ': ' + period.cause}"
+        )
+    yield "head", run.head

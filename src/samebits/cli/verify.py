@@ -1,0 +1,23 @@
+"""samebits verify"""
+
+import click
+
+from samebits.audit.text import count, printable
+from samebits.audit.verify import verify
+from samebits.errors import Damaged
+
+
+@click.command()
+@click.argument("run")
+@click.option("--head", metavar="HASH", help="A head hash kept earlier, which the log must hold.")
+def command(run: str, head: str | None) -> None:
+    """Check RUN's log and every byte of its kept checkpoints."""
+    result = verify(run, head, on_checkpoint=lambda s: click.echo(f"checkpoint of step {s}: sound"))
+    for note in result.notes:
+        click.echo(f"note: {printable(note)}")
+    if not result.ok:
+        found = count(len(result.problems), "problem")
+        raise Damaged(printable("\n  ".join((f"Found {found} in {run}:", *result.problems))))
+    entries = count(result.entries, "log entry", "log entries")
+    click.echo(f"ok: {entries} up to step {result.step}, {count(len(result.checkpoints), 'checkpoint')}")
+    click.echo(f"head {result.head}")

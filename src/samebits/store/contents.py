@@ -1,0 +1,79 @@
+"""A checkpoint's bytes as the arrays of a spec, for readers that hold no model of their own."""
+
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from samebits.errors import Damaged
+from samebits.spec import Spec
+from samebits.state import digest
+from samebits.state.blocks import Block, blocks_of
+from samebits.state.optimizer import Floats, slots
+from samebits.store.checkpoints import Manifest, read_blocks, read_manifest
+from samebits.store.entries import Checkpoint
+from samebits.store.files import Store, in_threads
+from samebits.store.shards import Shard, check_header, read_shard
+
+
+class Contents:
+    """Reads a checkpoint's blocks. A block's array stacks its master weights and its moments."""
+
+    def __init__(self, store: Store, spec: Spec, checkpoint: Checkpoint) -> None:
+        self.store = store
+        self.manifest: Manifest = read_manifest(store, checkpoint)
+        self._where = f"The checkpoint {store.path(checkpoint.folder)}"
+        self._parameters = {info.name: (slots(spec, info), info) for info in spec.graph.parameters}
+        sizes = {block.id: block.size for shard in self.manifest.shards for block in shard.blocks}
+        misfit = Damaged(f"{self._where} doesn't hold the blocks of the run's spec.")
+        total = sum(4 * count * math.prod(info.shape) for count, info in self._parameters.values())
+        if total != sum(sizes.values()):
+            raise misfit
+        self.blocks = [block for blocks in blocks_of(spec.graph).values() for block in blocks]
+        if sizes != {block.id: 4 * math.prod(self._shape(block)) for block in self.blocks}:
+            raise misfit
+
+    def read(self, blocks: Sequence[Block]) -> list[Floats]:
+        """Each block's array, checked against its checksum."""
+        arrays = {block.id: [np.empty(self._shape(block), np.float32)] for block in blocks}
+        read_blocks(self.store, self.manifest, arrays)
+        return [arrays[block.id][0] for block in blocks]
+
+    def check(self, visit: Callable[[int, dict[int, Floats]], None] | None = None) -> None:
+        """Reads every byte and recomputes the step digest. Raises `Damaged`, naming each bad shard.
+
+        `visit` gets each shard's number and arrays, from several threads.
+        """
+
+        def lanes(number: int) -> digest.Lanes | Damaged:
+            try:
+                arrays = self._read_shard(self.manifest.shards[number])
+            except Damaged as error:
+                return error
+            if visit:
+                visit(number, arrays)
+            return digest.add(digest.block_lanes(self.blocks[id], [a]) for id, a in arrays.items())
+
+        parts = in_threads(lanes, range(len(self.manifest.shards)))
+        if errors := [str(part) for part in parts if isinstance(part, Damaged)]:
+            raise Damaged("\n".join(errors))
+        found = digest.finish(digest.add(part for part in parts if isinstance(part, np.ndarray)))
+        if found != self.manifest.digest:
+            raise Damaged(
+                f"{self._where} holds a state with digest {found[:16]}, "
+                f"but step {self.manifest.step} has digest {self.manifest.digest[:16]}."
+            )
+
+    def _read_shard(self, shard: Shard) -> dict[int, Floats]:
+        check_header(self.store, shard)  # Before any memory is spent on the manifest's word.
+        memory = np.empty(shard.size // 4, np.float32)  # One piece, so that it gets huge pages.
+        arrays = {}
+        for block in shard.blocks:
+            array, memory = memory[: block.size // 4], memory[block.size // 4 :]
+            arrays[block.id] = array.reshape(self._shape(self.blocks[block.id]))
+        read_shard(self.store, shard, {id: [array] for id, array in arrays.items()})
+        return arrays
+
+    def _shape(self, block: Block) -> tuple[int, ...]:
+        count, info = self._parameters[block.parameter]
+        return count, block.stop - block.start, *info.shape[1:]
