@@ -1,6 +1,5 @@
 """The two ways to leave a run's history: rewind it, or fork it into a new run."""
 
-import secrets
 from collections.abc import Iterator
 from os import PathLike
 
@@ -10,7 +9,19 @@ from samebits.audit.status import Run
 from samebits.errors import Refused
 from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats, slots
-from samebits.store import Checkpoint, Parent, Rewound, RunLog, Shard, Store, log, open_store, probe, write_manifest, write_shards
+from samebits.store import (
+    Checkpoint,
+    Parent,
+    Rewound,
+    RunLog,
+    Shard,
+    Store,
+    log,
+    open_store,
+    probe,
+    write_manifest,
+    write_shards,
+)
 from samebits.store.contents import Contents
 
 

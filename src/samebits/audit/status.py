@@ -86,6 +86,16 @@ def _periods(log: RunLog) -> list[Period]:
     for record in log.records(log.state.elections):
         if isinstance(entry := record.entry, Generation) and (state := record.state):
             periods.append(
-                Period(entry.number, record.time, state.position, state.step - state.position, entry.cause, entry.leader, entry.hosts, entry.layout, entry.versions)
+                Period(
+                    entry.number,
+                    record.time,
+                    state.position,
+                    state.step - state.position,
+                    entry.cause,
+                    entry.leader,
+                    entry.hosts,
+                    entry.layout,
+                    entry.versions,
+                )
             )
     return periods

@@ -8,9 +8,20 @@ from msgspec import Struct
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.spec import Spec
-from samebits.store import Checkpoint, Record, Retired, RunLog, RunState, Saved, Start, Steps, Store, open_store
+from samebits.store import (
+    Checkpoint,
+    Record,
+    Retired,
+    RunLog,
+    RunState,
+    Saved,
+    Start,
+    Steps,
+    Store,
+    open_store,
+)
 from samebits.store.contents import Contents
-from samebits.store.log import last_good_state, no_run, read_spec, survey
+from samebits.store.log import last_good_state, read_spec, survey
 from samebits.store.records import Flaw
 
 

@@ -16,7 +16,9 @@ from samebits.cli import options
 @options.run
 @click.option("--step", type=options.COUNT, help="The checkpoint's step. [default: the last]")
 @options.overrides
-def command(parent: str, config: Path, run: str, step: int | None, overrides: tuple[str, ...]) -> None:
+def command(
+    parent: str, config: Path, run: str, step: int | None, overrides: tuple[str, ...]
+) -> None:
     """Start a new run from a checkpoint of PARENT, with CONFIG's spec."""
     parentage, changes = fork(parent, config, run, step=step, overrides=overrides)
     click.echo(f"Forked {parent} at step {parentage.step}.")

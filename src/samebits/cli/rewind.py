@@ -8,7 +8,9 @@ from samebits.audit.text import printable
 
 @click.command()
 @click.argument("run")
-@click.option("--to", "step", type=click.IntRange(min=0), metavar="STEP", help="The last step to keep.")
+@click.option(
+    "--to", "step", type=click.IntRange(min=0), metavar="STEP", help="The last step to keep."
+)
 @click.option("--reason", default="", help="Why, for the record.")
 @click.option("--skip-damaged", "skip", is_flag=True, help="Go on without damaged log entries.")
 def command(run: str, step: int | None, reason: str, skip: bool) -> None:

@@ -44,8 +44,11 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
             yield "" if index else "hosts", ", ".join(filter(None, facts))
     for index, period in enumerate(run.generations):
         redone = f", {text.count(period.redone, 'step')} to redo" if period.redone else ""
-        yield "" if index else "generations", (
-            f"{period.generation}: {text.moment(period.time)}, from step {period.step} on "
-            f"{text.count(len(period.hosts), 'host')}{redone}{period.cause and ': ' + period.cause}"
+        yield (
+            "" if index else "generations",
+            (
+                f"{period.generation}: {text.moment(period.time)}, from step {period.step} on "
+                f"{text.count(len(period.hosts), 'host')}{redone}{period.cause and ': ' + period.cause}"
+            ),
         )
     yield "head", run.head

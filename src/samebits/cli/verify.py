@@ -19,5 +19,7 @@ def command(run: str, head: str | None) -> None:
         found = count(len(result.problems), "problem")
         raise Damaged(printable("\n  ".join((f"Found {found} in {run}:", *result.problems))))
     entries = count(result.entries, "log entry", "log entries")
-    click.echo(f"ok: {entries} up to step {result.step}, {count(len(result.checkpoints), 'checkpoint')}")
+    click.echo(
+        f"ok: {entries} up to step {result.step}, {count(len(result.checkpoints), 'checkpoint')}"
+    )
     click.echo(f"head {result.head}")

@@ -2,8 +2,8 @@
 
 import re
 from collections.abc import Iterator
-
 from typing import Annotated
+
 from msgspec import Meta, Struct
 
 from samebits.errors import Damaged
