@@ -4,7 +4,7 @@ from samebits.data.arrays import Arrays, Source, as_dataset, hold_out
 from samebits.data.chunks import Memo
 from samebits.data.dataset import Batch, Dataset, batch_rows, sample_order
 from samebits.data.table import from_table, resolve
-from samebits.data.tokens import Text, Tokens, Zipf, token_fields
+from samebits.data.tokens import Tokens, Zipf, token_fields
 
 __all__ = [
     "Arrays",
@@ -12,7 +12,6 @@ __all__ = [
     "Dataset",
     "Memo",
     "Source",
-    "Text",
     "Tokens",
     "Zipf",
     "as_dataset",

@@ -1,21 +1,34 @@
-"""Reads text files and JSON Lines as a stream of passages, in constant memory."""
+"""Reads text files and JSON Lines as a stream of tokens, in constant memory."""
 
 import gzip
 import io
-import os
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import NamedTuple, TextIO
+from typing import Any, NamedTuple, TextIO
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from samebits.data.chunks import opened
+from samebits.data.tokenizer import Bytes, Tokenizer
 from samebits.errors import Refused
 
 MAX_LINE = 64 << 20
-_PASSAGE = 1 << 16
+_PASSAGE = 1 << 14
+_LONGEST_PASSAGE = 1 << 20
+_GROUP = 1 << 21  # characters that the tokenizer's threads share
 _JSON_LINES = (".jsonl", ".ndjson", ".json")
+
+
+def is_text(path: Path) -> bool:
+    """Whether the file's name says that it holds text and not tokens."""
+    return _suffix(path) in (".txt", ".md", *_JSON_LINES)
+
+
+def _suffix(path: Path) -> str:
+    return Path(path.name.lower().removesuffix(".gz")).suffix
 
 
 class Passage(NamedTuple):
@@ -25,24 +38,69 @@ class Passage(NamedTuple):
     text: str
     first: bool
     last: bool
-    bytes_read: int  # of this file, so far
+    bytes_read: int
 
 
-def passages(path: Path, field: str = "text", prompt_field: str | None = None) -> Iterator[Passage]:
+class Piece(NamedTuple):
+    """A passage's tokens, with those that start or end its document."""
+
+    tokens: NDArray[Any]
+    prompt: int  # how many of them come before the first target
+    last: bool
+    bytes_read: int  # of all files, so far
+
+
+def pieces(
+    paths: Iterable[Path], tokenizer: Tokenizer, field: str = "text", prompt: str | None = None
+) -> Iterator[Piece]:
+    """The tokens of every document in the files, in order."""
+    start = np.array(tokenizer.start, np.uint32)
+    end = np.array([] if tokenizer.end is None else [tokenizer.end], np.uint32)
+    for group in _groups(paths, field, prompt):
+        texts = [passage.text for passage in group]
+        if isinstance(tokenizer, Bytes):
+            # Bytes have no token to end a document with, so a line feed does it.
+            texts = [p.text + "\n" * (p.last and not p.text.endswith("\n")) for p in group]
+        bodies = tokenizer.encode(texts, [not p.first or bool(p.prompt) for p in group])
+        prompts = [p.prompt for p in group if p.prompt]
+        heads = iter(tokenizer.encode(prompts, [False] * len(prompts)))
+        for passage, body in zip(group, bodies, strict=True):
+            before = [start] if passage.first and len(start) else []
+            before += [next(heads)] if passage.prompt else []
+            after = [end] if passage.last and len(end) else []
+            tokens = np.concatenate([*before, body, *after]) if before or after else body
+            yield Piece(tokens, sum(map(len, before)), passage.last, passage.bytes_read)
+
+
+def _groups(paths: Iterable[Path], field: str, prompt: str | None) -> Iterator[list[Passage]]:
+    group: list[Passage] = []
+    size = before = 0
+    for path in paths:
+        for passage in _passages(path, field, prompt, before):
+            group.append(passage)
+            size += len(passage.text) + len(passage.prompt) + 64
+            if size >= _GROUP:
+                yield group
+                group, size = [], 0
+        before += path.stat().st_size
+    yield group
+
+
+def _passages(path: Path, field: str, prompt_field: str | None, before: int) -> Iterator[Passage]:
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
     packed = path.suffix.lower() == ".gz"
-    suffix = (path.with_suffix("") if packed else path).suffix.lower()
     with opened(path) as file:
         text = io.TextIOWrapper(gzip.GzipFile(fileobj=file) if packed else file, "utf-8-sig")
-        if suffix in _JSON_LINES:
+        if _suffix(path) in _JSON_LINES:
             found = _json_lines(text, path, field, prompt_field)
         elif prompt_field is None:
             found = _plain(text, path)
         else:
             raise Refused(f"{path} is plain text, which has no fields. Prompts need JSON Lines.")
+        seekable = file.seekable()
         try:
             for parts in found:
-                yield Passage(*parts, file.tell() if file.seekable() else 0)
+                yield Passage(*parts, before + (file.tell() if seekable else 0))
         except UnicodeDecodeError as error:
             around = error.object[max(error.start - 20, 0) : error.end + 20]
             raise Refused(f"{path} is not UTF-8 text, near {around!r}. Save it as UTF-8.") from None
@@ -50,12 +108,12 @@ def passages(path: Path, field: str = "text", prompt_field: str | None = None) -
             raise Refused(f"{path} is a damaged gzip file: {error}.") from None
 
 
-def _plain(file: TextIO, path: os.PathLike[str]) -> Iterator[tuple[str, str, bool, bool]]:
+def _plain(file: TextIO, path: Path) -> Iterator[tuple[str, str, bool, bool]]:
     held, first = "", True
     while more := file.read(_PASSAGE):
         if "\0" in more:
             raise Refused(f"{path} has NUL characters, so it is not UTF-8 text. Save it as UTF-8.")
-        if held and (cut := _cut(more, force=len(held) > MAX_LINE)):
+        if held and (cut := _cut(more, force=len(held) > _LONGEST_PASSAGE)):
             yield "", held + more[:cut], first, False
             held, first = more[cut:], False
         else:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.lib import format as npy
 
 from samebits.data.chunks import Extent, opened
+from samebits.data.documents import is_text
 from samebits.errors import Refused
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -75,11 +76,11 @@ def open_tokens(path: Path, bare: str | None) -> ArrayFile:
         return _megatron(path.with_suffix(".idx"), path)
     if int.from_bytes(head[:4], "little") in _LLMC:
         return _llmc(path, head, size)
+    if is_text(path):
+        raise Refused(f'{path} is text. Set data.kind = "text", or run samebits prepare on it.')
     for magic, what in _NOT_TOKENS.items():
         if head.startswith(magic):
             raise Refused(f"{path} is {what}.")
-    if path.suffix.lower() in (".txt", ".jsonl", ".json", ".md", ".csv"):
-        raise Refused(f"{path} is text. Turn it into tokens with samebits prepare.")
     if bare is None:
         raise Refused(
             f"{path} has no header, so its token type must be given. "

@@ -21,6 +21,12 @@ TOKENIZER_FILES = (
 )
 
 
+def resolve(source: str, base: Path) -> str:
+    """`source` as an absolute path if it is a path from `base`, or else the name that it is."""
+    local = base / os.path.expanduser(source)
+    return str(local.absolute()) if local.exists() or source.startswith((".", "~")) else source
+
+
 def fetch(
     source: str | os.PathLike[str], patterns: Sequence[str], revision: str | None = None
 ) -> Path:

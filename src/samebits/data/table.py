@@ -1,18 +1,21 @@
 """The `[data]` table of a config."""
 
-import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
 
+import numpy as np
+
 from samebits.config import Count, Section, Seed, Table, Whole, convert
+from samebits.data import hub
 from samebits.data.dataset import Dataset, split_off
-from samebits.data.documents import passages
+from samebits.data.documents import pieces
 from samebits.data.formats import find
-from samebits.data.tokens import Text, Tokens, Zipf
+from samebits.data.tokenizer import BYTES, load_tokenizer
+from samebits.data.tokens import HeldTokens, Tokens, Zipf
 from samebits.errors import Refused
 
-MAX_TEXT_BYTES = 64 << 20
+MAX_TEXT = 64 << 20
 TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]
 Patterns = str | tuple[str, ...]
 _PATH_KEYS = ("files", "mask", "held_out", "held_out_mask")
@@ -22,6 +25,7 @@ class PydocTable(Section, frozen=True):
     kind: str
     seq: Count
     held_out: Whole = 0
+    tokenizer: str = BYTES
 
 
 class ZipfTable(Section, frozen=True):
@@ -35,7 +39,9 @@ class TextTable(Section, frozen=True):
     kind: str
     seq: Count
     files: Patterns
+    field: str = "text"
     held_out: Whole | Patterns = 0
+    tokenizer: str = BYTES
 
 
 class TokensTable(Section, frozen=True):
@@ -64,13 +70,13 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
     train: Dataset
     match data:
         case PydocTable():
-            train = Text(_pydoc(), "Python's documentation", seq=data.seq, vocab=vocab)
+            train = _pydoc(data, vocab)
         case ZipfTable():
             train = Zipf(seq=data.seq, vocab=vocab, seed=data.seed)
         case TextTable():
-            train = _text(data.files, data.seq, vocab)
+            train = _text(data.files, data, vocab)
             if not isinstance(data.held_out, int):
-                return train, _text(data.held_out, data.seq, vocab)
+                return train, _text(data.held_out, data, vocab)
         case TokensTable():
             common: dict[str, Any] = {"seq": data.seq, "vocab": vocab, "dtype": data.dtype}
             train = Tokens(data.files, mask=data.mask, **common)
@@ -81,16 +87,18 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
     return split_off(train, data.held_out) if data.held_out else (train, None)
 
 
-def resolve(table: Table, base: Path) -> Table:
-    """`table` with each pattern replaced by the absolute paths that it matches."""
+def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
+    """`table` with each pattern replaced by the absolute paths that it matches.
+
+    `tokenizer` is the pretrained model's, and is used unless the table names another.
+    """
     data = _checked(table)
     resolved = dict(table) | {"kind": data.kind}
     for key in _PATH_KEYS:
         if isinstance(patterns := getattr(data, key, None), str | tuple):
             resolved[key] = [str(path) for path in find(patterns, base)]
-    if isinstance(data, TokensTable) and data.tokenizer:
-        local = base / os.path.expanduser(data.tokenizer)
-        resolved["tokenizer"] = str(local.absolute()) if local.exists() else data.tokenizer
+    if (name := table.get("tokenizer", tokenizer)) and not isinstance(data, ZipfTable):
+        resolved["tokenizer"] = name if name == BYTES else hub.resolve(name, base)
     return resolved
 
 
@@ -102,24 +110,26 @@ def _checked(table: Table) -> _Table:
     return convert(table | {"kind": kind}, _KINDS[kind], "data")
 
 
-def _pydoc() -> bytes:
+def _pydoc(data: PydocTable, vocab: int) -> Dataset:
     from pydoc_data.topics import topics
 
-    return "".join(topics[name] for name in sorted(topics)).encode()
+    text = "".join(topics[name] for name in sorted(topics))
+    (tokens,) = load_tokenizer(data.tokenizer).encode([text], [False])
+    return HeldTokens(tokens, "Python's documentation", seq=data.seq, vocab=vocab)
 
 
-def _text(patterns: Patterns, seq: int, vocab: int) -> Text:
+def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
     paths = find(patterns)
-    text = bytearray()
-    for path in paths:
-        for passage in passages(path):
-            text += passage.text.encode()
-            if passage.last and not text.endswith(b"\n"):
-                text += b"\n"
-            if len(text) > MAX_TEXT_BYTES:
-                raise Refused(
-                    f"{path} takes the text over {MAX_TEXT_BYTES >> 20} MiB, the limit for kind = "
-                    '"text". Turn it into a token file with samebits prepare.'
-                )
     name = str(paths[0]) + (f" and {len(paths) - 1} more" if paths[1:] else "")
-    return Text(bytes(text), name, seq=seq, vocab=vocab)
+    too_large = Refused(
+        f'The text in {name} is over the limit for kind = "text", {MAX_TEXT >> 20} Mi bytes or '
+        "tokens. Turn it into a token file with samebits prepare."
+    )
+    if sum(path.stat().st_size for path in paths) > MAX_TEXT:
+        raise too_large
+    parts, count = [np.empty(0, np.uint8)], 0
+    for piece in pieces(paths, load_tokenizer(data.tokenizer), data.field):
+        parts.append(piece.tokens)
+        if (count := count + len(piece.tokens)) > MAX_TEXT:
+            raise too_large
+    return HeldTokens(np.concatenate(parts), name, seq=data.seq, vocab=vocab)

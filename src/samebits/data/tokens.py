@@ -63,15 +63,15 @@ class Tokens(Dataset):
         return digest("tokens", self._seq, self._stride, *streams)
 
 
-class Text(Dataset):
-    """Text held in memory, with one token for each byte of its UTF-8."""
+class HeldTokens(Dataset):
+    """A stream of tokens in memory. `name` is what messages call it."""
 
-    def __init__(self, text: bytes, name: str, *, seq: int, vocab: int) -> None:
+    def __init__(self, tokens: NDArray[Any], name: str, *, seq: int, vocab: int) -> None:
         self.fields = token_fields(seq)
         self._seq = seq
-        self._tokens = np.frombuffer(text, np.uint8)
-        self._rows = _count_rows(len(text), seq, seq, name)
-        _check_range(self._tokens, vocab, "token", name, 0)
+        self._rows = _count_rows(len(tokens), seq, seq, name)
+        _check_range(tokens, vocab, "token", name, 0)
+        self._tokens = tokens.astype(np.min_scalar_type(int(tokens.max())))
 
     def __len__(self) -> int:
         return self._rows
@@ -80,7 +80,8 @@ class Text(Dataset):
         return _shifted(self._tokens[indices[:, None] * self._seq + np.arange(self._seq + 1)])
 
     def seal(self, memo: Memo | None = None) -> str:
-        return digest("text", self._seq, blake3(self._tokens.data).hexdigest())
+        content = blake3(self._tokens.view(np.uint8).data).hexdigest()
+        return digest("text", self._seq, self._tokens.dtype.str, content)
 
 
 class Zipf(Dataset):

@@ -8,6 +8,7 @@ import msgspec
 
 from samebits import nn
 from samebits.config import Table, convert
+from samebits.data import hub
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
@@ -32,6 +33,7 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Language
     """
     from samebits.models.hf import load
 
+    origin = {"pretrained": hub.resolve(os.fspath(source), Path()), **keys}
     revision, ignore = keys.pop("revision", None), keys.pop("ignore", ())
     if not isinstance(revision, str | None):
         raise Refused(f"model.revision must be a string, not {revision!r}.")
@@ -42,7 +44,7 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Language
     if keys.get("kind", table["kind"]) != table["kind"]:
         raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")
     model = _build(table | keys)
-    return model, folder.weights(model)
+    return model, folder.weights(model, origin)
 
 
 def to_table(model: nn.Module) -> Table | None:
@@ -60,9 +62,7 @@ def resolve(table: Table, base: Path) -> Table:
         return dict(table)
     if not isinstance(source, str):
         raise Refused(f"model.pretrained must be a name or a folder, not {source!r}.")
-    local = base / os.path.expanduser(source)
-    is_path = local.exists() or source.startswith((".", "~"))
-    return table | {"pretrained": str(local.absolute()) if is_path else source}
+    return table | {"pretrained": hub.resolve(source, base)}
 
 
 def _build(table: Table) -> LanguageModel:

@@ -5,11 +5,14 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.config import Table
 from samebits.data import Memo
 
 
 class Weights(Protocol):
     """Values for some or all of a model's parameters. The rest start from their initializers."""
+
+    origin: Table  # the [model] table that finds them again
 
     @property
     def fingerprint(self) -> str: ...

@@ -41,16 +41,17 @@ class Folder:
         settings.finish()
         return table
 
-    def weights(self, model: Llama | GPT2) -> "Published":
+    def weights(self, model: Llama | GPT2, origin: Table) -> "Published":
         wanted = ["model*.safetensors", INDEX, *hub.TOKENIZER_FILES]
         folder = hub.fetch(self._source, wanted, self._revision)
-        return Published(_weight_files(folder), model)
+        return Published(_weight_files(folder), model, origin)
 
 
 class Published:
     """A model's weights in safetensors files. Only the rows that are asked for are read."""
 
-    def __init__(self, paths: Sequence[Path], model: Llama | GPT2) -> None:
+    def __init__(self, paths: Sequence[Path], model: Llama | GPT2, origin: Table) -> None:
+        self.origin = origin
         family = gpt2 if isinstance(model, GPT2) else llama
         headers = [read_header(path) for path in paths]
         self._files = CheckedFiles([extent for extent, _ in headers])

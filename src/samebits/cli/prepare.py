@@ -1,0 +1,61 @@
+"""samebits prepare"""
+
+import json
+from pathlib import Path
+
+import click
+
+from samebits.cli import options
+from samebits.cli.bar import progress
+from samebits.data.prepare import prepare
+
+
+@click.command()
+@click.argument("inputs", nargs=-1, required=True)
+@click.option(
+    "--out",
+    "-o",
+    required=True,
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="A .npy file.",
+)
+@click.option(
+    "--tokenizer",
+    default="bytes",
+    show_default=True,
+    help="A Hugging Face name, a folder, a tokenizer.json, or bytes.",
+)
+@click.option("--field", default="text", show_default=True, help="The JSON field with the text.")
+@click.option("--prompt-field", help="A JSON field that goes first and is left out of the loss.")
+@click.option("--seq", type=options.COUNT, help="Make each document one row, padded or cut to fit.")
+@click.option("--overwrite", is_flag=True, help="Replace the output if it exists.")
+def command(
+    inputs: tuple[str, ...],
+    out: Path,
+    tokenizer: str,
+    field: str,
+    prompt_field: str | None,
+    seq: int | None,
+    overwrite: bool,
+) -> None:
+    """Turn text and JSON Lines files into a token file."""
+    with progress("Tokenizing") as on_progress:
+        done = prepare(
+            inputs,
+            out,
+            tokenizer=tokenizer,
+            field=field,
+            prompt_field=prompt_field,
+            seq=seq,
+            overwrite=overwrite,
+            on_progress=on_progress,
+        )
+    click.echo(f"Wrote {done.tokens:,} tokens from {done.documents:,} documents to {out}.")
+    if done.cut:
+        click.echo(f"{done.cut:,} documents were longer than a row, and lost their ends.")
+    click.echo(f"Train on it with a vocabulary of at least {done.vocab}, and:\n\n[data]")
+    keys = {"kind": "tokens", "files": out, "mask": done.mask, "tokenizer": tokenizer}
+    for key, value in keys.items():
+        if value:
+            click.echo(f"{key} = {json.dumps(str(value), ensure_ascii=False)}")
+    click.echo(f"seq = {seq or 256}")
