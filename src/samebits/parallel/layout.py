@@ -26,7 +26,7 @@ class Layout(msgspec.Struct, frozen=True):
     micro_batch: int  # the most leaves in one pass
     recompute: bool = False
     isa: str | None = None
-    levels: int = 0  # gradient copies that a replica may hold beyond what even shares need
+    spare_levels: int = 0  # gradient copies that a replica may hold beyond what even shares need
 
     @property
     def size(self) -> int:

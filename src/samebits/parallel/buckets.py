@@ -1,0 +1,93 @@
+"""Buckets: the runs of consecutive gradient uses that leave for their owners together."""
+
+import math
+from typing import NamedTuple
+
+from samebits import nn
+from samebits.parallel.layout import Layout
+
+# A bucket gives each owner about this many elements, so that a message is worth its overhead...
+OWNER_ELEMENTS = 1 << 16
+# ...but a large model isn't cut finer than this, which already overlaps all but its last 2%.
+MOST_BUCKETS = 48
+# Backward may have this many uses unfinished at once: a fused query, key and value.
+OPEN_USES = 3
+
+
+class Bucket(NamedTuple):
+    uses: range  # indices into graph.uses
+    sparse: bool  # if so, it is one use
+
+
+def local_shape(info: nn.ParameterInfo, tp: int) -> tuple[int, ...]:
+    """The shape of one rank's slice."""
+    return (info.shape[0] // tp, *info.shape[1:]) if info.split else info.shape
+
+
+class Buckets:
+    """The buckets in the order that backward fills them, and where each use's gradient lies.
+
+    A rank has a stack of levels, each with room for every use, and a ring. A gradient that is
+    finished in one pass needs no level: it goes to the ring, whose buckets are written over as soon
+    as their owners have read them. Offsets and sizes count float32 elements.
+    """
+
+    def __init__(self, graph: nn.Graph, layout: Layout) -> None:
+        infos = {info.name: info for info in graph.parameters}
+        self.shapes = [local_shape(infos[use.parameter], layout.tp) for use in graph.uses]
+        sizes = [_aligned(math.prod(shape)) for shape in self.shapes]
+        dense = [0 if use.sparse else size for use, size in zip(graph.uses, sizes, strict=True)]
+        self.dense_size = sum(dense)
+        target = max(OWNER_ELEMENTS * layout.replicas, self.dense_size // MOST_BUCKETS)
+        self.buckets = _group(dense, target)
+
+        self.level_offsets = []
+        self.level_size = 0
+        for use, shape, size in zip(graph.uses, self.shapes, sizes, strict=True):
+            self.level_offsets.append(self.level_size)
+            self.level_size += size + (sparse_header(shape) if use.sparse else 0)
+
+        self.ring_offsets = []
+        taken: list[tuple[int, int]] = []
+        for bucket in self.buckets:
+            size = sum(dense[use] for use in bucket.uses)
+            at = _first_fit(size, taken[-OPEN_USES:])
+            taken.append((at, at + size))
+            for use in bucket.uses:
+                self.ring_offsets.append(at)
+                at += dense[use]
+        # Between hosts a bucket would stay in the ring for as long as the network takes.
+        one_host = max(layout.ranks) == layout.size
+        self.ring_size = max((stop for _, stop in taken), default=0) if one_host else 0
+
+
+def sparse_header(shape: tuple[int, ...]) -> int:
+    """The room before a sparse gradient's values, for its count of rows and their numbers."""
+    return _aligned(1 + shape[0])
+
+
+def _aligned(elements: int) -> int:
+    """Rounded up to whole cache lines."""
+    return -(-elements // 16) * 16
+
+
+def _group(sizes: list[int], target: int) -> list[Bucket]:
+    """Runs of about `target` elements. A size of 0 marks a sparse use, which goes alone."""
+    buckets: list[Bucket] = []
+    filled = 0
+    for use, size in enumerate(sizes):
+        if size and filled and filled + size / 2 <= target:
+            buckets[-1] = Bucket(range(buckets[-1].uses.start, use + 1), False)
+            filled += size
+        else:
+            buckets.append(Bucket(range(use, use + 1), not size))
+            filled = size
+    return buckets
+
+
+def _first_fit(size: int, taken: list[tuple[int, int]]) -> int:
+    at = 0
+    for start, stop in sorted(taken):
+        if at + size > start:
+            at = max(at, stop)
+    return at

@@ -1,0 +1,149 @@
+"""What a layout will cost, from the spec alone: memory, traffic and balance."""
+
+import math
+from typing import NamedTuple
+
+from samebits import nn
+from samebits.parallel.buckets import Buckets
+from samebits.parallel.layout import Layout
+from samebits.parallel.shares import Shares
+from samebits.spec import Spec
+from samebits.state import optimizer
+
+# Measured: an interpreter with NumPy and samebits loaded, and what each fork of it comes to own.
+HOST_BYTES = 40 << 20
+RANK_BYTES = 8 << 20
+
+
+class Memory(NamedTuple):
+    """Bytes on one host, all its ranks together."""
+
+    weights: int  # the one working copy
+    state: int  # owned master weights, moments and summed gradients
+    snapshot: int  # held only while a checkpoint is written
+    gradients: int  # the replicas' stacks and rings
+    exchange: int  # gradients merged for, and received from, other hosts
+    activations: int
+    processes: int
+
+    @property
+    def total(self) -> int:
+        return sum(self)
+
+
+class Balance(NamedTuple):
+    most: int  # leaves on the busiest replica
+    mean: float
+    subtrees: int  # gradient values that hosts ship, in each column
+
+    @property
+    def efficiency(self) -> float:
+        return self.mean / self.most
+
+
+class Estimates:
+    """The costs of one layout, with even shares. Making it is the slow part: ask it many things."""
+
+    def __init__(self, spec: Spec, layout: Layout) -> None:
+        self.spec, self.layout = spec, layout
+        self.shares = Shares(layout, spec.graph.leaves)
+        self._buckets = Buckets(spec.graph, layout)
+        hosts = range(len(layout.ranks))
+        self._columns = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
+        self._shipped = [
+            [self.shares.shipped_by(host, column) for column in columns]
+            for host, columns in enumerate(self._columns)
+        ]
+        self._subtrees = sum(len(nodes) for shipped in self._shipped for nodes in shipped)
+        rows = layout.micro_batch * spec.graph.leaf_rows
+        self._activations = nn.activation_bytes(spec.graph, rows, layout.tp, layout.recompute)
+        if layout.tp > 1:
+            self._activations += 2 * nn.group_bytes(spec.graph, rows, layout.tp)
+        infos = {info.name: info for info in spec.graph.parameters}
+        self._dense = sum(_size(infos[use.parameter]) for use in spec.graph.uses if not use.sparse)
+
+    def memory(self, host: int) -> Memory:
+        spec, layout, buckets = self.spec, self.layout, self._buckets
+        ranks = layout.ranks_on(host)
+        share = len(ranks) / layout.size
+        state = sum(
+            _size(info) * (optimizer.slots(spec, info) - (not info.rounded) + info.trainable)
+            for info in spec.graph.parameters
+        )
+        gradients = busy = 0
+        for rank in ranks:
+            passes = self.shares.passes(rank // layout.tp)
+            in_ring = bool(passes and passes[-1].alone_at_end and buckets.ring_size)
+            levels = {each.level for each in passes[: len(passes) - in_ring]}
+            gradients += len(levels) * buckets.dense_size + in_ring * buckets.ring_size
+            busy += bool(passes)
+        merged = 0
+        for column, nodes in zip(self._columns[host], self._shipped[host], strict=True):
+            merged += len(set(nodes) - {part.leaves for part in self.shares.parts_on(host, column)})
+        received = self._subtrees - sum(map(len, self._shipped[host]))
+        return Memory(
+            weights=self._copy_bytes(host, trainable_only=False),
+            state=int(4 * state * share),
+            snapshot=int(checkpoint_bytes(spec) * share),
+            gradients=4 * gradients,
+            exchange=int(4 * self._dense / layout.tp * (merged * (1 - share) + received * share)),
+            activations=busy * self._activations,
+            processes=HOST_BYTES + RANK_BYTES * len(ranks),
+        )
+
+    def level_bytes(self, host: int) -> int:
+        """What one more stack level for every replica would take."""
+        return 4 * self._buckets.dense_size * self.layout.ranks[host]
+
+    def traffic(self, host: int) -> int:
+        """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
+        activations of a replica that spans hosts."""
+        layout = self.layout
+        share = layout.ranks[host] / layout.size
+        gradients = 4 * self._dense / layout.tp * sum(map(len, self._shipped[host])) * (1 - share)
+        others = (other for other in range(len(layout.ranks)) if other != host)
+        weights = share * sum(self._copy_bytes(other, trainable_only=True) for other in others)
+        return int(gradients + weights)
+
+    def balance(self) -> Balance:
+        replicas = self.layout.replicas
+        most = max(map(self.shares.leaves_of, range(replicas)))
+        return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
+
+    def _copy_bytes(self, host: int, trainable_only: bool) -> int:
+        columns = len(self._columns[host])
+        return sum(
+            _copy_bytes(info) * (columns if info.split else self.layout.tp) // self.layout.tp
+            for info in self.spec.graph.parameters
+            if columns and (info.trainable or not trainable_only)
+        )
+
+
+def host_memory(spec: Spec, layout: Layout, host: int) -> Memory:
+    return Estimates(spec, layout).memory(host)
+
+
+def host_traffic(spec: Spec, layout: Layout, host: int) -> int:
+    return Estimates(spec, layout).traffic(host)
+
+
+def balance(spec: Spec, layout: Layout) -> Balance:
+    return Estimates(spec, layout).balance()
+
+
+def least_traffic(spec: Spec, hosts: int) -> int:
+    """ZeRO's minimum for each of so many equal hosts: others' gradients out, and its own weights."""
+    trained = [info for info in spec.graph.parameters if info.trainable]
+    return sum(4 * _size(info) + _copy_bytes(info) for info in trained) * (hosts - 1) // hosts
+
+
+def checkpoint_bytes(spec: Spec) -> int:
+    return sum(4 * _size(info) * optimizer.slots(spec, info) for info in spec.graph.parameters)
+
+
+def _size(info: nn.ParameterInfo) -> int:
+    return math.prod(info.shape)
+
+
+def _copy_bytes(info: nn.ParameterInfo) -> int:
+    return _size(info) * (2 if info.rounded else 4)

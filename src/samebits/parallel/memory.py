@@ -1,0 +1,146 @@
+"""What the ranks of one host share: the plan, one copy of the weights, and their gradients."""
+
+import math
+
+import numpy as np
+
+from samebits import nn
+from samebits.arithmetic.kernels import BF16, Array
+from samebits.parallel.buckets import Buckets, sparse_header
+from samebits.parallel.collectives import GroupMemory
+from samebits.parallel.layout import Layout
+from samebits.parallel.ownership import Ownership, relay_for
+from samebits.parallel.shares import Shares
+from samebits.spec import Spec
+from samebits.transport import shared
+
+# Room for a ballot: the digest's lanes, the losses of a rank's subtrees, and a time for each host.
+BALLOT_BYTES = 8192
+BALLOT_BYTES_A_HOST = 16
+
+
+class Gates:
+    """Gate i opens once in each round, when `parties[i]` arrivals have come.
+
+    Only the last arrival wakes the waiters. The next round's arrivals must not start before that.
+    """
+
+    def __init__(self, parties: list[int]) -> None:
+        self._parties = parties
+        self._arrivals = shared.Counters(max(1, len(parties)))
+        self._rounds = shared.Counters(max(1, len(parties)))
+
+    def arrive(self, gate: int = 0) -> None:
+        if self._arrivals.add(gate) == self._parties[gate]:
+            self._arrivals.set(gate, 0)
+            self._rounds.add(gate)
+
+    def wait(self, gate: int, rounds: int, spin: bool = False) -> None:
+        """Return once the gate has opened `rounds` times."""
+        if self._parties[gate]:
+            self._rounds.wait(gate, rounds, spin)
+
+
+class Stack:
+    """One rank's gradients, which the other ranks of its column on this host read."""
+
+    def __init__(self, buckets: Buckets, levels: int) -> None:
+        self._buckets = buckets
+        self._levels = shared.array((levels, max(1, buckets.level_size)), np.float32)
+        self._ring = shared.array((max(1, buckets.ring_size),), np.float32)
+
+    def dense(self, use: int, level: int | None) -> Array:
+        """The gradient at `level`, or in the ring if that is None."""
+        shape = self._buckets.shapes[use]
+        if level is None:
+            space = self._ring[self._buckets.ring_offsets[use] :]
+        else:
+            space = self._levels[level, self._buckets.level_offsets[use] :]
+        return space[: math.prod(shape)].reshape(shape)
+
+    def write_sparse(self, use: int, level: int, rows: Array, values: Array) -> None:
+        header, space = self._sparse(use, level)
+        header[0] = len(rows)
+        header[1 : 1 + len(rows)] = rows
+        space[: len(rows)] = values
+
+    def read_sparse(self, use: int, level: int, rows: slice) -> tuple[Array, Array]:
+        """The rows within `rows`, counted from its start, and their values."""
+        header, space = self._sparse(use, level)
+        present = header[1 : 1 + header[0]]
+        start, stop = present.searchsorted((rows.start, rows.stop))
+        return present[start:stop] - rows.start, space[start:stop]
+
+    def _sparse(self, use: int, level: int) -> tuple[Array, Array]:
+        shape = self._buckets.shapes[use]
+        space = self._levels[level, self._buckets.level_offsets[use] :]
+        header = sparse_header(shape)
+        return space[:header].view(np.int32), space[header:][: math.prod(shape)].reshape(shape)
+
+
+class HostMemory:
+    """Made once for each host, before its ranks are forked. Pages cost nothing until touched.
+
+    `group_bytes` makes room for larger collectives than training needs.
+    """
+
+    def __init__(self, spec: Spec, layout: Layout, host: int, group_bytes: int = 0) -> None:
+        graph = spec.graph
+        graph.check_degree(layout.tp)
+        ranks = layout.ranks_on(host)
+        self.host = host
+        self.spec_hash = spec.hash
+        self.buckets = Buckets(graph, layout)
+        self.ownership = Ownership(graph, layout, self.buckets)
+        self.even_shares = Shares(layout, graph.leaves)
+        self.levels = self.even_shares.depth() + layout.spare_levels
+        self.relayed: dict[int, list[int]] = {rank: [] for rank in ranks}
+        for owner in sorted({owner for runs in self.ownership.runs for owner in runs}):
+            if ranks and owner not in ranks:
+                self.relayed[relay_for(layout, owner, host)].append(owner)
+
+        self.weights = _weights(graph)
+        self.weights_arrived = Gates(
+            [
+                sum(bool(self.ownership.needed_on(host, bucket, owner)) for owner in runs)
+                for bucket, runs in enumerate(self.ownership.runs)
+            ]
+        )
+        self.weights_used = Gates([len(ranks)])
+
+        self.stacks = {rank: Stack(self.buckets, self.levels) for rank in ranks}
+        parties = {
+            column: [len(layout.column_on(host, column))] * len(self.buckets.buckets)
+            for column in {rank % layout.tp for rank in ranks}
+        }
+        self.gradients_written = {column: Gates(each) for column, each in parties.items()}
+        self.gradients_read = {column: Gates(each) for column, each in parties.items()}
+
+        room = BALLOT_BYTES + BALLOT_BYTES_A_HOST * len(layout.ranks)
+        self.ballots = shared.array((len(ranks) + 1, room), np.uint8)
+        self.ballots_in = Gates([len(ranks)])
+        self.result_out = Gates([1])
+
+        rows = layout.micro_batch * graph.leaf_rows
+        self.arena_bytes = nn.activation_bytes(graph, rows, layout.tp, layout.recompute)
+        self.groups = {}
+        if layout.tp > 1:
+            nbytes = max(group_bytes, nn.group_bytes(graph, rows, layout.tp))
+            for first in layout.column_on(host, 0):
+                if first + layout.tp <= ranks.stop:
+                    self.groups[first] = GroupMemory(layout.tp, nbytes, graph.grain)
+
+
+def _weights(graph: nn.Graph) -> dict[str, Array]:
+    """Every parameter's whole working copy. A host touches only its own columns' slices."""
+    dtypes = [np.dtype(BF16 if info.rounded else np.float32) for info in graph.parameters]
+    sizes = [
+        math.prod(info.shape) * dtype.itemsize
+        for info, dtype in zip(graph.parameters, dtypes, strict=True)
+    ]
+    space = shared.array((sum(sizes) + 64 * len(sizes),), np.uint8)
+    weights = {}
+    for info, dtype, size in zip(graph.parameters, dtypes, sizes, strict=True):
+        weights[info.name] = space[:size].view(dtype).reshape(info.shape)
+        space = space[-(-size // 64) * 64 :]
+    return weights

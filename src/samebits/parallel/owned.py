@@ -1,0 +1,144 @@
+"""The blocks that one rank owns: master weights, moments and summed gradients."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.kernels import Array
+from samebits.job import Job
+from samebits.parallel.copies import Parcel, Seal
+from samebits.parallel.memory import HostMemory
+from samebits.spec import Spec
+from samebits.state import digest, optimizer
+from samebits.state.blocks import Block
+from samebits.store import Manifest, Shard, Store, read_blocks, write_shards
+
+
+class Snapshot(NamedTuple):
+    """A rank's blocks as they were at a step's end. Later steps don't touch it."""
+
+    rank: int
+    blocks: list[tuple[int, list[Array]]]
+
+    def write(self, store: Store, step: int, generation: int) -> tuple[Shard, ...]:
+        return write_shards(store, step, generation, self.rank, self.blocks)
+
+
+class _Stretch(NamedTuple):
+    """A few blocks that are checked, updated and digested while they are in cache."""
+
+    seal: Seal
+    arrays: list[Array]
+    gradient: Array
+    blocks: list[tuple[Block, list[Array]]]
+
+
+class Owned:
+    """Where the working copy is float32, its rows are the master weights: they aren't held twice."""
+
+    def __init__(self, spec: Spec, rank: int, memory: HostMemory, parcels: list[Parcel]) -> None:
+        self._spec, self._rank = spec, rank
+        pieces = [piece for runs in memory.ownership.runs for piece in runs.get(rank, {}).values()]
+        shapes = []
+        for piece in pieces:
+            info = piece.info
+            count = optimizer.slots(spec, info) - (not info.rounded) + info.trainable
+            shapes.append((count, *piece.shape))
+        self.gradients: dict[str, Array] = {}
+        held = {}
+        for piece, space in zip(pieces, _carve(shapes), strict=True):
+            name, arrays = piece.info.name, list(space)
+            if piece.info.trainable:
+                self.gradients[name] = arrays.pop()
+            if not piece.info.rounded:
+                arrays.insert(0, memory.weights[name][piece.rows])
+            held[name] = piece, arrays
+
+        def stretch(seal: Seal) -> _Stretch:
+            piece, arrays = held[seal.stretch.info.name]
+            rows = piece.within(seal.stretch.rows.start, seal.stretch.rows.stop)
+            blocks = [
+                (block, [array[piece.within(block.start, block.stop)] for array in arrays])
+                for block in seal.stretch.blocks
+            ]
+            gradient = self.gradients.get(piece.info.name, arrays[0])[rows]
+            return _Stretch(seal, [array[rows] for array in arrays], gradient, blocks)
+
+        self._buckets = [[stretch(seal) for seal in parcel.seals] for parcel in parcels]
+        self._gradient_blocks = [
+            [
+                each.gradient[each.seal.stretch.within(block.start, block.stop)]
+                for each in stretches
+                for block, _ in each.blocks
+            ]
+            for stretches in self._buckets
+        ]
+
+    def _stretches(self) -> Iterator[_Stretch]:
+        return (each for stretches in self._buckets for each in stretches)
+
+    def blocks(self) -> list[tuple[Block, list[Array]]]:
+        """Every owned block, with its rows of the master weights and moments."""
+        return [block for each in self._stretches() for block in each.blocks]
+
+    def initialize(self, job: Job) -> digest.Lanes:
+        for each in self._stretches():
+            piece = each.seal.stretch
+            each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
+        return self._settle()
+
+    def load(self, store: Store, manifest: Manifest) -> digest.Lanes:
+        read_blocks(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
+        return self._settle()
+
+    def _settle(self) -> digest.Lanes:
+        for each in self._stretches():
+            if each.seal.stretch.info.rounded:
+                kernels.convert(each.seal.values, each.arrays[0])
+            each.seal.renew()
+        return digest.add(digest.block_lanes(*block) for block in self.blocks())
+
+    def squares(self, bucket: int) -> int | None:
+        """The sum of squares of the gradients that this bucket finishes."""
+        return optimizer.add_squares(map(optimizer.squares, self._gradient_blocks[bucket]))
+
+    def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Lanes:
+        """Apply the step to one bucket's blocks, and return their lanes. None only checks them."""
+        lanes = []
+        for seal, arrays, gradient, blocks in self._buckets[bucket]:
+            seal.check()
+            if decision:
+                info = seal.stretch.info
+                copy = seal.values if info.rounded else None
+                optimizer.update(self._spec, info, decision, arrays, gradient, copy)
+                seal.renew()
+            lanes += [digest.block_lanes(*block) for block in blocks]
+        return digest.add(lanes)
+
+    def check(self, bucket: int) -> None:
+        for each in self._buckets[bucket]:
+            each.seal.check()
+
+    def snapshot(self) -> Snapshot:
+        blocks = sorted(self.blocks(), key=lambda each: each[0].id)
+        copies = _carve([(len(arrays), *arrays[0].shape) for _, arrays in blocks])
+        for (_, arrays), copy in zip(blocks, copies, strict=True):
+            for array, space in zip(arrays, copy, strict=True):
+                space[:] = array
+        for bucket in range(len(self._buckets)):
+            self.check(bucket)
+        ids = [block.id for block, _ in blocks]
+        return Snapshot(self._rank, list(zip(ids, map(list, copies), strict=True)))
+
+
+def _carve(shapes: Sequence[tuple[int, ...]]) -> list[Array]:
+    """Zeroed arrays from one allocation, which is large enough to get huge pages."""
+    space = np.zeros(sum(map(math.prod, shapes)), np.float32)
+    arrays = []
+    for shape in shapes:
+        arrays.append(space[: math.prod(shape)].reshape(shape))
+        space = space[math.prod(shape) :]
+    return arrays

@@ -1,0 +1,134 @@
+"""Which replica computes which leaves of the batch, and in what passes."""
+
+import heapq
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from samebits.arithmetic import tree
+from samebits.arithmetic.tree import Span
+from samebits.parallel.layout import Layout
+
+
+class Pass(NamedTuple):
+    """One micro-batch. Its gradient is added to the `addends` levels, and left at `level`."""
+
+    leaves: Span
+    level: int
+    merges: int
+    last: bool
+
+    @property
+    def addends(self) -> range:
+        return range(self.level + self.merges - 1, self.level - 1, -1)
+
+    @property
+    def alone_at_end(self) -> bool:
+        """Whether its gradient is finished as soon as it is written, and so needs no level."""
+        return self.last and not self.merges
+
+
+class Part(NamedTuple):
+    """A subtree whose finished gradient lies at `level` of the stack of `rank`."""
+
+    leaves: Span
+    rank: int
+    level: int
+    alone_at_end: bool
+
+
+class Shares:
+    """Whole subtrees of the batch, dealt largest first to hosts and then to their replicas.
+
+    `paces` has each host's time for one leaf, in any unit. Slower hosts get fewer leaves.
+    """
+
+    def __init__(self, layout: Layout, leaves: int, paces: Sequence[float] | None = None) -> None:
+        self.layout = layout
+        self.root = Span(0, leaves)
+        self.subtrees: list[list[Span]] = [[] for _ in range(layout.replicas)]
+        paces = paces or [1.0] * len(layout.ranks)
+        homes = [ranks for host in range(len(layout.ranks)) if (ranks := layout.column_on(host, 0))]
+        self._homes = [
+            (len(ranks), max(paces[layout.host_of(ranks[0]) : self._last_host(ranks) + 1]))
+            for ranks in homes
+        ]
+        for ranks, subtrees in zip(homes, _deal([self.root], self._quotas()), strict=True):
+            most = -(-sum(node.size for node in subtrees) // len(ranks))
+            for rank, nodes in zip(ranks, _deal(subtrees, [most] * len(ranks)), strict=True):
+                self.subtrees[rank // layout.tp] = tree.join(self.root, nodes)
+
+    def _last_host(self, first_ranks: range) -> int:
+        return self.layout.host_of(first_ranks[-1] + self.layout.tp - 1)
+
+    def _quotas(self) -> list[int]:
+        """The most leaves that each host may take, for the earliest possible finish."""
+        rounds = [0] * len(self._homes)
+        finishes = [(pace, home) for home, (_, pace) in enumerate(self._homes)]
+        heapq.heapify(finishes)
+        room, latest = 0, 0.0
+        while room < self.root.size or finishes[0][0] <= latest:
+            latest, home = finishes[0]
+            replicas, pace = self._homes[home]
+            rounds[home] += 1
+            room += replicas
+            heapq.heapreplace(finishes, (pace * (rounds[home] + 1), home))
+        return [
+            -(-self.root.size * replicas * count // room)
+            for (replicas, _), count in zip(self._homes, rounds, strict=True)
+        ]
+
+    def leaves_of(self, replica: int) -> int:
+        return sum(node.size for node in self.subtrees[replica])
+
+    def busiest(self, host: int) -> int:
+        """The most leaves that any rank on `host` works on."""
+        ranks = self.layout.ranks_on(host)
+        return max((self.leaves_of(rank // self.layout.tp) for rank in ranks), default=0)
+
+    def passes(self, replica: int) -> list[Pass]:
+        """The replica's micro-batches. Its nth subtree ends up at level n of the stack."""
+        passes = []
+        depth = 0
+        for node in self.subtrees[replica]:
+            spans = tree.split(node, self.layout.micro_batch)
+            for span, merges in zip(spans, tree.merges(node, spans), strict=True):
+                last = span.hi == self.subtrees[replica][-1].hi
+                passes.append(Pass(span, depth - merges, merges, last))
+                depth += 1 - merges
+        return passes
+
+    def depth(self) -> int:
+        """The most stack levels that any replica needs."""
+        replicas = range(self.layout.replicas)
+        return 1 + max(each.level for replica in replicas for each in self.passes(replica))
+
+    def parts_on(self, host: int, column: int) -> list[Part]:
+        """The subtrees that one column's ranks on `host` compute, from left to right."""
+        parts = []
+        for rank in self.layout.column_on(host, column):
+            nodes = self.subtrees[rank // self.layout.tp]
+            for level, node in enumerate(nodes):
+                alone = node == nodes[-1] and node.size <= self.layout.micro_batch
+                parts.append(Part(node, rank, level, alone))
+        return sorted(parts)
+
+    def shipped_by(self, host: int, column: int) -> list[Span]:
+        """What leaves `host` for that column's owners: its parts, with siblings merged."""
+        return tree.join(self.root, (part.leaves for part in self.parts_on(host, column)))
+
+
+def _deal(subtrees: Iterable[Span], quotas: Sequence[int]) -> list[list[Span]]:
+    """Give the largest subtree to whoever has most room. Halve one that fits nowhere."""
+    hands: list[list[Span]] = [[] for _ in quotas]
+    nodes = sorted((-node.size, node) for node in subtrees)
+    rooms = sorted((-quota, taker) for taker, quota in enumerate(quotas))
+    while nodes:
+        _, node = heapq.heappop(nodes)
+        room, taker = -rooms[0][0], rooms[0][1]
+        if node.size <= room:
+            hands[taker].append(node)
+            heapq.heapreplace(rooms, (node.size - room, taker))
+        else:
+            for half in node.halves():
+                heapq.heappush(nodes, (-half.size, half))
+    return hands

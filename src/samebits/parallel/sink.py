@@ -1,0 +1,59 @@
+"""Where backward writes: a stack that adds a replica's micro-batches by the tree."""
+
+from collections.abc import Sequence
+
+from samebits import nn
+from samebits.arithmetic.kernels import Array
+from samebits.parallel.buckets import OPEN_USES
+from samebits.parallel.layout import Layout
+from samebits.parallel.memory import HostMemory
+from samebits.parallel.shares import Pass
+from samebits.parallel.stopwatch import Stopwatch
+
+
+class Sink:
+    """One rank's nn.GradientSink. In a step's last pass it tells the host of each full bucket."""
+
+    def __init__(self, layout: Layout, rank: int, memory: HostMemory, clock: Stopwatch) -> None:
+        self._stack = memory.stacks[rank]
+        self._written = memory.gradients_written[rank % layout.tp]
+        self._read = memory.gradients_read[rank % layout.tp]
+        self._buckets = memory.buckets.buckets
+        self._bucket_of = [index for index, each in enumerate(self._buckets) for _ in each.uses]
+        self._has_ring = bool(memory.buckets.ring_size)
+        self._clock = clock
+
+    def begin(self, this: Pass, steps: int) -> None:
+        """Get ready for a pass of this worker's nth step."""
+        self._pass = this
+        self._steps = steps
+        self._in_ring = self._has_ring and this.alone_at_end
+        self._free = OPEN_USES + 1
+
+    def skip(self) -> None:
+        """Sit a step out: this rank's replica has no leaves."""
+        for bucket in range(len(self._buckets)):
+            self._written.arrive(bucket)
+
+    def dense(self, use: int) -> tuple[Array, Sequence[Array]]:
+        if self._in_ring:
+            # A bucket overlaps none of the OPEN_USES before it, and owners read buckets in order.
+            if (bucket := self._bucket_of[use]) >= self._free:
+                with self._clock.paused():
+                    self._read.wait(bucket - OPEN_USES - 1, self._steps)
+                self._free = bucket + 1
+            return self._stack.dense(use, None), ()
+        addends = [self._stack.dense(use, level) for level in self._pass.addends]
+        return self._stack.dense(use, self._pass.level), addends
+
+    def sparse(self, use: int, rows: Array, values: Array) -> None:
+        everything = slice(0, 2**31 - 1)
+        for level in self._pass.addends:
+            earlier = self._stack.read_sparse(use, level, everything)
+            rows, values = nn.add_sparse(earlier, (rows, values))
+        self._stack.write_sparse(use, self._pass.level, rows, values)
+
+    def done(self, use: int) -> None:
+        bucket = self._bucket_of[use]
+        if self._pass.last and use == self._buckets[bucket].uses[-1]:
+            self._written.arrive(bucket)

@@ -1,0 +1,219 @@
+"""One rank: the sharded step, from the forward pass to the new weights."""
+
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from samebits import nn
+from samebits.arithmetic import kernels, selftest
+from samebits.arithmetic.kernels import Array
+from samebits.arithmetic.tree import Span
+from samebits.data import Dataset
+from samebits.errors import Damaged
+from samebits.job import Job
+from samebits.parallel.collectives import MeshGroup, SharedGroup
+from samebits.parallel.copies import Copies
+from samebits.parallel.exchange import Exchange, Routes
+from samebits.parallel.layout import Layout
+from samebits.parallel.memory import HostMemory
+from samebits.parallel.owned import Owned, Snapshot
+from samebits.parallel.pacing import Pacer
+from samebits.parallel.shares import Shares
+from samebits.parallel.sink import Sink
+from samebits.parallel.stopwatch import Stopwatch
+from samebits.parallel.vote import Ballot, Poll, merge
+from samebits.state import digest, optimizer
+from samebits.store import Manifest, Store
+from samebits.transport.mesh import Mesh
+
+
+class StepPart(NamedTuple):
+    """A step as one rank saw it. Only `lanes`, its blocks' part of the digest, is its own."""
+
+    loss: float | None
+    grad_norm: float | None
+    tokens: int
+    finite: bool
+    lanes: digest.Lanes
+    flags: int
+
+
+class Worker:
+    """Every rank of a layout must make the same calls, in the same order, but for `snapshot`."""
+
+    def __init__(self, job: Job, layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> None:
+        kernels.configure(layout.isa, layout.threads[memory.host])
+        selftest.check()
+        self.job, self.layout, self.rank = job, layout, rank
+        self.group = _group(layout, rank, memory, mesh)
+        self._spec, self._memory, self._mesh = job.spec, memory, mesh
+        self._weights = {
+            info.name: np.split(whole, layout.tp)[rank % layout.tp] if info.split else whole
+            for info, whole in zip(job.spec.graph.parameters, memory.weights.values(), strict=True)
+        }
+        self._copies = Copies(layout, rank, memory, mesh)
+        self.owned = Owned(job.spec, rank, memory, self._copies.own)
+        self._poll = Poll(layout, rank, memory, mesh)
+        self._pacer = Pacer(memory.even_shares, memory.levels)
+        self._clock = Stopwatch()
+        self._sink = Sink(layout, rank, memory, self._clock)
+        self._mover = ThreadPoolExecutor(1, "gradients")
+        self._arena: nn.Arena | None = None
+        self._programs: dict[tuple[int, bool], nn.Program] = {}
+        self._steps = 0
+        self._adopt(memory.even_shares)
+
+    def initialize(self) -> str:
+        """Start from the initial weights, each made by its owner alone. Returns their digest."""
+        return self._start(0, self.owned.initialize(self.job), None)
+
+    def load(self, store: Store, manifest: Manifest) -> str:
+        """Start from a checkpoint of any layout. Returns its digest."""
+        return self._start(manifest.step, self.owned.load(store, manifest), manifest.digest)
+
+    def _start(self, step: int, lanes: digest.Lanes, expected: str | None) -> str:
+        buckets = self._copies.expect(step)
+        subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
+        total = self._poll.vote(Ballot(subject, self.rank, lanes=lanes.tobytes()))
+        found = digest.finish(np.frombuffer(total.lanes, "<u2"))
+        if expected not in (None, found):
+            raise Damaged(
+                f"The checkpoint of step {step} holds state with the digest {found[:16]}, "
+                f"but that step's digest is {expected}."
+            )
+        for bucket in buckets:
+            self._copies.publish(bucket, step)
+        self._frozen_lanes = self.owned.update(-1, None)
+        return found
+
+    def step(self, step: int, flags: int = 0) -> StepPart:
+        """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together."""
+        self._steps += 1
+        # A replica with no leaves has no backward pass for its gradients to overlap with.
+        moving = self._mover.submit(self._exchange.run, step, self._steps) if self._passes else None
+        computed = self._compute(step)
+        self._memory.weights_used.arrive()
+        squares = moving.result() if moving else self._exchange.run(step, self._steps)
+        self._copies.wait_for_all()
+        self._copies.check_received(self._steps)
+        self.owned.check(-1)
+
+        buckets = self._copies.expect(step)
+        squared = None if squares is None else str(squares)
+        total = self._poll.vote(msgspec.structs.replace(computed, squares=squared, flags=flags))
+        squares = None if total.squares is None else int(total.squares)
+        decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
+
+        lanes = [self._frozen_lanes]
+        for bucket in buckets:
+            lanes.append(self.owned.update(bucket, decision if decision.finite else None))
+            self._copies.publish(bucket, step)
+        self._pacer.observe(total.paces)
+        if self._pacer.shares is not self.shares:
+            self._adopt(self._pacer.shares)
+        loss, norm, finite = decision.loss, decision.grad_norm, decision.finite
+        return StepPart(loss, norm, total.count, finite, digest.add(lanes), total.flags)
+
+    def _compute(self, step: int) -> Ballot:
+        """Forward and backward for this replica's leaves."""
+        subject = f"step {step}"
+        if not self._passes:
+            self._sink.skip()
+            return Ballot(subject, self.rank)
+        leaf_rows = self._spec.graph.leaf_rows
+        programs = [self._program(each.leaves.size * leaf_rows, True) for each in self._passes]
+        self._clock.restart()
+        results = {}
+        for each, program in zip(self._passes, programs, strict=True):
+            self._sink.begin(each, self._steps)
+            batch, first_row = self.job.batch(step, each.leaves), each.leaves.lo * leaf_rows
+            results[each.leaves] = program.run(batch, step, first_row, self._sink, self._before_use)
+        pace = self._clock.seconds() / sum(span.size for span in results)
+        return self._ballot(subject, results, {self._memory.host: pace})
+
+    def _ballot(
+        self, subject: str, results: Mapping[Span, tuple[np.float32, int]], paces: dict[int, float]
+    ) -> Ballot:
+        if self.group.index:  # every member of a replica has the same losses
+            return Ballot(subject, self.rank, paces=paces)
+        losses = tuple((span, float(loss)) for span, (loss, _) in results.items())
+        count = sum(count for _, count in results.values())
+        return merge(self.shares.root, [Ballot(subject, self.rank, losses, count, paces=paces)])
+
+    def evaluate(self, dataset: Dataset, batches: int) -> float:
+        """The mean loss over the first `batches` batches of `dataset`, without dropout."""
+        graph = self._spec.graph
+        rows = min(len(dataset), batches * graph.batch)
+        loss, count = 0.0, 0
+        for first in range(0, rows, graph.batch):
+            results = {}
+            for each in self._passes:
+                indices = first + np.arange(*(graph.leaf_rows * edge for edge in each.leaves))
+                results[each.leaves] = self._score(dataset, indices, rows)
+            total = self._poll.vote(self._ballot(f"held-out row {first}", results, {}))
+            loss, count = loss + total.loss, count + total.count
+        return loss / max(count, 1)
+
+    def _score(self, dataset: Dataset, indices: Array, rows: int) -> tuple[np.float32, int]:
+        """The subtree's loss, where leaves that reach past the last row count as zero."""
+        leaf_rows = self._spec.graph.leaf_rows
+        if indices[-1] < rows:
+            program = self._program(len(indices), False)
+            return program.run(dataset.read(indices), 0, 0, None, self._before_use)
+        if len(indices) == leaf_rows or indices[0] >= rows:
+            return np.float32(0), 0
+        middle = Span(0, len(indices) // leaf_rows).halves()[0].size * leaf_rows
+        left, right = (self._score(dataset, half, rows) for half in np.split(indices, [middle]))
+        return left[0] + right[0], left[1] + right[1]
+
+    def weights(self) -> Mapping[str, Array]:
+        """This rank's slices of the working copy, once all of them have arrived."""
+        self._copies.wait_for_all()
+        return self._weights
+
+    def snapshot(self) -> Snapshot:
+        return self.owned.snapshot()
+
+    def close(self) -> None:
+        """Return once every rank has all that was sent to it, so that any may exit."""
+        self._copies.wait_for_all()
+        self._poll.vote(Ballot("the end", self.rank))
+        self._mover.shutdown()
+
+    def _adopt(self, shares: Shares) -> None:
+        self.shares = shares
+        self._passes = shares.passes(self.rank // self.layout.tp)
+        routes = Routes(self._spec.graph, shares, self.rank, self._memory, self.owned)
+        self._exchange = Exchange(routes, self._mesh)
+
+    def _program(self, rows: int, training: bool) -> nn.Program:
+        if (rows, training) not in self._programs:
+            self._arena = self._arena or nn.Arena(self._memory.arena_bytes)
+            self._programs[rows, training] = nn.Program(
+                self._spec.graph,
+                rows,
+                self.group,
+                self._weights,
+                seed=self._spec.train.seed,
+                recompute=self.layout.recompute and training,
+                training=training,
+                arena=self._arena,
+            )
+        return self._programs[rows, training]
+
+    def _before_use(self, parameter: str) -> None:
+        if self._copies.is_awaited(parameter):
+            with self._clock.paused():
+                self._copies.wait_for(parameter)
+
+
+def _group(layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> nn.Group:
+    ranks = layout.group_of(rank)
+    if layout.tp == 1:
+        return nn.Alone()
+    if ranks[0] in memory.groups:
+        return SharedGroup(memory.groups[ranks[0]], rank % layout.tp, mesh.spin)
+    return MeshGroup(mesh, ranks)
