@@ -132,7 +132,7 @@ def balance(spec: Spec, layout: Layout) -> Balance:
 
 
 def least_traffic(spec: Spec, hosts: int) -> int:
-    """ZeRO's minimum for each of so many equal hosts: others' gradients out, and its own weights."""
+    """ZeRO's minimum for one of `hosts` equal hosts: others' gradients, and its own weights."""
     trained = [info for info in spec.graph.parameters if info.trainable]
     return sum(4 * _size(info) + _copy_bytes(info) for info in trained) * (hosts - 1) // hosts
 

@@ -8,6 +8,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
+from samebits.errors import Diverged
 from samebits.job import Job
 from samebits.parallel.copies import Parcel, Seal
 from samebits.parallel.memory import HostMemory
@@ -37,7 +38,7 @@ class _Stretch(NamedTuple):
 
 
 class Owned:
-    """Where the working copy is float32, its rows are the master weights: they aren't held twice."""
+    """Where the working copy is float32, its rows are the master weights, held just once."""
 
     def __init__(self, spec: Spec, rank: int, memory: HostMemory, parcels: list[Parcel]) -> None:
         self._spec, self._rank = spec, rank
@@ -99,7 +100,9 @@ class Owned:
             if each.seal.stretch.info.rounded:
                 kernels.convert(each.seal.values, each.arrays[0])
             each.seal.renew()
-        return digest.add(digest.block_lanes(*block) for block in self.blocks())
+        lanes = [self.update(bucket, None) for bucket in range(len(self._buckets))]
+        self.frozen_lanes = lanes[-1]
+        return digest.add(lanes)
 
     def squares(self, bucket: int) -> int | None:
         """The sum of squares of the gradients that this bucket finishes."""
@@ -118,8 +121,12 @@ class Owned:
             lanes += [digest.block_lanes(*block) for block in blocks]
         return digest.add(lanes)
 
-    def check(self, bucket: int) -> None:
-        for each in self._buckets[bucket]:
+    def check(self) -> None:
+        for each in self._stretches():
+            each.seal.check()
+
+    def check_frozen(self) -> None:
+        for each in self._buckets[-1]:
             each.seal.check()
 
     def snapshot(self) -> Snapshot:
@@ -128,8 +135,14 @@ class Owned:
         for (_, arrays), copy in zip(blocks, copies, strict=True):
             for array, space in zip(arrays, copy, strict=True):
                 space[:] = array
-        for bucket in range(len(self._buckets)):
-            self.check(bucket)
+        # After the copy, so that whatever had changed by then is found.
+        self.check()
+        if not np.array_equal(self.update(-1, None), self.frozen_lanes):
+            names = ", ".join(sorted({each.seal.stretch.info.name for each in self._buckets[-1]}))
+            raise Diverged(
+                f"Rank {self._rank}'s master weights of a frozen parameter ({names}) changed in "
+                "memory. No checkpoint holds the change. Test that host's memory, then resume."
+            )
         ids = [block.id for block, _ in blocks]
         return Snapshot(self._rank, list(zip(ids, map(list, copies), strict=True)))
 

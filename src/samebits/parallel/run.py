@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar, cast
 
 from samebits.job import Job
 from samebits.parallel import local
@@ -26,7 +26,7 @@ def with_worker(
     start: Start = None,
     *,
     group_bytes: int = 0,
-    on_message: Callable[..., None] | None = None,
+    on_message: Callable[[Any], None] = lambda _: None,
 ) -> list[Result]:
     """Call `function` on every rank, with a worker whose state is loaded. One result a rank."""
     spec = job.spec
@@ -48,6 +48,11 @@ def with_worker(
     return local.run_ranks(layout.ranks, prepare, work, threads=threads, on_message=on_message)
 
 
+def tell(worker: Worker, message: object) -> None:
+    """From inside `with_worker`, pass `message` to its `on_message`."""
+    cast(local.LocalMesh, worker.mesh).tell(message)
+
+
 def run_steps(
     job: Job,
     layout: Layout,
@@ -63,7 +68,7 @@ def run_steps(
         for step in range(start[1].step + 1 if start else 1, until + 1):
             began = time.perf_counter()
             part = worker.step(step)
-            local.tell((step, part, time.perf_counter() - began))
+            tell(worker, (step, part, time.perf_counter() - began))
 
     def collect(message: tuple[int, StepPart, float]) -> None:
         step, part, seconds = message

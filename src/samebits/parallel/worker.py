@@ -1,5 +1,6 @@
 """One rank: the sharded step, from the forward pass to the new weights."""
 
+import math
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -12,7 +13,7 @@ from samebits.arithmetic import kernels, selftest
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Refused
 from samebits.job import Job
 from samebits.parallel.collectives import MeshGroup, SharedGroup
 from samebits.parallel.copies import Copies
@@ -49,7 +50,7 @@ class Worker:
         selftest.check()
         self.job, self.layout, self.rank = job, layout, rank
         self.group = _group(layout, rank, memory, mesh)
-        self._spec, self._memory, self._mesh = job.spec, memory, mesh
+        self._spec, self._memory, self.mesh = job.spec, memory, mesh
         self._weights = {
             info.name: np.split(whole, layout.tp)[rank % layout.tp] if info.split else whole
             for info, whole in zip(job.spec.graph.parameters, memory.weights.values(), strict=True)
@@ -86,7 +87,6 @@ class Worker:
             )
         for bucket in buckets:
             self._copies.publish(bucket, step)
-        self._frozen_lanes = self.owned.update(-1, None)
         return found
 
     def step(self, step: int, flags: int = 0) -> StepPart:
@@ -99,15 +99,19 @@ class Worker:
         squares = moving.result() if moving else self._exchange.run(step, self._steps)
         self._copies.wait_for_all()
         self._copies.check_received(self._steps)
-        self.owned.check(-1)
+        self.owned.check_frozen()
 
         buckets = self._copies.expect(step)
         squared = None if squares is None else str(squares)
         total = self._poll.vote(msgspec.structs.replace(computed, squares=squared, flags=flags))
         squares = None if total.squares is None else int(total.squares)
+        if squares is None or not math.isfinite(total.loss):
+            # A corrupted weight is the likelier cause, and the one to report.
+            self.owned.check()
+            self._poll.vote(Ballot(f"the check after step {step}", self.rank))
         decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
 
-        lanes = [self._frozen_lanes]
+        lanes = [self.owned.frozen_lanes]
         for bucket in buckets:
             lanes.append(self.owned.update(bucket, decision if decision.finite else None))
             self._copies.publish(bucket, step)
@@ -144,30 +148,31 @@ class Worker:
         return merge(self.shares.root, [Ballot(subject, self.rank, losses, count, paces=paces)])
 
     def evaluate(self, dataset: Dataset, batches: int) -> float:
-        """The mean loss over the first `batches` batches of `dataset`, without dropout."""
+        """The mean loss, without dropout, over the whole leaves of the first `batches` batches."""
         graph = self._spec.graph
-        rows = min(len(dataset), batches * graph.batch)
+        leaves = min(len(dataset) // graph.leaf_rows, batches * graph.leaves)
+        if not leaves:
+            raise Refused(
+                f"The held-out data has {len(dataset)} rows, fewer than the {graph.leaf_rows} of "
+                "train.leaf_rows. Hold more rows out."
+            )
         loss, count = 0.0, 0
-        for first in range(0, rows, graph.batch):
-            results = {}
-            for each in self._passes:
-                indices = first + np.arange(*(graph.leaf_rows * edge for edge in each.leaves))
-                results[each.leaves] = self._score(dataset, indices, rows)
-            total = self._poll.vote(self._ballot(f"held-out row {first}", results, {}))
+        for first in range(0, leaves, graph.leaves):
+            spans = [each.leaves for each in self._passes]
+            results = {span: self._score(dataset, span, first, leaves) for span in spans}
+            total = self._poll.vote(self._ballot(f"held-out leaf {first}", results, {}))
             loss, count = loss + total.loss, count + total.count
         return loss / max(count, 1)
 
-    def _score(self, dataset: Dataset, indices: Array, rows: int) -> tuple[np.float32, int]:
-        """The subtree's loss, where leaves that reach past the last row count as zero."""
-        leaf_rows = self._spec.graph.leaf_rows
-        if indices[-1] < rows:
-            program = self._program(len(indices), False)
-            return program.run(dataset.read(indices), 0, 0, None, self._before_use)
-        if len(indices) == leaf_rows or indices[0] >= rows:
+    def _score(self, dataset: Dataset, span: Span, first: int, end: int) -> tuple[np.float32, int]:
+        """A subtree of the batch that starts at leaf `first`. Leaves from `end` on count as 0."""
+        if first + span.lo >= end:
             return np.float32(0), 0
-        middle = Span(0, len(indices) // leaf_rows).halves()[0].size * leaf_rows
-        left, right = (self._score(dataset, half, rows) for half in np.split(indices, [middle]))
-        return left[0] + right[0], left[1] + right[1]
+        if first + span.hi > end:
+            left, right = (self._score(dataset, half, first, end) for half in span.halves())
+            return left[0] + right[0], left[1] + right[1]
+        rows = np.arange(*((first + edge) * self._spec.graph.leaf_rows for edge in span))
+        return self._program(len(rows), False).run(dataset.read(rows), 0, 0, None, self._before_use)
 
     def weights(self) -> Mapping[str, Array]:
         """This rank's slices of the working copy, once all of them have arrived."""
@@ -187,7 +192,7 @@ class Worker:
         self.shares = shares
         self._passes = shares.passes(self.rank // self.layout.tp)
         routes = Routes(self._spec.graph, shares, self.rank, self._memory, self.owned)
-        self._exchange = Exchange(routes, self._mesh)
+        self._exchange = Exchange(routes, self.mesh)
 
     def _program(self, rows: int, training: bool) -> nn.Program:
         if (rows, training) not in self._programs:
