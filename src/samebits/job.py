@@ -39,7 +39,7 @@ class Job:
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
         self.weights = weights
-        self.sources = sources or {}
+        self.sources = sources or ({"model": weights.origin} if weights else {})
         train = config.convert(train, Train, "train")
         self._spec = Spec(
             ARITHMETIC,
@@ -62,6 +62,10 @@ class Job:
         job.data, job.held_out, job.weights, job.sources = data, None, weights, {}
         job._spec, job._sealed = spec, True
         return job
+
+    @property
+    def graph(self) -> nn.Graph:
+        return self._spec.graph
 
     @property
     def spec(self) -> Spec:
@@ -95,7 +99,7 @@ class Job:
         return datasets.batch_rows(self.data, train.seed, step, train.batch, rows)
 
     def _check(self) -> None:
-        names = [info.name for info in self._spec.graph.parameters]
+        names = [info.name for info in self.graph.parameters]
         for group in self._spec.optimizer.groups:
             if not any(fnmatchcase(name, group.match) for name in names):
                 raise Refused(
@@ -122,8 +126,9 @@ def load(path: str | PathLike[str], overrides: config.Overrides = ()) -> tuple[J
     file = config.convert(config.read_tables(Path(path), overrides), _File)
     base = Path(path).absolute().parent
     model, weights = models.from_table(file.model, base)
-    data, held_out = datasets.from_table(file.data, base, model.config.vocab)
-    sources = {"model": models.resolve(file.model, base), "data": datasets.resolve(file.data, base)}
+    sources = {"model": models.resolve(file.model, base)}
+    sources["data"] = datasets.resolve(file.data, base, sources["model"].get("pretrained"))
+    data, held_out = datasets.from_table(sources["data"], base, model.config.vocab)
     job = Job(
         model,
         data,

@@ -1,0 +1,1 @@
+"""The functions behind `samebits train`, `join`, `reference` and `init`."""

@@ -1,0 +1,130 @@
+"""The reference trainer's steps and checkpoints, kept as an ordinary run."""
+
+import socket
+import time
+from os import PathLike
+from typing import Literal
+
+from samebits import store
+from samebits.api.memo import StoreMemo
+from samebits.api.training import OnEvent, OnStep, listener, require_counts
+from samebits.arithmetic import kernels, selftest
+from samebits.cluster import events
+from samebits.cluster.launch import Outcome
+from samebits.config import Checkpoints, Overrides
+from samebits.errors import Damaged, Diverged, Refused
+from samebits.job import Job, resolve
+from samebits.reference import Reference
+from samebits.spec import Spec, differences
+from samebits.state.record import StepRecord
+
+_LOG_SECONDS = 0.25
+_SAVE_SECONDS = 300.0
+
+
+def train_reference(
+    job: Job | str | PathLike[str],
+    run: str | PathLike[str],
+    *,
+    threads: int | None = None,
+    until: int | None = None,
+    overrides: Overrides = (),
+    on_step: OnStep | None = None,
+    on_event: OnEvent | None = None,
+) -> Outcome:
+    """Start or resume `job` in this process alone. The arguments are as in `train`."""
+    require_counts(threads=threads, until=until)
+    job, settings = resolve(job, overrides)
+    spec, deliver = job.seal(StoreMemo(run)), listener(on_step, on_event)
+    kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
+    selftest.check()
+    writer = _Writer(job, run, settings.checkpoint)
+    reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
+    if reference.steps < last:
+        writer.begin()
+        while reference.steps < last:
+            for event in writer.step(final=reference.steps + 1 == last):
+                deliver(event)
+        writer.end("finished" if last == spec.train.steps else "stopped")
+    finished = reference.steps == spec.train.steps
+    return Outcome(reference.steps, reference.steps, "finished" if finished else "until")
+
+
+class _Writer:
+    """One generation of one process, from the run's last checkpoint."""
+
+    def __init__(self, job: Job, run: str | PathLike[str], policy: Checkpoints) -> None:
+        self._store, self._policy = store.open_store(run), policy
+        store.probe(self._store)
+        self._log = store.RunLog(self._store)
+        self._log.start(job.spec.encode(), job.sources)
+        if lines := differences(Spec.decode(self._log.spec()), job.spec):
+            raise Refused(
+                f"The run in {self._store.url} has another spec than this job: "
+                f"{'; '.join(lines)}. Use another --run, or fork the run."
+            )
+        self.reference = Reference(job)
+        if checkpoint := self._log.state.latest:
+            self._load(checkpoint)
+        self._logged = self._log.steps_after(self.reference.steps)
+        self._generation = self._log.state.generation + 1
+        self._pending: list[StepRecord] = []
+        self._logged_at = self._saved_at = time.monotonic()
+
+    def begin(self) -> None:
+        host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
+        latest = self._log.state.latest
+        self._append(store.Generation(self._generation, host.name, (host,), latest, {}, "reference"))
+
+    def step(self, final: bool) -> list[events.Event]:
+        """Take a step, and return what has been committed."""
+        record, now = self.reference.step(), time.monotonic()
+        if record.digest != self._logged.get(record.step, record).digest:
+            raise Diverged(
+                f"Step {record.step} has digest {record.digest[:16]} in the reference, but "
+                f"{self._logged[record.step].digest[:16]} in the log. See `samebits replay`."
+            )
+        self._pending.append(record)
+        save = final or self._save_due(record.step, now)
+        if not save and now - self._logged_at < _LOG_SECONDS:
+            return []
+        self._append(store.Steps(self._generation, tuple(self._pending)))
+        committed: list[events.Event] = [*self._pending]
+        self._pending, self._logged_at = [], now
+        if save:
+            self._save(record)
+            committed.append(events.Saved(record.step))
+        return committed
+
+    def end(self, outcome: Literal["finished", "stopped"]) -> None:
+        self._append(store.Ended(self._generation, outcome))
+
+    def _save_due(self, step: int, now: float) -> bool:
+        policy = self._policy
+        if store.archive_due(step, policy) or (policy.every and step % policy.every == 0):
+            return True
+        return now - self._saved_at >= (policy.seconds or _SAVE_SECONDS)
+
+    def _save(self, record: StepRecord) -> None:
+        blocks = [(block.id, arrays) for block, arrays in self.reference.state()]
+        name = record.step, self._generation
+        shards = store.write_shards(self._store, *name, 0, blocks)
+        spec = self.reference.spec.hash
+        self._append(
+            store.Saved(store.write_manifest(self._store, spec, *name, record.digest, shards))
+        )
+        if old := store.to_retire(self._log.state, self._policy):
+            self._append(store.Retired(old))
+        store.sweep(self._store, self._log.state)
+        self._saved_at = time.monotonic()
+
+    def _load(self, checkpoint: store.Checkpoint) -> None:
+        wanted = {block.id: arrays for block, arrays in self.reference.state()}
+        store.read_blocks(self._store, store.read_manifest(self._store, checkpoint), wanted)
+        if self.reference.digest() != checkpoint.digest:
+            raise Damaged(f"{self._store.path(checkpoint.folder)} doesn't match its step digest.")
+        self.reference.steps = checkpoint.step
+
+    def _append(self, entry: store.Entry) -> None:
+        if not self._log.append(entry):
+            raise Refused(f"Something else is writing to {self._store.url}. Use another --run.")

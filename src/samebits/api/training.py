@@ -1,0 +1,126 @@
+"""Training on this machine's processes, alone or as one host of many."""
+
+from collections.abc import Callable
+from os import PathLike, fspath
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from samebits import config
+from samebits.api.memo import StoreMemo
+from samebits.cluster.events import Event
+from samebits.cluster.launch import Outcome, run_hosts
+from samebits.config import Overrides, Settings
+from samebits.errors import Refused
+from samebits.job import Job, resolve
+from samebits.state.record import StepRecord
+from samebits.transport import machine
+
+OnStep = Callable[[StepRecord], object]
+OnEvent = Callable[[Event], object]
+
+
+def train(
+    job: Job | str | PathLike[str],
+    run: str | PathLike[str],
+    *,
+    ranks: int | None = None,
+    tp: int | None = None,
+    hosts: int = 1,
+    threads: int | None = None,
+    until: int | None = None,
+    overrides: Overrides = (),
+    on_step: OnStep | None = None,
+    on_event: OnEvent | None = None,
+) -> Outcome:
+    """Start or resume `job`, a Job or a config file, in the store `run`.
+
+    `ranks` processes in all, by default one for each core, are spread over `hosts` agents on this
+    machine. `on_step` gets each committed step, and again if a recovery redoes it. `on_event`
+    also gets checkpoints, new generations and notices.
+    """
+    require_counts(ranks=ranks, hosts=hosts, until=until)
+    job, settings = _prepare(job, run, overrides, tp=tp, threads=threads)
+    ranks = ranks or _default_ranks(settings, hosts)
+    if ranks < hosts:
+        raise Refused(f"{hosts} hosts need at least {hosts} ranks in all, not {ranks}.")
+    return run_hosts(
+        job,
+        settings,
+        fspath(run),
+        [ranks // hosts + (host < ranks % hosts) for host in range(hosts)],
+        until=until,
+        on_event=listener(on_step, on_event),
+    )
+
+
+def join(
+    job: Job | str | PathLike[str],
+    run: str | PathLike[str],
+    *,
+    ranks: int | None = None,
+    min_hosts: int | None = None,
+    address: str | None = None,
+    secret_file: str | PathLike[str] | None = None,
+    tp: int | None = None,
+    threads: int | None = None,
+    until: int | None = None,
+    overrides: Overrides = (),
+    on_step: OnStep | None = None,
+    on_event: OnEvent | None = None,
+) -> Outcome:
+    """Add this machine's `ranks` processes to the job in `run`. Every host makes the same call.
+
+    `address` is the HOST or HOST:PORT that other hosts dial. The rest is as in `train`.
+    """
+    require_counts(ranks=ranks, min_hosts=min_hosts, until=until)
+    job, settings = _prepare(job, run, overrides, tp=tp, threads=threads)
+    if min_hosts is not None:
+        settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
+    return run_hosts(
+        job,
+        settings,
+        fspath(run),
+        [ranks or _default_ranks(settings, 1)],
+        until=until,
+        address=address,
+        secret_file=None if secret_file is None else Path(secret_file),
+        on_event=listener(on_step, on_event),
+    )
+
+
+def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Event], None]:
+    def deliver(event: Event) -> None:
+        if on_event:
+            on_event(event)
+        if on_step and isinstance(event, StepRecord):
+            on_step(event)
+
+    return deliver
+
+
+def require_counts(**counts: int | None) -> None:
+    for name, count in counts.items():
+        if count is not None and (not isinstance(count, int) or count < 1):
+            raise Refused(f"{name} must be a whole number from 1 up, not {count!r}.")
+
+
+def _prepare(
+    job: Job | str | PathLike[str],
+    run: str | PathLike[str],
+    overrides: Overrides,
+    **wishes: int | None,
+) -> tuple[Job, Settings]:
+    job, settings = resolve(job, overrides)
+    given = {name: value for name, value in wishes.items() if value is not None}
+    layout = config.convert(replace(settings.layout, **given), config.LayoutWishes, "layout")
+    if layout.tp is not None:
+        job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.
+    job.seal(StoreMemo(run))
+    return job, replace(settings, layout=layout)
+
+
+def _default_ranks(settings: Settings, hosts: int) -> int:
+    tp = settings.layout.tp or 1
+    fitting = machine.core_count() // (settings.layout.threads or 1) // tp
+    return max(fitting, -(-hosts // tp)) * tp

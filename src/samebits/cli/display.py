@@ -1,0 +1,100 @@
+"""Training as it is shown: a bar on a terminal, and plain lines otherwise."""
+
+import sys
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from samebits.cluster.events import Event, Notice, Saved, Started
+from samebits.cluster.launch import Outcome
+from samebits.errors import Unavailable
+from samebits.state.record import StepRecord
+
+if TYPE_CHECKING:
+    from rich.progress import Progress
+
+_RATE_STEPS = 20
+_REDRAW_SECONDS = 0.1
+
+
+def show(start: Callable[..., Outcome], steps: int, tensorboard: Path | None = None) -> None:
+    """Call `start` with the callbacks that show it, and say how it ended."""
+    with ExitStack() as stack:
+        on_step = None
+        if tensorboard is not None:
+            from samebits.tracking import TensorBoard
+
+            on_step = stack.enter_context(TensorBoard(tensorboard))
+        outcome = start(on_event=_Display(steps, stack), on_step=on_step)
+    saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
+    if outcome.reason == "finished":
+        click.echo(f"Finished at step {outcome.step}. {saved}")
+        return
+    click.echo(f"Stopped at step {outcome.step}. {saved} Run the command again to go on.")
+    if outcome.reason == "stopped":
+        sys.exit(Unavailable.exit_code)
+
+
+class _Display:
+    def __init__(self, steps: int, stack: ExitStack) -> None:
+        self._steps, self._stack = steps, stack
+        self._recent: deque[StepRecord] = deque(maxlen=_RATE_STEPS)
+        self._saved = 0
+        self._bar: Progress | None = None
+        self._drawn = 0.0
+
+    def __call__(self, event: Event) -> None:
+        match event:
+            case StepRecord():
+                self._recent.append(event)
+                self._step(event)
+            case Saved():
+                self._saved = event.step
+            case Started():
+                self._saved = event.step
+                self._recent.clear()
+                self._say(event.describe())
+            case Notice():
+                self._say(event.text)
+
+    def _step(self, record: StepRecord) -> None:
+        seconds = sum(recent.seconds for recent in self._recent)
+        rate = sum(recent.tokens for recent in self._recent) / max(seconds, 1e-9)
+        loss = "skipped: not finite" if record.skipped else f"loss {record.loss:.4f}"
+        facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
+        if not sys.stdout.isatty():
+            click.echo(f"step {record.step}/{self._steps}  {facts}")
+        else:
+            self._draw(record.step, facts)
+            if record.skipped:
+                self._say(f"step {record.step}  {loss}")
+        if record.eval_loss is not None:
+            self._say(f"step {record.step}  held-out loss {record.eval_loss:.4f}")
+
+    def _draw(self, step: int, facts: str) -> None:
+        if self._bar is None:
+            from rich import progress
+
+            self._bar = progress.Progress(
+                progress.MofNCompleteColumn(),
+                progress.BarColumn(bar_width=None),
+                progress.TimeRemainingColumn(),
+                progress.TextColumn("{task.description}"),
+                auto_refresh=False,
+            )
+            self._stack.enter_context(self._bar).add_task(facts, total=self._steps, completed=step)
+        due = time.monotonic() - self._drawn >= _REDRAW_SECONDS
+        self._bar.update(self._bar.task_ids[0], completed=step, description=facts, refresh=due)
+        if due:
+            self._drawn = time.monotonic()
+
+    def _say(self, text: str) -> None:
+        if self._bar is None:
+            click.echo(text)
+        else:
+            self._bar.console.print(text, markup=False, highlight=False, emoji=False)
