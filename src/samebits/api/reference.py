@@ -41,7 +41,7 @@ def train_reference(
     writer = _Writer(job, run, settings.checkpoint)
     reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
     if reference.steps < last:
-        writer.begin()
+        deliver(events.Started(writer.begin(), reference.steps, last, "one process", "reference"))
         while reference.steps < last:
             for event in writer.step(final=reference.steps + 1 == last):
                 deliver(event)
@@ -71,10 +71,13 @@ class _Writer:
         self._pending: list[StepRecord] = []
         self._logged_at = self._saved_at = time.monotonic()
 
-    def begin(self) -> None:
+    def begin(self) -> int:
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         latest = self._log.state.latest
-        self._append(store.Generation(self._generation, host.name, (host,), latest, {}, "reference"))
+        self._append(
+            store.Generation(self._generation, host.name, (host,), latest, {}, "reference")
+        )
+        return self._generation
 
     def step(self, final: bool) -> list[events.Event]:
         """Take a step, and return what has been committed."""

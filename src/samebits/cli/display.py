@@ -22,7 +22,7 @@ _RATE_STEPS = 20
 _REDRAW_SECONDS = 0.1
 
 
-def show(start: Callable[..., Outcome], steps: int, tensorboard: Path | None = None) -> None:
+def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None:
     """Call `start` with the callbacks that show it, and say how it ended."""
     with ExitStack() as stack:
         on_step = None
@@ -30,7 +30,7 @@ def show(start: Callable[..., Outcome], steps: int, tensorboard: Path | None = N
             from samebits.tracking import TensorBoard
 
             on_step = stack.enter_context(TensorBoard(tensorboard))
-        outcome = start(on_event=_Display(steps, stack), on_step=on_step)
+        outcome = start(on_event=_Display(stack), on_step=on_step)
     saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
     if outcome.reason == "finished":
         click.echo(f"Finished at step {outcome.step}. {saved}")
@@ -41,8 +41,8 @@ def show(start: Callable[..., Outcome], steps: int, tensorboard: Path | None = N
 
 
 class _Display:
-    def __init__(self, steps: int, stack: ExitStack) -> None:
-        self._steps, self._stack = steps, stack
+    def __init__(self, stack: ExitStack) -> None:
+        self._stack, self._steps = stack, 0
         self._recent: deque[StepRecord] = deque(maxlen=_RATE_STEPS)
         self._saved = 0
         self._bar: Progress | None = None
@@ -56,9 +56,12 @@ class _Display:
             case Saved():
                 self._saved = event.step
             case Started():
-                self._saved = event.step
+                self._saved, self._steps = event.step, event.until
                 self._recent.clear()
-                self._say(event.describe())
+                cause = f" ({event.cause})" if event.cause else ""
+                self._say(
+                    f"Generation {event.generation} from step {event.step}{cause}: {event.layout}"
+                )
             case Notice():
                 self._say(event.text)
 

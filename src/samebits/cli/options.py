@@ -18,3 +18,8 @@ until = click.option(
 )
 tp = click.option("--tp", type=COUNT, help="Tensor-parallel degree. [default: chosen for speed]")
 threads = click.option("--threads", type=COUNT, help="Threads for each rank.")
+tensorboard = click.option(
+    "--tensorboard",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Also write scalars for TensorBoard to this folder.",
+)

@@ -1,0 +1,30 @@
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import click
+
+from samebits.api.training import join
+from samebits.cli import options
+from samebits.cli.display import show
+
+
+@click.command("join")
+@options.config
+@options.run
+@click.option("--ranks", type=options.COUNT, help="Processes on this host. [default: one a core]")
+@click.option("--min-hosts", type=options.COUNT, help="Train only while this many hosts are up.")
+@click.option("--address", metavar="HOST[:PORT]", help="Where other hosts can reach this one.")
+@click.option(
+    "--secret-file",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="A file with the secret that hosts prove. [default: one kept in the store]",
+)
+@options.tp
+@options.threads
+@options.until
+@options.overrides
+@options.tensorboard
+def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
+    """Add this host to a job. Run the same line on every host."""
+    show(partial(join, config, **arguments), tensorboard)

@@ -1,0 +1,24 @@
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import click
+
+from samebits.api.training import train
+from samebits.cli import options
+from samebits.cli.display import show
+
+
+@click.command("train")
+@options.config
+@options.run
+@click.option("--ranks", type=options.COUNT, help="Processes in all. [default: one a core]")
+@options.tp
+@click.option("--hosts", type=options.COUNT, default=1, help="Agents to start here, on TCP.")
+@options.threads
+@options.until
+@options.overrides
+@options.tensorboard
+def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
+    """Train on this machine. The same command resumes the run."""
+    show(partial(train, config, **arguments), tensorboard)
