@@ -1,0 +1,147 @@
+"""What the parts of one agent share: its setup, its clock, and the ways to act on the world."""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from msgspec import Struct
+
+from samebits.cluster import messages as m
+from samebits.cluster.clerk import Reply, Request
+from samebits.config import Settings
+from samebits.errors import Refused, Unavailable
+from samebits.store.entries import RunState
+
+Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Ready | m.Stepped | m.Written | m.Trouble
+Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
+Result = m.Outcome | m.Failure
+
+STORE_PATIENCE = 3  # time-outs
+
+
+class Setup(Struct, frozen=True):
+    """One agent's fixed facts.
+
+    `expected` hosts were launched together with this one, itself included. `place(hosts, resizing)`
+    gives a layout and the ranks that it uses on each host, or raises `Refused`. `differences`
+    describes how two encoded specs differ.
+    """
+
+    me: m.Peer
+    spec: bytes
+    spec_hash: str
+    steps: int
+    until: int | None
+    settings: Settings
+    expected: int
+    place: Callable[[Sequence[m.Peer], bool], tuple[dict[str, Any], tuple[int, ...]]]
+    differences: Callable[[bytes, bytes], list[str]]
+    versions: dict[str, str] = {}
+
+    @property
+    def last_step(self) -> int:
+        return self.steps if self.until is None else min(self.until, self.steps)
+
+    def outcome(self, state: RunState, until: int) -> m.Outcome:
+        """What to tell a host that was to train up to `until`, if it left now."""
+        saved = state.latest.step if state.latest else 0
+        reason = "finished" if saved >= self.steps else "until" if saved >= until else "stopped"
+        return m.Outcome(state.step, saved, reason)
+
+    def refusal(self, run_spec: bytes, host_spec: bytes) -> m.Failure:
+        differences = "; ".join(self.differences(run_spec, host_spec))
+        return m.Failure(
+            f"The run has another spec than this host (the run's values come first): {differences}."
+            " Use the run's config, or a new run directory, or fork the run.",
+            Refused.exit_code,
+        )
+
+
+class _Lane:
+    """Requests that are done in order, each retried until it is answered."""
+
+    def __init__(self) -> None:
+        self.queue: deque[tuple[Request, Callable[[Any], None]]] = deque()
+        self.since = 0.0
+        self.retry_at: float | None = None
+        self.problem = ""
+
+
+class Context:
+    """`now` counts only the time that this agent was awake to see.
+
+    So an agent that was paused or starved finds no deadline passed, and blames nobody.
+    """
+
+    def __init__(self, setup: Setup) -> None:
+        self.setup = setup
+        self.name = setup.me.name
+        self.timeout = setup.settings.cluster.timeout
+        self.beat = min(0.5, self.timeout / 6)
+        self.now = 0.0
+        self.inbox: deque[Event] = deque()
+        self.actions: list[Action] = []
+        self.result: Result | None = None
+        self._clock: float | None = None
+        self._lanes = {"lease": _Lane(), "log": _Lane(), "sweep": _Lane()}
+
+    def set_clock(self, clock: float) -> None:
+        if self._clock is not None:
+            self.now += min(clock - self._clock, 2 * self.beat)
+        self._clock = clock
+
+    def send(self, to: str, address: str, body: m.Message, sender: str | None = None) -> None:
+        envelope = m.Envelope(sender or self.name, self.setup.me.address, to, body)
+        if address == self.setup.me.address:
+            self.inbox.append(envelope)
+        else:
+            self.actions.append(m.Send(address, envelope))
+
+    def finish(self, result: Result) -> None:
+        """End the agent. The first result stands."""
+        self.result = self.result or result
+
+    def ask(self, request: Request, then: Callable[[Any], None]) -> None:
+        """Have the clerk do `request`, and pass its answer to `then`."""
+        lane = self._lanes[request.lane]
+        lane.queue.append((request, then))
+        if len(lane.queue) == 1:
+            self._begin(lane)
+
+    def asking(self, lane: str) -> bool:
+        return bool(self._lanes[lane].queue)
+
+    def on_reply(self, reply: Reply) -> None:
+        lane = self._lanes[reply.lane]
+        if reply.failure is None:
+            _, then = lane.queue.popleft()
+            if lane.queue:
+                self._begin(lane)
+            then(reply.answer)
+        elif reply.failure.exit_code == Unavailable.exit_code:
+            lane.problem, lane.retry_at = reply.failure.text, self.now + self.beat
+        else:
+            self.finish(reply.failure)
+
+    def mind_store(self) -> float:
+        """Retry what is due. Returns how long the store has kept the lease or the log waiting."""
+        longest = 0.0
+        for lane in (self._lanes["lease"], self._lanes["log"]):
+            if not lane.queue:
+                continue
+            waited = self.now - lane.since
+            longest = max(longest, waited)
+            if waited > STORE_PATIENCE * self.timeout:
+                text = (
+                    f"The store has not worked for {waited:.0f} s: {lane.problem} Nothing saved is"
+                    " lost. Run the same command again when the store is back and has room."
+                )
+                self.finish(m.Failure(text, Unavailable.exit_code))
+            elif lane.retry_at is not None and self.now >= lane.retry_at:
+                lane.retry_at = None
+                self.actions.append(lane.queue[0][0])
+        return longest
+
+    def _begin(self, lane: _Lane) -> None:
+        lane.since, lane.problem = self.now, "it doesn't answer."
+        self.actions.append(lane.queue[0][0])

@@ -1,0 +1,124 @@
+"""The leader's books for one generation: which steps and checkpoints are whole."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from samebits.cluster import messages as m
+from samebits.errors import Diverged
+from samebits.state.digest import finish
+from samebits.state.record import StepRecord
+
+RUN_AHEAD = 256  # steps that ranks may be ahead of the log
+
+# By default, saves are spaced so that the store is busy for at most a tenth of the time, and the
+# copies hold up training for at most half a percent of it.
+SHORTEST_INTERVAL = 1.0
+WRITES_PER_INTERVAL = 10
+STALLS_PER_INTERVAL = 200
+
+
+class Books:
+    """A step or a checkpoint is whole once every host with ranks has reported its part.
+
+    `logged` has the digests of the steps that earlier generations committed and this one redoes.
+    """
+
+    def __init__(self, plan: m.Plan, logged: dict[int, str], now: float) -> None:
+        self.plan = plan
+        self.workers = [h.name for h, ranks in zip(plan.hosts, plan.ranks, strict=True) if ranks]
+        self.whole_step = self.committed = self.saved = plan.step
+        self.steps: list[StepRecord] = []  # whole, but not in the log yet
+        self.digests: dict[int, str] = {}
+        self.failure: m.Failure | None = None
+        self.stopping = False
+        self.stopped = False
+        self.moved_at = self.saved_at = now
+        self.interval = plan.saving.seconds or SHORTEST_INTERVAL
+        self._logged = logged
+        self._save = 0
+        self._ready: set[str] = set()
+        self._stepped: dict[int, dict[str, m.Stepped]] = {}
+        self._written: dict[int, dict[str, m.Written]] = {}
+
+    @property
+    def ready(self) -> bool:
+        return len(self._ready) == len(self.workers)
+
+    @property
+    def saving(self) -> bool:
+        return self._save > self.saved or bool(self._written)
+
+    @property
+    def urgent(self) -> bool:
+        """Whether a checkpoint or the ranks would have to wait for the next batch of steps."""
+        return len(self.steps) >= RUN_AHEAD // 2 or any(
+            len(parts) == len(self.workers) for parts in self._written.values()
+        )
+
+    @property
+    def orders(self) -> m.Orders:
+        limit = self.committed + RUN_AHEAD
+        if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
+            limit = min(limit, (self.saved // every + 3) * every - 1)
+        return m.Orders(limit, self._save, self.stopping)
+
+    def add(self, host: str, report: m.Ready | m.Stepped | m.Written, now: float) -> None:
+        if report.generation != self.plan.generation or self.failure:
+            return
+        self.moved_at = now
+        match report:
+            case m.Ready():
+                self._ready.add(host)
+                self.saved_at = now
+            case m.Written():
+                self._written.setdefault(report.step, {})[host] = report
+            case m.Stepped():
+                parts = self._stepped.setdefault(report.record.step, {})
+                parts[host] = report
+                if len(parts) == len(self.workers) and report.record.step == self.whole_step + 1:
+                    self._complete(self._stepped.pop(report.record.step))
+
+    def ask_for_save(self, now: float) -> bool:
+        """Order a save if one is due by the clock and none is under way."""
+        policy = self.plan.saving
+        by_time = policy.seconds is not None or policy.every is None
+        if not by_time or not self.ready or self.saving or now < self.saved_at + self.interval:
+            return False
+        self._save = self.saved + 1
+        return True
+
+    def whole_checkpoint(self) -> list[m.Written]:
+        """The parts of the first checkpoint that is whole and of a committed step, if any."""
+        for step in sorted(self._written):
+            if step <= self.committed and len(self._written[step]) == len(self.workers):
+                return [self._written[step][name] for name in self.workers]
+        return []
+
+    def on_saved(self, parts: list[m.Written], now: float) -> None:
+        self.saved, self.stopped = parts[0].step, parts[0].last
+        self.saved_at = self.moved_at = now
+        self._written = {s: written for s, written in self._written.items() if s > self.saved}
+        self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
+        self.interval = self.plan.saving.seconds or max(
+            SHORTEST_INTERVAL,
+            WRITES_PER_INTERVAL * max(part.seconds for part in parts),
+            STALLS_PER_INTERVAL * max(part.stall for part in parts),
+        )
+
+    def _complete(self, parts: dict[str, m.Stepped]) -> None:
+        lanes = np.frombuffer(b"".join(part.lanes for part in parts.values()), np.uint16)
+        digest = finish(lanes.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
+        record = replace(parts[self.workers[0]].record, digest=digest)
+        logged = self._logged.pop(record.step, digest)
+        if logged != digest:
+            self.failure = m.Failure(
+                f"Step {record.step} was redone with digest {digest[:16]}, but the log has"
+                f" {logged[:16]}. That means bad hardware or a bug. To see which is right, run"
+                f" `samebits replay RUN --from {record.step} --to {record.step}` on a machine that"
+                " you trust. If the log is wrong, `samebits rewind` goes back to before that step.",
+                Diverged.exit_code,
+            )
+            return
+        self.whole_step = record.step
+        self.digests[record.step] = digest
+        self.steps.append(record)

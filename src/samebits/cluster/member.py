@@ -1,0 +1,122 @@
+"""The part of every agent that follows a leader and minds this host's ranks."""
+
+from samebits.cluster import messages as m
+from samebits.cluster.context import Context
+
+
+class Member:
+    """It decides nothing. The leader's own host has one too, and is treated like any other."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.leader = ""
+        self._address = ""
+        self._heard: float | None = None
+        self._ping: m.Ping | None = None
+        self._running = 0
+        self._has_ranks = False
+        self._orders = m.Orders(0)
+        self._trouble: m.Trouble | None = None
+        self.last_generation = 0
+        self.leaving = False
+        self.step = 0
+        self.saved = 0
+
+    @property
+    def silence(self) -> float:
+        """How long it is since the leader's last heartbeat."""
+        return float("inf") if self._heard is None else self._context.now - self._heard
+
+    def follow(self, leader: str, address: str) -> None:
+        if leader != self.leader:
+            self.unfollow()
+            self.leader, self._address = leader, address
+        self.tell(m.Hello())
+
+    def unfollow(self) -> None:
+        self.halt()
+        self.leader, self._heard, self._ping = "", None, None
+
+    def halt(self) -> None:
+        """End the ranks, so that nothing half-applied can be seen or built on."""
+        if self._has_ranks:
+            self._context.actions.append(m.KillRanks())
+        self._running, self._has_ranks = 0, False
+
+    def tell(self, message: m.Message) -> None:
+        if self.leader:
+            self._context.send(self.leader, self._address, message)
+
+    def on_leader(self, message: m.Message) -> None:
+        context = self._context
+        match message:
+            case m.Ping():
+                self._heard, self._ping = context.now, message
+                if message.generation != self._running:
+                    self.halt()
+                self._obey(message.orders)
+                self._answer()
+            case m.Begin(plan):
+                self._begin(plan)
+            case m.Committed():
+                self.step = max([self.step, *(record.step for record in message.records)])
+                self.saved = message.saved or self.saved
+                if message.generation == self._running:
+                    self._obey(message.orders)
+                context.actions.append(m.Show(message))
+            case m.Notice():
+                context.actions.append(m.Show(message))
+            case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
+                context.finish(verdict)
+
+    def on_ranks(self, event: m.Ready | m.Stepped | m.Written | m.Trouble) -> None:
+        if event.generation != self._running:
+            return
+        if not isinstance(event, m.Trouble):
+            self.tell(event)
+        elif self._trouble is None or event.order < self._trouble.order:
+            self._trouble = event
+            self._answer()
+
+    def leave(self) -> None:
+        self.leaving = True
+        self._answer()
+
+    def advance(self) -> None:
+        if self.silence > self._context.timeout + 2 * self._context.beat:
+            self.halt()
+            if self.leaving:
+                self._context.finish(m.Outcome(self.step, self.saved, "stopped"))
+
+    def _begin(self, plan: m.Plan) -> None:
+        self.halt()
+        self._running = self.last_generation = plan.generation
+        self._trouble, self._orders = None, m.Orders(plan.step)
+        self.step, self.saved = max(self.step, plan.step), plan.step
+        self._context.actions.append(m.Show(plan))
+        host = plan.hosts.index(self._context.setup.me)
+        if plan.ranks[host]:
+            self._has_ranks = True
+            self._context.actions.append(m.StartRanks(plan, host, self._orders))
+
+    def _obey(self, orders: m.Orders) -> None:
+        if self._has_ranks and orders != self._orders:
+            self._orders = orders
+            self._context.actions.append(orders)
+
+    def _answer(self) -> None:
+        if self._ping is None:
+            return
+        setup = self._context.setup
+        self.tell(
+            m.Pong(
+                self._ping.serial,
+                setup.me,
+                setup.last_step,
+                self._running,
+                self.last_generation > 0,
+                self.leaving,
+                self._trouble,
+                None if self._ping.spec == setup.spec_hash else setup.spec,
+            )
+        )

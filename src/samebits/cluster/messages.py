@@ -1,0 +1,277 @@
+"""What agents say to each other, and the events and actions of an agent's state machine."""
+
+from bisect import bisect_right
+from itertools import accumulate
+from typing import Any
+
+from msgspec import Struct
+
+from samebits import errors
+from samebits.config import Checkpoints, Evaluation
+from samebits.state.record import StepRecord
+from samebits.store import Shard
+from samebits.store.entries import Checkpoint
+from samebits.store.retention import archive_due
+
+
+class Peer(Struct, frozen=True):
+    """A host. `name` is new at every start, and `ports` has one entry for each rank it offers."""
+
+    name: str
+    address: str
+    ports: tuple[int, ...]
+    cores: int = 1
+    memory: int = 0
+    machine: str = ""
+
+
+class Failure(Struct, frozen=True):
+    """An error on its way between processes. `exit_code` says which kind it is."""
+
+    text: str
+    exit_code: int = errors.SamebitsError.exit_code
+
+    @staticmethod
+    def of(error: errors.SamebitsError) -> "Failure":
+        return Failure(str(error), error.exit_code)
+
+    def error(self) -> errors.SamebitsError:
+        kinds = {kind.exit_code: kind for kind in errors.SamebitsError.__subclasses__()[::-1]}
+        return kinds.get(self.exit_code, errors.SamebitsError)(self.text)
+
+
+class Outcome(Struct, frozen=True):
+    """Why a host's work ended well: "finished", "until" or "stopped"."""
+
+    step: int
+    saved: int
+    reason: str
+
+
+class Plan(Struct, frozen=True):
+    """All that a generation's ranks need. They are numbered host by host, `ranks[i]` on host i."""
+
+    generation: int
+    hosts: tuple[Peer, ...]
+    ranks: tuple[int, ...]
+    layout: dict[str, Any]
+    checkpoint: Checkpoint | None
+    until: int
+    saving: Checkpoints
+    evaluation: Evaluation
+    cause: str
+
+    @property
+    def step(self) -> int:
+        """The step whose state the ranks begin with."""
+        return self.checkpoint.step if self.checkpoint else 0
+
+    def host_of(self, rank: int) -> str:
+        return self.hosts[bisect_right(list(accumulate(self.ranks)), rank) % len(self.hosts)].name
+
+    def saves_at(self, step: int) -> bool:
+        """Whether ranks save after `step` without being asked."""
+        every = self.saving.every
+        regular = every is not None and step % every == 0
+        return regular or step == self.until or archive_due(step, self.saving)
+
+
+class Orders(Struct, frozen=True):
+    """What the leader wants of running ranks. Hearing the same orders twice changes nothing.
+
+    No rank starts a step beyond `limit`. A rank votes to save while its last snapshot is of a step
+    before `save`, and votes to save and stop while `stop` is set.
+    """
+
+    limit: int
+    save: int = 0
+    stop: bool = False
+
+
+# What a host's ranks have done, merged over them. Each is an event, and is passed on to the leader.
+
+
+class Ready(Struct, frozen=True, tag=True):
+    """The ranks hold the generation's first state, checked against its digest."""
+
+    generation: int
+
+
+class Stepped(Struct, frozen=True, tag=True):
+    """The ranks have applied a step. `lanes` is their part of its digest, as uint16 bytes."""
+
+    generation: int
+    record: StepRecord
+    lanes: bytes
+
+
+class Written(Struct, frozen=True, tag=True):
+    """The ranks' shards of a step are durable.
+
+    `stall` is how long the copy held up training, and `seconds` how long the writing took.
+    `last` says that the ranks have stopped at this step.
+    """
+
+    generation: int
+    step: int
+    shards: tuple[Shard, ...]
+    last: bool = False
+    stall: float = 0.0
+    seconds: float = 0.0
+
+
+class Trouble(Struct, frozen=True, tag=True):
+    """A rank can't go on. `step` is the last one that it finished. The kinds are:
+
+    - "error": it raised `failure`;
+    - "damaged": it found the checkpoint damaged while loading it;
+    - "crashed": it died by itself, as in a segmentation fault;
+    - "killed": something outside it sent SIGKILL or SIGTERM;
+    - "paused": it was stopped for longer than the time-out;
+    - "link": it lost its connection to rank `peer`;
+    - "stuck": the leader's watchdog found that all are alive and none gets on.
+    """
+
+    generation: int
+    kind: str
+    failure: Failure
+    step: int = 0
+    peer: int = -1
+
+    @property
+    def order(self) -> int:
+        """Low for a kind that is a cause, and high for one that may only be an effect."""
+        return ("damaged", "error", "crashed", "killed", "paused", "link", "stuck").index(self.kind)
+
+
+# Between agents.
+
+
+class Hello(Struct, frozen=True, tag=True):
+    """To the holder of the lease: take me in."""
+
+
+class Ping(Struct, frozen=True, tag=True):
+    """The leader's heartbeat. It names the generation that should run, or 0 for none."""
+
+    serial: int
+    spec: str
+    generation: int
+    orders: Orders
+
+
+class Pong(Struct, frozen=True, tag=True):
+    """A member's whole state, as of ping `serial`.
+
+    A `veteran` has been in a generation. `spec` is sent only if the leader's differs.
+    """
+
+    serial: int
+    host: Peer
+    until: int
+    generation: int
+    veteran: bool = False
+    leaving: bool = False
+    trouble: Trouble | None = None
+    spec: bytes | None = None
+
+
+class Begin(Struct, frozen=True, tag=True):
+    plan: Plan
+
+
+class Committed(Struct, frozen=True, tag=True):
+    """Steps are in the log, and the checkpoint of step `saved`, if there is one."""
+
+    generation: int
+    orders: Orders
+    records: tuple[StepRecord, ...] = ()
+    saved: int | None = None
+
+
+class Notice(Struct, frozen=True, tag=True):
+    """Something that the user should know."""
+
+    text: str
+
+
+class Dismiss(Struct, frozen=True, tag=True):
+    """From the leader: your work is over."""
+
+    result: Outcome | None = None
+    failure: Failure | None = None
+
+
+class Resign(Struct, frozen=True, tag=True):
+    """From the leader: find another, but leave the lease to a larger side for `hold` seconds."""
+
+    cause: str
+    hold: float = 0.0
+
+
+class Probe(Struct, frozen=True, tag=True):
+    """Needs no answer. It is sent to learn whether the connection is refused."""
+
+
+class Bye(Struct, frozen=True, tag=True):
+    """The sender has left for good. A new host at its address may say so for it."""
+
+
+Message = (
+    Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
+    | Ready | Stepped | Written
+)  # fmt: skip
+
+
+class Envelope(Struct, frozen=True):
+    """The one type on the wire between agents. Its arrival is an event."""
+
+    sender: str
+    address: str
+    to: str
+    body: Message
+
+
+# The other events.
+
+
+class Gone(Struct, frozen=True):
+    """Our connection to `address` was refused, reset or closed from the other end."""
+
+    address: str
+
+
+class Terminate(Struct, frozen=True):
+    """SIGTERM or Ctrl-C: leave at a step's end."""
+
+
+# Actions. The others are in `clerk`: a `Request` is one, and the `Reply` to it is an event.
+
+
+class Send(Struct, frozen=True):
+    address: str
+    envelope: Envelope
+
+
+class StartRanks(Struct, frozen=True):
+    """Start the ranks of `plan.hosts[host]`. None are running."""
+
+    plan: Plan
+    host: int
+    orders: Orders
+
+
+class KillRanks(Struct, frozen=True):
+    pass
+
+
+class Show(Struct, frozen=True):
+    """Tell the user. Every host is shown the same plans and commits."""
+
+    news: Plan | Committed | Notice
+
+
+class Exit(Struct, frozen=True):
+    """The last action. The ranks have been killed."""
+
+    result: Outcome | Failure
