@@ -5,7 +5,7 @@ import socket
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing
 from functools import partial
-from typing import Any, NoReturn, TypeVar
+from typing import Any, TypeVar
 
 from samebits.errors import SamebitsError
 from samebits.transport import machine, processes
@@ -80,7 +80,7 @@ def _run_ranks(
             case "result", value:
                 results[rank] = value
             case "error", PeerLost() as error:
-                loop.later(CAUSE_SECONDS, partial(_raise, error))
+                loop.throw(error, CAUSE_SECONDS)
             case _, error:
                 raise error
 
@@ -100,7 +100,3 @@ def _run_ranks(
             Pipe(loop, child.sock, partial(receive, rank), partial(died, rank))
         loop.run(lambda: len(results) == len(hosts))
     return [results[rank] for rank in range(len(hosts))]
-
-
-def _raise(error: BaseException) -> NoReturn:
-    raise error

@@ -40,9 +40,11 @@ class Link:
     def __init__(self, loop: Loop, receiver: Receiver, peer: int = 0) -> None:
         self.peer = peer
         self.receiver = receiver
+        self.opened = False
+        self.refused = False  # nothing listens at the address, or nothing that has the secret
         self._loop = loop
         self._sock: socket.socket | None = None
-        self._open = self._closed = self._blocked = False
+        self._closed = self._blocked = False
         self._lock = threading.Lock()
         self._outgoing: deque[tuple[deque[memoryview], Callback | None]] = deque()
         self._incoming: deque[memoryview] = deque()
@@ -72,10 +74,10 @@ class Link:
 
         def connected(sock: socket.socket) -> None:
             if self._sock is not sock:
-                return
+                return None
             problem = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             if problem:
-                return self._fail(f"can't connect to {address}: {os.strerror(problem)}")
+                return not_connected(problem)
             self._redial = redial
             self._loop.unwatch(sock)
             return self._attach(sock, conversation())
@@ -88,12 +90,19 @@ class Link:
             self._loop.watch(sock, lambda _: connected(sock))
             self._loop.want_writes(sock, True)
             if (problem := sock.connect_ex(address)) not in (0, errno.EINPROGRESS):
-                self._fail(f"can't connect to {address}: {os.strerror(problem)}")
+                not_connected(problem)
+
+        def not_connected(problem: int) -> None:
+            self.refused = problem == errno.ECONNREFUSED
+            if problem == errno.ECONNRESET:
+                self._redial = redial
+            self._fail(f"can't connect to {address}: {os.strerror(problem)}")
 
         def redial(reason: str) -> None:
             nonlocal deadline
             deadline = deadline or time.monotonic() + timeout
             if time.monotonic() > deadline:
+                self.refused = True
                 self._fail(f"{address} did not accept the run's secret: {reason}")
             else:
                 self._loop.later(REDIAL_SECONDS, connect)
@@ -106,7 +115,7 @@ class Link:
         with self._lock:
             if not self._closed:
                 self._outgoing.append((frame, sent))
-                if self._open and not self._blocked:
+                if self.opened and not self._blocked:
                     self._write()
 
     @property
@@ -149,7 +158,7 @@ class Link:
 
     def _frames(self) -> Reader[None]:
         with self._lock:
-            self._open = True
+            self.opened = True
             self._write()
         while True:
             raw = yield from frames.read(frames.HEADER_BYTES)

@@ -19,7 +19,7 @@ Callback = Callable[[], None]
 
 
 class Loop:
-    """Runs callbacks one at a time. Only `soon` and `want_writes` are for other threads."""
+    """Runs callbacks one at a time. Other threads may call `soon`, `throw` and `want_writes`."""
 
     def __init__(self) -> None:
         self._poll = select.epoll()
@@ -51,6 +51,14 @@ class Loop:
         self._calls.append(callback)
         with suppress(OSError):  # the bell is ringing already, or the loop has ended
             self._button.send(b"\0")
+
+    def throw(self, error: BaseException, seconds: float = 0.0) -> None:
+        """Have `run` raise `error`, after `seconds`."""
+
+        def raise_it() -> None:
+            raise error
+
+        self.soon(lambda: self.later(seconds, raise_it))
 
     def run(self, until: Callable[[], object] = bool) -> None:
         """Run until `until()` is true: by default, for ever."""

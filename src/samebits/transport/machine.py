@@ -5,6 +5,8 @@ import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from xxhash import xxh3_64_hexdigest
+
 CGROUPS = Path("/sys/fs/cgroup")
 
 
@@ -26,6 +28,21 @@ def core_count() -> int:
             case [quota, period]:
                 counts.append(math.ceil(quota / period))
     return min(counts)
+
+
+def identity() -> str:
+    """The same for all processes that compete for the same CPUs, as far as they can tell."""
+    boot = _text(Path("/proc/sys/kernel/random/boot_id"))
+    return xxh3_64_hexdigest(
+        f"{boot} {os.uname().nodename} {sorted(os.sched_getaffinity(0))}".encode()
+    )
+
+
+def processor() -> str:
+    """The processor's name, for the run's records."""
+    with open("/proc/cpuinfo") as lines:
+        names = (line.partition(":")[2].strip() for line in lines if line.startswith("model name"))
+        return next(names, os.uname().machine)
 
 
 def pin(weights: Sequence[int], index: int) -> None:

@@ -16,7 +16,6 @@ from samebits.transport.frames import BadFrame, Header, Tag, derive_key
 from samebits.transport.link import Link, Listener, views
 from samebits.transport.loop import Callback, Loop
 
-
 Item = TypeVar("Item")
 
 

@@ -6,6 +6,7 @@ where samebits uses pickle.
 
 import ctypes
 import gc
+import io
 import os
 import pickle
 import resource
@@ -13,8 +14,9 @@ import signal
 import socket
 import sys
 import threading
+import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from typing import Any, NoReturn, TypeVar
@@ -33,8 +35,8 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 _SET_DEATH_SIGNAL, _SET_NAME = 1, 15  # PR_SET_PDEATHSIG and PR_SET_NAME in linux/prctl.h
 _BOOT = (
-    "import sys; sys.path[:] = sys.argv[3:]; from samebits.transport.processes import serve; "
-    "serve(int(sys.argv[1]), int(sys.argv[2]))"
+    "import sys; sys.path[:] = sys.argv[5:]; from samebits.transport.processes import serve; "
+    "serve(sys.argv[1], *map(int, sys.argv[2:5]))"
 )
 
 
@@ -78,14 +80,28 @@ class Child:
     def __init__(self, pid: int, sock: socket.socket) -> None:
         self.pid, self.sock = pid, sock
         self.code: int | None = None  # once it has ended; minus the signal, if one ended it
+        self.stopped = False
+
+    def poll(self) -> bool:
+        """Whether it has just ended, stopped or gone on. `code` and `stopped` say which."""
+        pid, status = os.waitpid(self.pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
+        if pid:
+            self.stopped = os.WIFSTOPPED(status)
+            if os.WIFEXITED(status) or os.WIFSIGNALED(status):
+                self.code = os.waitstatus_to_exitcode(status)
+        return bool(pid)
 
     def signal(self, number: int) -> None:
         if self.code is None:  # after that, the number may be another process's
             with suppress(ProcessLookupError):
                 os.kill(self.pid, number)
 
-    def end(self) -> str:
-        """Kill it if it still runs, wait for it, and say how it ended."""
+    def end(self, patience: float = 0.0) -> str:
+        """Kill it if it still runs after `patience` seconds, wait for it, and say how it ended."""
+        deadline = time.monotonic() + patience
+        while self.code is None and time.monotonic() < deadline:
+            if not self.poll():
+                time.sleep(0.002)
         if self.code is None:
             self.signal(signal.SIGKILL)
             self.code = -signal.SIGKILL
@@ -95,6 +111,41 @@ class Child:
             return f"exited with code {self.code}"
         names = {number.value: number.name for number in signal.Signals}
         return f"was killed by {names.get(-self.code, f'signal {-self.code}')}"
+
+
+class Minder:
+    """Tells of a child's death, and of a stop that lasts `timeout`. Call `check` on SIGCHLD.
+
+    The kernel reports stops, so a child that is merely starved of CPU is never suspected. A stop
+    is timed in ticks, which don't pass while this process is stopped too.
+    """
+
+    TICK = 0.25
+
+    def __init__(
+        self, loop: Loop, child: Child, timeout: float, on_end: Callable[[str], None]
+    ) -> None:
+        """`on_end(how)` is called once, unless the child was ended on purpose."""
+        self._loop, self._child, self._timeout, self._on_end = loop, child, timeout, on_end
+        self._stops = 0
+
+    def check(self) -> None:
+        child = self._child
+        if child.code is not None or not child.poll():
+            return
+        self._stops += 1
+        if child.code is not None:
+            self._on_end(child.end())
+        elif child.stopped:
+            self._tick(self._stops, 0.0)
+
+    def _tick(self, stop: int, waited: float) -> None:
+        if stop != self._stops or self._child.code is not None:
+            return
+        if waited >= self._timeout:
+            self._on_end(f"was stopped for more than {self._timeout:g} s")
+        else:
+            self._loop.later(self.TICK, partial(self._tick, stop, waited + self.TICK))
 
 
 def end_all(children: list[Child]) -> None:
@@ -114,7 +165,7 @@ def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
     parent = os.getpid()
     ours, theirs = socket.socketpair()
     _flush_output()
-    with theirs, _stop_signals_blocked():
+    with theirs, stop_signals_blocked():
         try:
             pid = os.fork()
         except OSError as error:
@@ -127,23 +178,48 @@ def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
     return Child(pid, ours)
 
 
+def spawn(name: str, main: Callable[[socket.socket], object], keep: Sequence[int] = ()) -> Child:
+    """Like `fork`, but in a new interpreter, which inherits only the descriptors in `keep`."""
+    ours, theirs = socket.socketpair()
+    with theirs, open(os.memfd_create("samebits"), "w+b") as work:
+        try:
+            cloudpickle.dump(main, work)
+        except (pickle.PicklingError, TypeError) as error:
+            ours.close()
+            raise Refused(
+                f"The job can't be handed to its processes: {error}. "
+                "A dataset should open its files and connections when it is first read."
+            ) from None
+        work.seek(0)
+        fds = [theirs.fileno(), work.fileno()]
+        pid = os.posix_spawn(
+            sys.executable,
+            [sys.executable, "-c", _BOOT, name, *map(str, [os.getpid(), *fds, *sys.path])],
+            {**os.environ, **ONE_THREAD},
+            file_actions=[(os.POSIX_SPAWN_DUP2, fd, fd) for fd in [*fds, *keep]],
+            setsigmask=STOP_SIGNALS,
+        )
+    return Child(pid, ours)
+
+
+def serve(name: str, parent: int, pipe: int, work: int) -> NoReturn:
+    """The new interpreter's side of `spawn`."""
+
+    def main() -> None:
+        with open(work, "rb") as file:
+            function = pickle.load(file)
+        os.set_inheritable(pipe, False)
+        function(socket.socket(fileno=pipe))
+
+    _be_child(name, parent, main)
+
+
 def run_clean(
     function: Callable[[Tell], Result], on_message: Tell, *, pass_signals: bool = False
 ) -> Result:
-    """Call `function(on_message)` in a process that may fork: this one, or a new interpreter.
-
-    A fork copies no threads, so it would leave the locks and pools of a library like PyTorch or
-    obstore broken in the child.
-    """
-    if len(os.listdir("/proc/self/task")) == 1 and not {"torch", "obstore"} & set(sys.modules):
+    """Call `function(on_message)` in a process that may fork: this one, or a new interpreter."""
+    if _may_fork():
         return function(on_message)
-    try:
-        work = cloudpickle.dumps(function)
-    except (pickle.PicklingError, TypeError) as error:
-        raise Refused(
-            f"The job can't be handed to its processes: {error}. "
-            "A dataset should open its files and connections when it is first read."
-        ) from None
     ends: list[tuple[str, Any]] = []
 
     def receive(message: tuple[str, Any]) -> None:
@@ -158,41 +234,21 @@ def run_clean(
 
     handlers = {number: partial(pass_on, number) for number in STOP_SIGNALS if pass_signals}
     with closing(Loop()) as loop, loop.signals(handlers):
-        child = _spawn()
-        pipe = Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
+        child = spawn("samebits", partial(_call_for_parent, function))
         try:
-            pipe.send(work)
+            Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
             loop.run(lambda: ends)
         finally:
             how = child.end()
-            pipe.close()
+            child.sock.close()
     kind, value = ends[0]
     if kind == "closed":
-        raise Unavailable(f"The process that started the ranks {how}.")
+        ended = Unavailable if child.code == -signal.SIGKILL else SamebitsError
+        raise ended(f"The process that starts the ranks {how}.")
     if kind == "error":
         raise value
     result: Result = value
     return result
-
-
-def serve(fd: int, parent: int) -> NoReturn:
-    """The new interpreter's side of `run_clean`."""
-
-    def main() -> None:
-        loop, inbox = Loop(), list[bytes]()
-        pipe = Pipe(loop, socket.socket(fileno=fd), inbox.append)
-        loop.run(lambda: inbox)
-
-        def send(kind: str, value: object) -> None:
-            pipe.send((kind, value))
-            pipe.flush()
-
-        try:
-            send("result", pickle.loads(inbox.pop())(partial(send, "message")))
-        except Exception as error:
-            send("error", portable(error))
-
-    _be_child("samebits", parent, main)
 
 
 def in_background(work: Callback, on_error: Callable[[BaseException], None]) -> threading.Thread:
@@ -223,15 +279,26 @@ def raise_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
 
-def _spawn() -> Child:
-    ours, theirs = socket.socketpair()
-    with theirs:
-        theirs.set_inheritable(True)
-        arguments = [sys.executable, "-c", _BOOT, str(theirs.fileno()), str(os.getpid())]
-        arguments += map(str, sys.path)
-        environment = {**os.environ, **ONE_THREAD}
-        pid = os.posix_spawn(sys.executable, arguments, environment, setsigmask=STOP_SIGNALS)
-    return Child(pid, ours)
+def _may_fork() -> bool:
+    """A fork copies no threads, which leaves the locks and pools of their libraries broken."""
+    if threading.active_count() > 1 or {"torch", "obstore"} & set(sys.modules):
+        return False
+    if len(os.listdir("/proc/self/task")) > 1:
+        time.sleep(0.005)  # a thread that was just joined may still be listed
+    return len(os.listdir("/proc/self/task")) == 1
+
+
+def _call_for_parent(function: Callable[[Tell], object], sock: socket.socket) -> None:
+    pipe = Pipe(Loop(), sock)
+
+    def send(kind: str, value: object) -> None:
+        pipe.send((kind, value))
+        pipe.flush()
+
+    try:
+        send("result", function(partial(send, "message")))
+    except Exception as error:
+        send("error", portable(error))
 
 
 def _be_child(name: str, parent: int, main: Callable[[], object]) -> NoReturn:
@@ -244,6 +311,8 @@ def _be_child(name: str, parent: int, main: Callable[[], object]) -> NoReturn:
             gc.freeze()  # or the collector would touch, and so copy, every inherited page
             signal.set_wakeup_fd(-1)
             raise_file_limit()
+            if isinstance(sys.stdout, io.TextIOWrapper):  # most children end by being killed
+                sys.stdout.reconfigure(line_buffering=True)
             main()
             code = 0
     except BaseException:
@@ -260,7 +329,7 @@ def _flush_output() -> None:
 
 
 @contextmanager
-def _stop_signals_blocked() -> Iterator[None]:
+def stop_signals_blocked() -> Iterator[None]:
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     try:
         yield

@@ -1,0 +1,28 @@
+"""What the caller of a training run is told, besides each committed step."""
+
+from msgspec import Struct
+
+from samebits.cluster.messages import Notice
+from samebits.state.record import StepRecord
+
+__all__ = ["Event", "Notice", "Saved", "Started"]
+
+
+class Started(Struct, frozen=True):
+    """A generation begins, from the state after `step`. `cause` says why the last one ended."""
+
+    generation: int
+    step: int
+    until: int
+    layout: str
+    cause: str
+    hosts: tuple[str, ...] = ()
+
+
+class Saved(Struct, frozen=True):
+    """The checkpoint of `step` is committed."""
+
+    step: int
+
+
+Event = StepRecord | Started | Saved | Notice
