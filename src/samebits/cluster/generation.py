@@ -1,5 +1,7 @@
 """The leader's books for one generation: which steps and checkpoints are whole."""
 
+from collections import Counter
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -36,6 +38,7 @@ class Books:
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
         self._save = 0
+        self._reports: Counter[str] = Counter()
         self._ready: set[str] = set()
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
         self._written: dict[int, dict[str, m.Written]] = {}
@@ -66,6 +69,7 @@ class Books:
         if report.generation != self.plan.generation or self.failure:
             return
         self.moved_at = now
+        self._reports[host] += 1
         match report:
             case m.Ready():
                 self._ready.add(host)
@@ -77,6 +81,11 @@ class Books:
                 parts[host] = report
                 if len(parts) == len(self.workers) and report.record.step == self.whole_step + 1:
                     self._complete(self._stepped.pop(report.record.step))
+
+    def in_touch(self, pong: m.Pong) -> bool:
+        """Whether a host is running this generation, and all that it has reported has arrived."""
+        heard = self._reports[pong.host.name]
+        return pong.generation == self.plan.generation and pong.reports <= heard
 
     def ask_for_save(self, now: float) -> bool:
         """Order a save if one is due by the clock and none is under way."""

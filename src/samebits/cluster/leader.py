@@ -322,9 +322,7 @@ class Leader:
         for name in books.workers:
             if name in roster.losses or name not in roster.seats:
                 return self._halt()
-            if roster.seats[name].pong.generation != books.plan.generation and roster.answered(
-                name
-            ):
+            if roster.answered(name) and not books.in_touch(roster.seats[name].pong):
                 return self._halt(f"host {name} lost touch with the leader")
         if troubles := self._troubles(books).values():
             # After an error, let the other hosts' parts of the steps before it come in.

@@ -14,6 +14,7 @@ class Member:
         self._heard: float | None = None
         self._ping: m.Ping | None = None
         self._running = 0
+        self._reports = 0
         self._has_ranks = False
         self._orders = m.Orders(0)
         self._trouble: m.Trouble | None = None
@@ -73,6 +74,7 @@ class Member:
         if event.generation != self._running:
             return
         if not isinstance(event, m.Trouble):
+            self._reports += 1
             self.tell(event)
         elif self._trouble is None or event.order < self._trouble.order:
             self._trouble = event
@@ -91,7 +93,7 @@ class Member:
     def _begin(self, plan: m.Plan) -> None:
         self.halt()
         self._running = self.last_generation = plan.generation
-        self._trouble, self._orders = None, m.Orders(plan.step)
+        self._reports, self._trouble, self._orders = 0, None, m.Orders(plan.step)
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(m.Show(plan))
         host = plan.hosts.index(self._context.setup.me)
@@ -114,6 +116,7 @@ class Member:
                 setup.me,
                 setup.last_step,
                 self._running,
+                self._reports,
                 self.last_generation > 0,
                 self.leaving,
                 self._trouble,

@@ -15,7 +15,10 @@ from samebits.store.retention import archive_due
 
 
 class Peer(Struct, frozen=True):
-    """A host. `name` is new at every start, and `ports` has one entry for each rank it offers."""
+    """A host. `name` is new at every start, and `ports` has one entry for each rank it offers.
+
+    Hosts with the same `computer` share their cores and memory.
+    """
 
     name: str
     address: str
@@ -23,6 +26,7 @@ class Peer(Struct, frozen=True):
     cores: int = 1
     memory: int = 0
     machine: str = ""
+    computer: str = ""
 
 
 class Failure(Struct, frozen=True):
@@ -163,13 +167,15 @@ class Ping(Struct, frozen=True, tag=True):
 class Pong(Struct, frozen=True, tag=True):
     """A member's whole state, as of ping `serial`.
 
-    A `veteran` has been in a generation. `spec` is sent only if the leader's differs.
+    It has passed on `reports` of its ranks in `generation`, so a loss on the way shows. A `veteran`
+    has been in a generation. `spec` is sent only if the leader's differs.
     """
 
     serial: int
     host: Peer
     until: int
     generation: int
+    reports: int = 0
     veteran: bool = False
     leaving: bool = False
     trouble: Trouble | None = None
@@ -236,7 +242,7 @@ class Envelope(Struct, frozen=True):
 
 
 class Gone(Struct, frozen=True):
-    """Our connection to `address` was refused, reset or closed from the other end."""
+    """Our connection to `address` was refused, which suggests that nothing is there."""
 
     address: str
 
