@@ -8,6 +8,7 @@ from pathlib import Path
 from xxhash import xxh3_64_hexdigest
 
 CGROUPS = Path("/sys/fs/cgroup")
+MEMBERSHIP = Path("/proc/self/cgroup")
 
 
 def cores() -> list[int]:
@@ -74,7 +75,7 @@ def available_memory() -> int:
 
 def _groups(controller: str) -> Iterator[Path]:
     """The folders of this process's control group and of those above it, in either version."""
-    for line in _text(Path("/proc/self/cgroup")).splitlines():
+    for line in _text(MEMBERSHIP).splitlines():
         _, controllers, path = line.split(":", 2)
         if not controllers or controller in controllers.split(","):
             own = Path(path.lstrip("/"))

@@ -1,0 +1,41 @@
+"""Finding and waiting for the processes that a test started."""
+
+import os
+import time
+from pathlib import Path
+
+PATIENCE = 120.0
+
+
+def wait_for(condition, what="it", seconds=PATIENCE):
+    """The first true value of `condition()`."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
+        time.sleep(0.01)
+    return value
+
+
+def _stat(pid):
+    """A process's name, state and parent, or None if it is gone."""
+    try:
+        text = Path(f"/proc/{pid}/stat").read_text()
+    except OSError:
+        return None
+    name, _, rest = text.partition("(")[2].rpartition(") ")
+    return name, rest.split()[0], int(rest.split()[1])
+
+
+def alive(pid):
+    stat = _stat(pid)
+    return stat is not None and stat[1] not in "ZX"
+
+
+def descendants(root):
+    """The names of the living processes below `root`, by their ids."""
+    stats = {int(pid): _stat(pid) for pid in os.listdir("/proc") if pid.isdigit()}
+    found, parents = {}, {root}
+    while parents:
+        parents = {pid for pid, stat in stats.items() if stat and stat[2] in parents}
+        found |= {pid: stats[pid][0] for pid in parents if stats[pid][1] not in "ZX"}
+    return found

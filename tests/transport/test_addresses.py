@@ -1,0 +1,65 @@
+import pytest
+
+from samebits.errors import Refused
+from samebits.transport import addresses
+from samebits.transport.addresses import Address, address_of, listen, resolve
+
+
+@pytest.mark.parametrize(
+    ("text", "address"),
+    [
+        ("127.0.0.2", Address("127.0.0.2", 0)),
+        ("localhost:7000", Address("127.0.0.1", 7000)),
+        ("lo:7000", Address("127.0.0.1", 7000)),
+        ("::1", Address("::1", 0)),
+        ("[::1]:7000", Address("::1", 7000)),
+    ],
+)
+def test_an_address_may_be_a_number_a_name_or_an_interface(text, address):
+    assert resolve(text) == address
+    assert Address.parse(str(address)) == address
+
+
+@pytest.mark.parametrize(
+    ("text", "problem"),
+    [
+        ("127.0.0.1:http", "the port must be a number"),
+        ("127.0.0.1:65536", "the port must be a number"),
+        ("0.0.0.0:7000", "other hosts can't dial 0.0.0.0"),
+        ("a" * 70, "is no known address"),
+    ],
+)
+def test_a_bad_address_is_refused_by_its_option(text, problem):
+    with pytest.raises(Refused, match=f"--address .*{problem}"):
+        resolve(text)
+
+
+def test_a_port_in_use_is_named():
+    with listen(Address("127.0.0.1", 0)) as taken, pytest.raises(Refused) as refusal:
+        address = address_of(taken)
+        listen(address)
+    assert f"Can't listen on {address}: Address already in use. Give --address" in str(
+        refusal.value
+    )
+
+
+@pytest.mark.parametrize(
+    ("named", "routes", "expected"),
+    [
+        (["127.0.1.1"], ["eth1"], "10.2.0.7"),
+        (["127.0.1.1"], [], "10.1.0.7"),
+        (["10.1.0.7"], ["eth1"], "10.1.0.7"),
+        (["10.9.9.9"], ["eth1"], "10.2.0.7"),
+        ([], ["eth1"], "10.2.0.7"),
+    ],
+)
+def test_a_name_that_resolves_to_loopback_or_elsewhere_is_passed_over(
+    monkeypatch, named, routes, expected
+):
+    interfaces = {"lo": "127.0.0.1", "eth0": "10.1.0.7", "eth1": "10.2.0.7"}
+    monkeypatch.setattr(addresses, "_look_up", lambda name: named)
+    monkeypatch.setattr(addresses, "_interfaces", lambda: interfaces)
+    monkeypatch.setattr(addresses, "_default_routes", lambda: routes)
+    monkeypatch.setattr(addresses, "_is_here", lambda ip: ip != "10.9.9.9")
+    assert resolve(None) == Address(expected, 0)
+    assert resolve(":7000") == Address(expected, 7000)

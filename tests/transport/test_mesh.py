@@ -1,0 +1,226 @@
+"""Meshes in threads of this process, and strangers on plain sockets that try to disturb them."""
+
+import os
+import random
+import socket
+import threading
+from contextlib import ExitStack, closing, suppress
+
+import numpy as np
+import pytest
+
+from samebits.transport import frames, link
+from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
+from samebits.transport.loop import Loop
+from samebits.transport.mesh import Mesh, PeerLost
+from tests.processes import wait_for
+
+SECRET = b"sixteen bytes ok"
+
+
+class Network:
+    def __init__(self, stack, size):
+        self._stack = stack
+        self.listeners = [stack.enter_context(listen(Address(LOOPBACK, 0))) for _ in range(size)]
+        self.addresses = [address_of(listener) for listener in self.listeners]
+        self.failures = []
+
+    def start(self, rank, secret=SECRET, **options):
+        loop, over = Loop(), threading.Event()
+        listener, fail = self.listeners[rank], self.failures.append
+        mesh = Mesh(loop, rank, listener, self.addresses, secret, on_failure=fail, **options)
+        thread = threading.Thread(target=loop.run, args=[over.is_set])
+        thread.start()
+
+        def stop():
+            loop.soon(over.set)
+            thread.join()
+
+        mesh.stop = stop
+        self._stack.enter_context(closing(loop))
+        self._stack.callback(stop)
+        return mesh
+
+    def connect(self, rank):
+        return self._stack.enter_context(socket.create_connection(self.addresses[rank], 60))
+
+    def prove(self, rank, number, said=None):
+        """A plain socket that has passed the handshake as rank `number`."""
+        sock = self.connect(rank)
+
+        def say(data):
+            sock.sendall(data)
+            if said is not None:
+                said.append(data)
+
+        key = frames.derive_key(SECRET, f"generation 0 rank {rank}")
+        for (view,) in frames.greet(key, number, say):
+            sock.recv_into(view, 0, socket.MSG_WAITALL)
+        return sock
+
+
+@pytest.fixture
+def network():
+    with ExitStack() as stack:
+        yield Network(stack, 3)
+
+
+def heard(sock):
+    """Everything that the other end says before it hangs up."""
+    data = b""
+    with suppress(ConnectionError):
+        while chunk := sock.recv(4096):
+            data += chunk
+    return data
+
+
+def talk(a, b):
+    a.send(b.rank, 1, "hello", [b"still here"])
+    return b.receive(a.rank, 1, "hello").wait() == b"still here"
+
+
+@pytest.mark.parametrize("early", [False, True])
+def test_bytes_are_gathered_and_scattered_across_any_boundaries(network, early):
+    a, b = network.start(0), network.start(1)
+    data = np.random.default_rng(0).integers(0, 256, 24 << 20, dtype=np.uint8)
+    out = np.zeros_like(data)
+    cuts = sorted(random.Random(1).sample(range(len(data)), 3000))
+    called = []
+    if early:
+        a.send(1, 7, "x", np.split(data, [0, 0, *cuts[::2]])).wait()
+        assert talk(a, b)
+    transfer = b.receive(0, 7, "x", np.split(out, cuts[1::2]), lambda: called.append(out.tobytes()))
+    if not early:
+        a.send(1, 7, "x", np.split(data, [0, 0, *cuts[::2]]))
+    transfer.wait()
+    assert called == [data.tobytes()]
+
+
+def test_frames_match_by_tag_and_keep_their_order_within_one(network):
+    a, b = network.start(0), network.start(1)
+    for step, op, text in [(1, "x", b"a"), (2, "x", b"b"), (1, "y", b""), (1, "x", b"d")]:
+        a.send(1, step, op, [text])
+    asked = [(1, "y"), (2, "x"), (1, "x"), (1, "x")]
+    assert [b.receive(0, *tag).wait() for tag in asked] == [b"", b"b", b"a", b"d"]
+
+
+def test_all_ranks_may_send_more_than_the_sockets_hold_before_any_receives(network):
+    meshes = [network.start(rank) for rank in range(3)]
+    pairs = [(a, b) for a in meshes for b in meshes if a is not b]
+    sends = [a.send(b.rank, 1, "x", [bytes([a.rank]) * (16 << 20)]) for a, b in pairs]
+    for transfer in sends:
+        transfer.wait()
+    assert all(b.receive(a.rank, 1, "x").wait() == bytes([a.rank]) * (16 << 20) for a, b in pairs)
+
+
+def test_only_ranks_that_talk_connect(network):
+    a, b, c = (network.start(rank) for rank in range(3))
+    assert talk(a, b) and talk(b, a)
+    assert [mesh.connections for mesh in (a, b, c)] == [1, 1, 0]
+
+
+def test_a_frame_of_the_wrong_size_is_not_delivered(network):
+    a, b = network.start(0), network.start(1)
+    a.send(1, 1, "x", [b"12345"])
+    assert talk(a, b)
+    with pytest.raises(ValueError, match="rank 0 sent 5 bytes, and rank 1 expected 4"):
+        b.receive(0, 1, "x", [bytearray(4)])
+
+
+def test_a_lost_peer_is_named_in_every_transfer(network):
+    a = network.start(0)
+    waiting = a.receive(2, 1, "x")
+    network.prove(0, 1).close()
+    for transfer in (lambda: waiting, lambda: a.send(2, 1, "x", [b"x"])):
+        with pytest.raises(PeerLost, match="Lost rank 1: the connection was closed"):
+            transfer().wait()
+    assert wait_for(lambda: network.failures)[0].rank == 1
+
+
+def test_a_peer_that_is_gone_is_named_with_its_address(network):
+    network.listeners[1].close()
+    with pytest.raises(PeerLost, match=f"rank 1: can't connect to {network.addresses[1]}"):
+        network.start(0).send(1, 1, "x", [b"x"]).wait()
+
+
+def test_a_dialer_waits_for_a_peer_that_is_a_generation_behind(network):
+    old, a = network.start(1, generation=1), network.start(0, generation=2)
+    transfer = a.send(1, 1, "x", [b"new"])
+    threading.Event().wait(4 * link.REDIAL_SECONDS)
+    old.stop()
+    assert old.connections == 0 and not transfer.done
+    assert network.start(1, generation=2).receive(0, 1, "x").wait() == b"new"
+
+
+def test_another_secret_gets_nothing_through(network):
+    a, b = network.start(0, b"another secret!!", timeout=0.3), network.start(1)
+    with pytest.raises(PeerLost, match="did not accept the run's secret"):
+        a.send(1, 1, "x", [b"x"]).wait()
+    assert b.received_bytes == 0
+    assert talk(network.start(2), b)
+
+
+@pytest.mark.parametrize(
+    "noise",
+    [b"", b"GET / HTTP/1.1\r\n\r\n", b"\xff" * 56, bytes(1 << 16), os.urandom(1 << 16)],
+    ids=len,
+)
+def test_garbage_gets_no_answer_and_disturbs_nothing(network, noise):
+    a, b = network.start(0), network.start(1)
+    stranger = network.connect(1)
+    with suppress(OSError):
+        stranger.sendall(noise)
+        stranger.shutdown(socket.SHUT_WR)
+    assert heard(stranger) == b""
+    assert talk(a, b) and not network.failures
+
+
+def test_a_recorded_handshake_cant_be_played_again(network):
+    b, said = network.start(1), []
+    network.prove(1, 0, said)
+    stranger = network.connect(1)
+    stranger.sendall(b"".join(said) + frame(b"forged"))
+    assert len(heard(stranger)) <= 48
+    assert b.received_bytes == 0 and not network.failures
+
+
+def test_idle_strangers_are_bounded_in_number_and_time(network, monkeypatch):
+    monkeypatch.setattr(link, "MAX_STRANGERS", 8)
+    a, b = network.start(0), network.start(1, timeout=3600)
+    strangers = [network.connect(1) for _ in range(40)]
+    assert talk(a, b)
+    assert [heard(stranger) for stranger in strangers[:32]] == [b""] * 32
+    network.start(2, timeout=0.1)
+    assert heard(network.connect(2)) == b""
+    assert not network.failures
+
+
+def frame(payload, tag=None):
+    return frames.pack_header(tag or frames.Tag(), link.views([payload])) + payload
+
+
+@pytest.mark.parametrize("bit", range(0, 8 * (frames.HEADER_BYTES + 8), 29))
+def test_a_flipped_bit_anywhere_in_a_frame_is_caught(network, bit):
+    b = network.start(1)
+    transfer = b.receive(0, 0, "x", [bytearray(8)])
+    damaged = bytearray(frame(b"8 bytes!", b._tag(0, "x")))
+    damaged[bit // 8] ^= 1 << bit % 8
+    network.prove(1, 0).sendall(damaged)
+    with pytest.raises(PeerLost, match="failed its checksum"):
+        transfer.wait()
+
+
+def test_a_frame_of_another_generation_is_refused(network):
+    transfer = network.start(1).receive(0, 0, "x")
+    network.prove(1, 0).sendall(frame(b"x", frames.Tag(generation=9)))
+    with pytest.raises(PeerLost, match="a frame of generation 9"):
+        transfer.wait()
+
+
+def test_an_oversized_frame_is_refused_from_its_header(network):
+    b = network.start(1)
+    b.limit = 100
+    transfer = b.receive(0, 0, "x")
+    network.prove(1, 0).sendall(frame(bytes(101))[: frames.HEADER_BYTES])
+    with pytest.raises(PeerLost, match="101 bytes is over the limit of 100"):
+        transfer.wait()

@@ -1,0 +1,119 @@
+import os
+import time
+
+import numpy as np
+import pytest
+
+from samebits.errors import Refused
+from samebits.parallel.local import run_ranks
+from samebits.transport import machine, shared
+
+
+@pytest.mark.parametrize("spin", [False, True])
+def test_a_barrier_shows_every_write_made_before_it(spin):
+    ranks, rounds = 4, 300
+
+    def work(host, rank, memory, mesh):
+        values, barrier = memory
+        stale = 0
+        for turn in range(1, rounds + 1):
+            values[turn % 2, rank] = turn
+            barrier.wait(spin)
+            stale += int((values[turn % 2] != turn).sum())
+        return stale
+
+    def prepare(host):
+        return shared.array((2, ranks), np.int64), shared.Barrier(ranks)
+
+    assert run_ranks([ranks], prepare, work) == [0] * ranks
+
+
+def test_no_wake_up_is_lost():
+    def work(host, rank, counters, mesh):
+        for turn in range(1, 5001):
+            counters.wait(1 - rank, turn - 1 + rank)
+            counters.set(rank, turn)
+        return counters.get(rank)
+
+    assert run_ranks([2], lambda host: shared.Counters(2), work) == [5000, 5000]
+
+
+def test_counters_wait_across_the_wrap():
+    def prepare(host):
+        counters = shared.Counters(1)
+        counters.set(0, 2**32 - 2)
+        return counters
+
+    def work(host, rank, counters, mesh):
+        if rank:
+            time.sleep(0.1)
+            counters.add(0, 5)
+        counters.wait(0, 2**32 + 3)
+        return counters.get(0)
+
+    assert run_ranks([2], prepare, work) == [3, 3]
+
+
+def test_shared_memory_has_no_name_to_leak():
+    array = shared.array(1 << 20, np.uint8)
+    with open("/proc/self/maps") as maps:
+        (line,) = (line for line in maps if line.startswith(f"{array.ctypes.data:x}-"))
+    assert line.split()[1] == "rw-s"
+    assert line.rstrip().endswith("/dev/zero (deleted)")
+
+
+def test_too_little_memory_is_refused_with_both_sizes():
+    shared.require_memory(1, "A byte")
+    with pytest.raises(Refused, match=r"The model needs 1048576.0 GiB .* has [\d.]+ GiB free"):
+        shared.require_memory(2**50, "The model")
+    with pytest.raises(Refused, match="Can't map"):
+        shared.array(2**62, np.uint8)
+
+
+@pytest.mark.parametrize(
+    ("membership", "files"),
+    [
+        (
+            "0::/pod/job\n",
+            {
+                "pod/memory.max": "1000",
+                "pod/memory.current": "900",
+                "pod/memory.stat": "anon 600\nactive_file 100\ninactive_file 200",
+                "pod/job/memory.max": "max",
+                "pod/job/memory.current": "900",
+                "pod/job/cpu.max": "50000 100000",
+                "pod/cpu.max": "max 100000",
+            },
+        ),
+        (
+            "4:memory:/job\n3:cpu,cpuacct:/job\n",
+            {
+                "memory/job/memory.limit_in_bytes": "1000",
+                "memory/job/memory.usage_in_bytes": "900",
+                "memory/job/memory.stat": "total_active_file 100\ntotal_inactive_file 200",
+                "cpu,cpuacct/job/cpu.cfs_quota_us": "100000",
+                "cpu,cpuacct/job/cpu.cfs_period_us": "100000",
+            },
+        ),
+    ],
+)
+def test_a_containers_limits_count(tmp_path, monkeypatch, membership, files):
+    for name, text in {**files, "membership": membership}.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    monkeypatch.setattr(machine, "CGROUPS", tmp_path)
+    monkeypatch.setattr(machine, "MEMBERSHIP", tmp_path / "membership")
+    assert machine.available_memory() == 400
+    assert machine.core_count() == 1
+
+
+def test_pinned_ranks_share_out_every_cpu():
+    def work(host, rank, memory, mesh):
+        return sorted(os.sched_getaffinity(0))
+
+    cpus = sorted(os.sched_getaffinity(0))
+    assert run_ranks([1], int, work) == [cpus]
+    if len(cpus) > 1:
+        first, second = run_ranks([2], int, work)
+        assert sorted(first + second) == cpus
+    assert run_ranks([2], int, work, threads=len(cpus)) == [cpus, cpus]
