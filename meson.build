@@ -1,12 +1,49 @@
-project('samebits', 'c', meson_version: '>=1.3', default_options: ['c_std=gnu11'])
+project('samebits', 'c', meson_version: '>=1.3', default_options: ['c_std=gnu11', 'optimization=3'])
 
 python = import('python').find_installation(pure: false)
 
+# A compiler that fused a * b + c on its own, or took fast-math from CFLAGS, would change bits.
+add_project_arguments(
+  '-fno-fast-math', '-ffp-contract=off', '-fno-math-errno', '-fno-strict-aliasing',
+  language: 'c',
+)
+
+instruction_sets = {'plain': []}
+if host_machine.cpu_family() == 'x86_64'
+  avx2 = ['-mavx2', '-mfma']
+  avx512 = avx2 + ['-mavx512f', '-mavx512bw', '-mavx512dq', '-mavx512vl']
+  instruction_sets += {'avx2': avx2, 'avx512': avx512, 'avx512bf16': avx512 + ['-mavx512bf16']}
+elif host_machine.cpu_family() == 'aarch64'
+  instruction_sets += {'neon': []}
+endif
+
+loops = []
+foreach name, flags : instruction_sets
+  loops += static_library(
+    name, 'src/native/loops.c',
+    c_args: flags + ['-DISA_' + name, '-DLOOPS=loops_' + name],
+    gnu_symbol_visibility: 'hidden',
+  )
+endforeach
+
 python.extension_module(
   '_native', 'src/native/module.c',
+  link_with: loops,
+  dependencies: [dependency('threads'), meson.get_compiler('c').find_library('m')],
   limited_api: '3.11',
   install: true,
   subdir: 'samebits/arithmetic',
 )
 
-install_subdir('src/samebits', install_dir: python.get_install_dir())
+# A checkout that has been run in holds caches, and perhaps a module built in place.
+install_subdir(
+  'src/samebits',
+  install_dir: python.get_install_dir(),
+  exclude_files: ['arithmetic/_native.abi3.so'],
+  exclude_directories: [
+    '__pycache__', 'arithmetic/__pycache__', 'audit/__pycache__', 'cli/__pycache__',
+    'cluster/__pycache__', 'data/__pycache__', 'inference/__pycache__', 'models/__pycache__',
+    'nn/__pycache__', 'parallel/__pycache__', 'plan/__pycache__', 'state/__pycache__',
+    'store/__pycache__', 'transport/__pycache__',
+  ],
+)

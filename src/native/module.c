@@ -1,8 +1,137 @@
-// The Python module.
-#include <Python.h>
-#include <string.h>
+// The Python module: binding a kernel to its arrays, the choice of instruction set, and waiting.
+#include "check.h"
+#include "team.h"
 
-#include "wait.h"
+enum { MAX_ARRAYS = 4100 }; // a thread copies their descriptions to its stack
+
+#define X(name, arrays, ints, reals, split) {#name, arrays, split, ints, reals},
+static const struct { const char *name, *arrays, *split; int ints, reals; } kernels[] = {KERNELS(X)};
+
+static struct { const char *name; const Loop *loops; } usable[4];
+static _Atomic int chosen;
+static int usable_count;
+
+#define OFFER(isa) (usable[usable_count].name = #isa, usable[usable_count++].loops = loops_##isa)
+
+static void find_instruction_sets(void) {
+#if defined(__x86_64__)
+#define HAS __builtin_cpu_supports
+    int avx2 = HAS("avx2") && HAS("fma");
+    int avx512 = avx2 && HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl");
+    if (avx512 && HAS("avx512bf16")) OFFER(avx512bf16);
+    if (avx512) OFFER(avx512);
+    if (avx2) OFFER(avx2);
+#elif defined(__aarch64__)
+    OFFER(neon);
+#endif
+    OFFER(plain);
+}
+
+static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
+    PyObject *names = PyTuple_New(usable_count);
+    for (int i = 0; names && i < usable_count; i++)
+        PyTuple_SetItem(names, i, PyUnicode_FromString(usable[i].name));
+    return names;
+}
+
+static PyObject *configure(PyObject *module, PyObject *args) {
+    int isa, threads;
+    if (!PyArg_ParseTuple(args, "ii", &isa, &threads)) return NULL;
+    if (isa < 0 || isa >= usable_count || threads < 1) return PyErr_Format(PyExc_ValueError, "out of range");
+    chosen = isa;
+    team.threads = threads;
+    wake_all(&team.threads);
+    Py_RETURN_NONE;
+}
+
+static PyObject *serve_jobs(PyObject *module, PyObject *args) {
+    uint32_t thread;
+    if (!PyArg_ParseTuple(args, "I", &thread)) return NULL;
+    PyEval_SaveThread();
+    serve(thread);
+    return NULL;
+}
+
+// A job, and the buffers that it keeps alive.
+typedef struct {
+    Job job;
+    int kernel;
+    long elements;
+    Py_buffer views[];
+} Bound;
+
+static void release(PyObject *capsule) {
+    Bound *bound = PyCapsule_GetPointer(capsule, NULL);
+    for (int i = 0; i < bound->job.arrays; i++) PyBuffer_Release(&bound->views[i]);
+    free(bound);
+}
+
+static PyObject *call(PyObject *capsule, PyObject *unused) {
+    Bound *bound = PyCapsule_GetPointer(capsule, NULL);
+    const char *problem = check_values(bound->kernel, &bound->job);
+    if (problem) return PyErr_Format(PyExc_ValueError, "%s: %s", kernels[bound->kernel].name, problem);
+    int failed = 0;
+    Py_BEGIN_ALLOW_THREADS
+    if (bound->views[0].len)
+        failed = run(usable[chosen].loops[bound->kernel], &bound->job, kernels[bound->kernel].split, bound->elements);
+    Py_END_ALLOW_THREADS
+    return failed ? PyErr_NoMemory() : Py_NewRef(Py_None);
+}
+
+// Walks the kernel's signature beside the arrays. Returns 0, or -1 with an exception set.
+static int bind_arrays(Bound *bound, PyObject *arrays) {
+    Job *job = &bound->job;
+    const char *name = kernels[bound->kernel].name, *rule = kernels[bound->kernel].arrays, *repeat = NULL;
+    long sizes[128];
+    memset(sizes, -1, sizeof sizes);
+    int i = 0;
+    for (; i < job->arrays && (*rule || repeat); i++) {
+        if (*rule == '*') repeat = rule += 2;
+        if (!*rule) rule = repeat, memset(sizes + 'a', -1, 26 * sizeof *sizes);
+        PyObject *array = PyTuple_GetItem(arrays, i);
+        if (array != Py_None || !memchr(rule, '?', strcspn(rule, ":"))) {
+            Py_buffer *view = &bound->views[i];
+            if (PyObject_GetBuffer(array, view, PyBUF_RECORDS_RO)) return -1;
+            const char *problem = fit(&job->array[i], view, rule, sizes);
+            if (problem) return PyErr_Format(PyExc_ValueError, "%s: array %d %s", name, i, problem), -1;
+            bound->elements += view->len / view->itemsize;
+        }
+        rule += strcspn(rule, " "), rule += *rule == ' ';
+    }
+    if (*rule || i < job->arrays) return PyErr_Format(PyExc_ValueError, "%s: wrong number of arrays", name), -1;
+    memcpy(job->size, sizes + 'A', sizeof job->size);
+    return 0;
+}
+
+static PyObject *bind_kernel(PyObject *module, PyObject *args) {
+    static PyMethodDef definition = {"call", call, METH_NOARGS, "Runs the bound kernel."};
+    const char *name;
+    PyObject *arrays, *ints, *reals, *result = NULL;
+    if (!PyArg_ParseTuple(args, "sO!O!O!", &name, &PyTuple_Type, &arrays, &PyTuple_Type, &ints, &PyTuple_Type, &reals))
+        return NULL;
+    int kernel = 0;
+    while (kernel < KERNEL_COUNT && strcmp(kernels[kernel].name, name)) kernel++;
+    long count = PyTuple_Size(arrays), int_count = PyTuple_Size(ints);
+    if (kernel == KERNEL_COUNT || int_count < kernels[kernel].ints || PyTuple_Size(reals) != kernels[kernel].reals)
+        return PyErr_Format(PyExc_ValueError, "%s: no kernel takes these arguments", name);
+    if (count > MAX_ARRAYS) return PyErr_Format(PyExc_ValueError, "%s: over %d arrays", name, MAX_ARRAYS);
+
+    Bound *bound = calloc(1, sizeof(Bound) + count * (sizeof(Py_buffer) + sizeof(Array)) + int_count * sizeof(long));
+    PyObject *capsule = bound ? PyCapsule_New(bound, NULL, release) : PyErr_NoMemory();
+    if (!capsule) return free(bound), NULL;
+    Job *job = &bound->job;
+    bound->kernel = kernel, job->arrays = count, job->ints = int_count;
+    job->array = (Array *)(bound->views + count), job->integer = (long *)(job->array + count);
+    for (long i = 0; i < int_count && !PyErr_Occurred(); i++) {
+        job->integer[i] = PyLong_AsLong(PyTuple_GetItem(ints, i));
+        if (job->integer[i] != (int32_t)job->integer[i]) PyErr_Format(PyExc_ValueError, "%s: an integer is over 32 bits", name);
+    }
+    for (int i = 0; i < kernels[kernel].reals && !PyErr_Occurred(); i++)
+        job->real[i] = PyFloat_AsDouble(PyTuple_GetItem(reals, i));
+    if (!PyErr_Occurred() && !bind_arrays(bound, arrays)) result = PyCFunction_New(&definition, capsule);
+    Py_DECREF(capsule);
+    return result;
+}
 
 // An "O&" converter. The caller's reference keeps the array's memory alive during the call.
 typedef struct { Word *at; Py_ssize_t count; } Words;
@@ -66,6 +195,10 @@ static PyObject *word_wait(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef functions[] = {
+    {"bind", bind_kernel, METH_VARARGS, "bind(name, arrays, integers, reals): a call of that kernel."},
+    {"instruction_sets", instruction_sets, METH_NOARGS, "Those that this processor has."},
+    {"configure", configure, METH_VARARGS, "configure(index of an instruction set, threads)"},
+    {"serve", serve_jobs, METH_VARARGS, "serve(thread): runs parts of jobs, and never returns."},
     {"load", word_load, METH_VARARGS, "load(words, index): the word."},
     {"store", word_store, METH_VARARGS, "store(words, index, value)"},
     {"add", word_add, METH_VARARGS, "add(words, index, amount): the new value, wrapped."},
@@ -78,5 +211,10 @@ static PyMethodDef functions[] = {
 
 PyMODINIT_FUNC PyInit__native(void) {
     static PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, functions};
+    if (!usable_count) {
+        find_instruction_sets();
+        if (pthread_key_create(&scratch_key, free) || pthread_atfork(NULL, NULL, forget_team))
+            return PyErr_NoMemory();
+    }
     return PyModule_Create(&module);
 }

@@ -1,66 +1,277 @@
-"""The kernels, each callable at once or bound to its buffers for many calls."""
+"""The fast kernels. `oracle` defines what each computes, and docs/arithmetic.md says it in words.
 
-from collections.abc import Callable
+`kernel(...)` runs at once. `kernel.bind(...)` checks the shapes once and returns a call that can
+be repeated on the same buffers for almost nothing. Outputs come first. An array of uint16 is
+bfloat16. Rows may have any stride, but the last axis must be contiguous, except in the operands
+of a product. Leading axes beyond those a kernel needs are merged. Kernels release the GIL and
+may be called from several threads.
+"""
+
+from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import zip_longest
 from typing import Generic, ParamSpec
 
 import numpy as np
 
-from samebits.arithmetic import oracle
-from samebits.arithmetic.floats import BF16 as BF16
-from samebits.arithmetic.floats import Array as Array
-from samebits.arithmetic.floats import rounded as rounded
-from samebits.arithmetic.floats import widened as widened
+from samebits.arithmetic import _native, oracle, tree
+from samebits.arithmetic.floats import BF16, F32, Array
+from samebits.arithmetic.machine import ORACLE, configure, instruction_set, instruction_sets
+from samebits.arithmetic.oracle import Arrays
+
+__all__ = ["BF16", "Array", "configure", "instruction_set", "instruction_sets"]
 
 Call = Callable[[], None]
 P = ParamSpec("P")
 
+ACTIVATIONS = ("relu", "silu", "gelu", "gelu_tanh", "sigmoid", "tanh", "exp")  # as in job.h
+
 
 class Kernel(Generic[P]):
-    def __init__(self, function: Callable[P, None]) -> None:
-        self._function = function
+    """Wraps a function that binds a kernel's arguments."""
+
+    def __init__(self, binder: Callable[P, Call]) -> None:
+        self._binder = binder
+        self._oracle: Callable[P, None] = getattr(oracle, binder.__name__)
+        self.__doc__ = binder.__doc__
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> None:
-        self._function(*args, **kwargs)
+        self.bind(*args, **kwargs)()
 
     def bind(self, *args: P.args, **kwargs: P.kwargs) -> Call:
-        return partial(self._function, *args, **kwargs)
+        if instruction_set() == ORACLE:
+            return partial(self._oracle, *args, **kwargs)
+        return self._binder(*args, **kwargs)
 
 
-def configure(isa: str | None = None, threads: int = 1) -> None:
-    """The oracle has one instruction set and one thread."""
+def _bind(
+    name: str,
+    arrays: tuple[Array | None, ...],
+    integers: tuple[int, ...] = (),
+    reals: tuple[float, ...] = (),
+) -> Call:
+    try:
+        return _native.bind(name, arrays, integers, reals)
+    except ValueError as error:
+        given = ", ".join("None" if x is None else f"{x.dtype}{list(x.shape)}" for x in arrays)
+        raise ValueError(f"{error}. The arrays: {given}.") from None
 
 
-def instruction_set() -> str:
-    return "numpy"
+@Kernel
+def matmul(
+    out: Array,
+    a: Arrays,
+    b: Arrays,
+    leaves: int = 1,
+    addends: Sequence[Array] = (),
+    bf16: bool = False,
+) -> Call:
+    """out[M, N] = a[M, K] @ b[K, N] by the tree over `leaves` slices of K, plus the addends.
+
+    With lists for `a` and `b`, a leaf runs through its slice of each pair in turn. `bf16` rounds
+    float32 operands. `out` may be one of the addends.
+    """
+    pairs = oracle.pairs(a, b)
+    if len(addends) > len(pairs):
+        x, y = pairs[0]
+        pairs += [(x[..., :0], y[:0])] * (len(addends) - len(pairs))
+    triples = (x for pair, addend in zip_longest(pairs, addends) for x in (*pair, addend))
+    return _bind("matmul", (out, *triples), (bf16, *tree.leaf_merges(leaves)))
 
 
-def instruction_sets() -> tuple[str, ...]:
-    return ("numpy",)
+@Kernel
+def add(out: Array, values: Sequence[Array], merges: Sequence[int] | None = None) -> Call:
+    """The sum by a schedule from `tree.merges`, or from left to right. `out` may be a value."""
+    return _bind("add", (out, *values), tuple(merges or oracle.left_to_right(len(values))))
+
+
+@Kernel
+def convert(out: Array, x: Array) -> Call:
+    """Rounds, widens or copies."""
+    return _bind("convert", (out, x))
+
+
+@Kernel
+def column_sums(out: Array, x: Array, leaves: int = 1, addends: Sequence[Array] = ()) -> Call:
+    """out[C] = the sum of the rows of x[R, C] by the tree over `leaves`, plus the addends."""
+    return matmul.bind(out, np.ones(x.size // max(out.size, 1), F32), x, leaves, addends)
+
+
+@Kernel
+def row_sums(out: Array, x: Array, y: Array | None = None) -> Call:
+    """out[R] = the sums of x[R, C], or of x * y."""
+    return _bind("row_sums", (out, x, y))
+
+
+@Kernel
+def scatter_add(out: Array, index: Array, x: Array) -> Call:
+    """out[index[r]] += x[r], in order. An index outside `out` is skipped."""
+    return _bind("scatter_add", (out, index, x))
+
+
+@Kernel
+def activation(out: Array, x: Array, kind: str, up: Array | None = None) -> Call:
+    """out = f(x), or f(x) * up, for one of ACTIVATIONS."""
+    return _bind("activation", (out, x, up), (ACTIVATIONS.index(kind),))
+
+
+@Kernel
+def activation_backward(
+    dx: Array, dy: Array, x: Array, kind: str, up: Array | None = None, dup: Array | None = None
+) -> Call:
+    return _bind("activation_backward", (dx, dy, x, up, dup), (ACTIVATIONS.index(kind),))
+
+
+@Kernel
+def norm(
+    out: Array, x: Array, gain: Array, eps: float, bias: Array | None = None, center: bool = False
+) -> Call:
+    """RMSNorm, or LayerNorm if `center`."""
+    return _bind("norm", (out, x, gain, bias), (center,), (eps,))
+
+
+@Kernel
+def norm_backward(
+    dx: Array,
+    products: Array,
+    dy: Array,
+    x: Array,
+    gain: Array,
+    eps: float,
+    center: bool = False,
+    addend: Array | None = None,
+) -> Call:
+    """dx = the gradient plus `addend`. The column sums of `products` are the gain's gradient."""
+    return _bind("norm_backward", (dx, products, dy, x, gain, addend), (center,), (eps,))
+
+
+@Kernel
+def rotary(
+    out: Array, x: Array, cos: Array, sin: Array, positions: Array, inverse: bool = False
+) -> Call:
+    """Turns features i and i + D/2 of x[R, H, D] by row positions[r] of the tables [P, D/2]."""
+    return _bind("rotary", (out, x, cos, sin, positions), (inverse,))
+
+
+@Kernel
+def attention(
+    out: Array,
+    q: Array,
+    k: Array,
+    v: Array,
+    scale: float,
+    group: int = 1,
+    first: int = 0,
+    bf16: bool = False,
+    causal: bool = True,
+    offsets: Array | None = None,
+    dropout: float = 0.0,
+    seeds: Array | None = None,
+) -> Call:
+    """Queries [B, T, H, D] against keys and values [B, S, G, D].
+
+    Query head h uses key head (first + h) // group. Query t of sequence b is at position
+    offsets[b] + t, so k and v may be a cache. With seeds[B, H], probabilities are dropped.
+    """
+    under, kept = oracle.dropout_rule(dropout)
+    arrays = (out, q, k, v, seeds, offsets)
+    return _bind("attention", arrays, (group, first, bf16, causal, under), (scale, kept))
+
+
+@Kernel
+def attention_backward(
+    dq: Array,
+    dk: Array,
+    dv: Array,
+    dout: Array,
+    q: Array,
+    k: Array,
+    v: Array,
+    scale: float,
+    group: int = 1,
+    first: int = 0,
+    bf16: bool = False,
+    causal: bool = True,
+    dropout: float = 0.0,
+    seeds: Array | None = None,
+) -> Call:
+    """dk and dv are [B, T, H, D], one for each query head, for the caller to add by the tree."""
+    under, kept = oracle.dropout_rule(dropout)
+    arrays = (dq, q, k, v, seeds, dk, dv, dout)
+    return _bind("attention_backward", arrays, (group, first, bf16, causal, under), (scale, kept))
+
+
+@Kernel
+def softmax(out: Array, x: Array) -> Call:
+    return _bind("softmax", (out, x))
+
+
+@Kernel
+def cross_entropy_leaves(
+    stats: Array, logits: Array, targets: Array, first: int, vocab: int
+) -> Call:
+    """Fills stats[L, R, 3] for L leaves of the vocabulary, and makes the logits exponentials.
+
+    Column 0 of logits[R, L * W] is token `first`. Tokens from `vocab` on are padding.
+    """
+    return _bind("cross_entropy_leaves", (stats, logits, targets), (first, vocab))
+
+
+@Kernel
+def cross_entropy(losses: Array, factors: Array, stats: Array, weights: Array) -> Call:
+    """losses[R] and factors[L, R], from the stats of every leaf. It is too small to need C."""
+    return partial(oracle.cross_entropy, losses, factors, stats, weights)
+
+
+@Kernel
+def cross_entropy_backward(
+    dlogits: Array, exps: Array, factors: Array, targets: Array, weights: Array, first: int
+) -> Call:
+    """weights * (softmax - one-hot), for the leaves whose exponentials and factors are given."""
+    return _bind("cross_entropy_backward", (dlogits, exps, factors, targets, weights), (first,))
+
+
+@Kernel
+def adamw(
+    weight: Array, m: Array, v: Array, grad: Array, copy: Array | None, **rule: float
+) -> Call:
+    """One update, by the keywords of `oracle.adamw_scalars`. `copy` gets the new weights too."""
+    return _bind("adamw", (weight, m, v, grad, copy), (), oracle.adamw_scalars(**rule))
+
+
+@Kernel
+def sgd(
+    weight: Array,
+    velocity: Array,
+    grad: Array,
+    copy: Array | None,
+    *,
+    scale: float,
+    lr: float,
+    momentum: float,
+    weight_decay: float,
+) -> Call:
+    return _bind("sgd", (weight, velocity, grad, copy), (), (scale, lr, momentum, weight_decay))
 
 
 def sum_squares(x: Array) -> np.float32:
-    out = np.empty(1, np.float32)
-    oracle.row_sums(out, x.reshape(-1), x.reshape(-1))
-    return np.float32(out[0])
+    """Of all of `x`, as one row."""
+    out, row = np.empty(1, F32), x.reshape(-1)
+    row_sums(out, row, row)
+    return F32(out[0])
 
 
-matmul = Kernel(oracle.matmul)
-add = Kernel(oracle.add)
-convert = Kernel(oracle.convert)
-column_sums = Kernel(oracle.column_sums)
-row_sums = Kernel(oracle.row_sums)
-scatter_add = Kernel(oracle.scatter_add)
-activation = Kernel(oracle.activation)
-activation_backward = Kernel(oracle.activation_backward)
-norm = Kernel(oracle.norm)
-norm_backward = Kernel(oracle.norm_backward)
-rotary = Kernel(oracle.rotary)
-attention = Kernel(oracle.attention)
-attention_backward = Kernel(oracle.attention_backward)
-softmax = Kernel(oracle.softmax)
-cross_entropy_leaves = Kernel(oracle.cross_entropy_leaves)
-cross_entropy = Kernel(oracle.cross_entropy)
-cross_entropy_backward = Kernel(oracle.cross_entropy_backward)
-adamw = Kernel(oracle.adamw)
-sgd = Kernel(oracle.sgd)
+def _converted(x: Array, dtype: type) -> Array:
+    out: Array = np.empty(x.shape, dtype)
+    convert(out.reshape(-1), x.ravel())
+    return out
+
+
+def rounded(x: Array) -> Array:
+    """A new array of `x` in bfloat16."""
+    return _converted(x, BF16)
+
+
+def widened(x: Array) -> Array:
+    """A new array of `x` in float32."""
+    return _converted(x, F32)

@@ -1,0 +1,82 @@
+// Elementary functions and row sums, as in arithmetic/floats.py.
+#pragma once
+#include <float.h>
+#include <math.h>
+
+#include "vector.h"
+
+#define EXP_FLOOR -87.0f
+#define SOFTMAX_FLOOR -38.0f
+
+INLINE Floats horner(const float *coefficients, int count, Floats x) {
+    Floats total = all(coefficients[0]);
+    UNROLLED(i, count - 1) total = fused(total, x, all(coefficients[i + 1]));
+    return total;
+}
+
+// e^x = 2^n * e^r, for x up to 89, and 0 under `floor`.
+INLINE Floats bounded_exp(Floats x, float floor) {
+    static const float series[] = {0.0013814559f, 0.008368735f, 0.04166839f, 0.16666521f,
+                                   0.49999994f,   1.0f,         1.0f};
+    Floats shifted = fused(x, all(1.442695f), all(12583039.0f)), n = shifted - 12583039.0f;
+    Floats r = fused(n, all(2.1219444e-4f), fused(n, all(-0.693359375f), x));
+    return if_less(x, all(floor), all(0), horner(series, 7, r) * (Floats)((Words)shifted << 23));
+}
+
+INLINE Floats any_exp(Floats x) { return bounded_exp(if_less(all(89), x, all(89), x), EXP_FLOOR); }
+
+// 0 under -80, so that nothing made from it is subnormal.
+INLINE Floats sigmoid(Floats x) {
+    return 1 / (1 + bounded_exp(if_less(x, all(-80), all(89), -x), EXP_FLOOR));
+}
+
+typedef struct { Floats value, slope; } Activated;
+
+INLINE Activated activate(Floats x, long kind) {
+    static const float odd[] = {-0.005717045f, 0.020650588f, -0.053743497f, 0.13331491f, -0.33333284f};
+    static const float tail[] = {-0.09107411f, 0.34036836f, -0.26678306f, 0.28294307f,
+                                 0.022833185f, 0.11301433f, 0.09869829f};
+    Floats z = x * x, a = magnitude(x), s, y;
+    switch (kind) {
+    case RELU:
+        return (Activated){(Floats)((Mask)x & ~(x <= 0)), if_less(all(0), x, all(1), all(0))};
+    case SILU:
+        s = sigmoid(x), y = x * s;
+        return (Activated){y, fused(y, 1 - s, s)};
+    case GELU: {
+        Floats e = bounded_exp(z * -0.5f, -80), t = 1 / fused(a, all(0.25f), all(1));
+        s = horner(tail, 7, t) * t * e, s = if_less(x, all(0), s, 1 - s);
+        return (Activated){x * s, fused(x * 0.3989423f, e, s)};
+    }
+    case GELU_TANH:
+        s = sigmoid(x * fused(z, all(0.07135481f), all(1.5957692f))), y = x * s;
+        return (Activated){y, fused(y * (1 - s), fused(z, all(0.21406445f), all(1.5957692f)), s)};
+    case SIGMOID:
+        s = sigmoid(x);
+        return (Activated){s, s * (1 - s)};
+    case TANH:
+        y = if_less(a, all(0.625f), fused(horner(odd, 5, z) * z, a, a), 1 - 2 / (any_exp(a + a) + 1));
+        y = (Floats)((Words)y | ((Words)x & 0x80000000));
+        return (Activated){y, fused(-y, y, all(1))};
+    default:
+        y = any_exp(x);
+        return (Activated){y, y};
+    }
+}
+
+// A row's sum has 16 lanes on every machine: element i joins lane i mod 16.
+typedef struct { Floats lanes[16 / LANES]; } Sum;
+
+// Adds x * y, the vectors at element i. Past the row's end the product must be zero.
+INLINE void accumulate(Sum *sum, long i, Floats x, Floats y) {
+    Floats *lanes = &sum->lanes[(unsigned long)i % 16 / LANES];
+    *lanes = fused(x, y, *lanes);
+}
+
+// Adds the upper half of the lanes to the lower until one is left, and then +0.
+INLINE float total(Sum sum) {
+    float lanes[16];
+    memcpy(lanes, &sum, sizeof lanes);
+    UNROLLED(pass, 4) UNROLLED(i, 8 >> pass) lanes[i] += lanes[i + (8 >> pass)];
+    return lanes[0] + 0.0f;
+}

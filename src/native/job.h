@@ -1,0 +1,70 @@
+// A job is one call of a kernel: its arrays and numbers. Nothing here needs Python.
+#pragma once
+#include <stddef.h>
+#include <stdint.h>
+
+enum { MAX_RANK = 4, MAX_DEPTH = 32 };
+
+typedef struct {
+    char *at;                // NULL for an optional array that wasn't given
+    long step[MAX_RANK];     // bytes from one index to the next
+    long size[MAX_RANK];
+    char axes[MAX_RANK + 1]; // a letter for each axis
+    int half;                // bfloat16, not float32
+} Array;
+
+typedef struct {
+    int arrays, ints;
+    Array *array;
+    long *integer;
+    float real[9];
+    long size[26];  // of each capital-letter axis
+    long start[26]; // where a thread's part begins on each
+} Job;
+
+#define SIZE(letter) (job->size[(letter) - 'A'])
+
+// X(name, arrays, integers, reals, axes that threads may split). No sum runs along a split axis.
+//
+// An array is "flags:axes". Its type is f (float32), x (float32 or bfloat16) or i (32-bit integer);
+// ! is written, ? is optional, ~ may have any strides. The arrays after * repeat. Equal letters
+// are equal sizes; a small letter holds for one repetition.
+#define KERNELS(X)                                                                                 \
+    X(matmul, "!x:MN * ~x:Mk ~x:kN ?x:MN", 2, 0, "MN")                                             \
+    X(add, "!x:RC * x:RC", 1, 0, "RC")                                                             \
+    X(convert, "!x:RC x:RC", 0, 0, "RC")                                                           \
+    X(row_sums, "!~f:R x:RC ?x:RC", 0, 0, "R")                                                     \
+    X(scatter_add, "!f:VC ~i:R x:RC", 0, 0, "C")                                                   \
+    X(activation, "!x:RC x:RC ?x:RC", 1, 0, "RC")                                                  \
+    X(activation_backward, "!x:RC x:RC x:RC ?x:RC !?x:RC", 1, 0, "RC")                             \
+    X(norm, "!x:RC x:RC f:C ?f:C", 1, 1, "R")                                                      \
+    X(norm_backward, "!x:RC !f:RC x:RC x:RC f:C ?x:RC", 1, 1, "R")                                 \
+    X(rotary, "!x:RHD x:RHD f:PE f:PE ~i:R", 1, 0, "R")                                            \
+    X(attention, "!x:BTHD x:BTHD x:BSGD x:BSGD ?~i:BH ?~i:B", 5, 2, "BH")                          \
+    X(attention_backward, "!x:BTHD x:BTHD x:BTGD x:BTGD ?~i:BH !x:BTHD !x:BTHD x:BTHD", 5, 2, "BH")\
+    X(softmax, "!f:RC x:RC", 0, 0, "R")                                                            \
+    X(cross_entropy_leaves, "!f:LRE !f:RC ~i:R", 2, 0, "R")                                        \
+    X(cross_entropy_backward, "!x:RC f:RC ~f:LR ~i:R ~f:R", 1, 0, "R")                             \
+    X(adamw, "!f:RC !f:RC !f:RC f:RC !?x:RC", 0, 9, "RC")                                          \
+    X(sgd, "!f:RC !f:RC f:RC !?x:RC", 0, 4, "RC")
+
+#define X(name, ...) KERNEL_##name,
+enum { KERNELS(X) KERNEL_COUNT };
+#undef X
+
+enum { RELU, SILU, GELU, GELU_TANH, SIGMOID, TANH, EXP, ACTIVATION_COUNT };
+enum { GROUP, FIRST_HEAD, ATTEND_BF16, CAUSAL, DROP_UNDER }; // attention's integers
+
+// A loop returns 0, or -1 if it could get no scratch memory.
+typedef int (*Loop)(const Job *);
+extern const Loop loops_plain[], loops_avx2[], loops_avx512[], loops_avx512bf16[], loops_neon[];
+
+// This thread's working memory, aligned to a cache line. It is valid until the next call.
+void *scratch(size_t bytes);
+
+static inline long least(long a, long b) { return a < b ? a : b; }
+static inline long most(long a, long b) { return a > b ? a : b; }
+static inline long pieces(long n, long size) { return (n + size - 1) / size; }
+static inline long round_up(long n, long size) { return pieces(n, size) * size; }
+
+static inline int32_t index_at(const Array *x, long i) { return *(int32_t *)(x->at + i * x->step[0]); }

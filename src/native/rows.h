@@ -1,0 +1,242 @@
+// The kernels that work along rows. arithmetic/oracle.py states each one's order of operations.
+#pragma once
+#include "functions.h"
+
+#define ROWS(r) for (long r = 0; r < SIZE('R'); r++)
+#define ROW(n, r) ((Row){job->array[n].at + (r) * job->array[n].step[0], SIZE('C'), job->array[n].half})
+#define FLOAT_ROW(n, r) ((Row){ROW(n, r).at, SIZE('C'), 0})
+#define FLOAT(n, r) (*(float *)ROW(n, r).at)
+
+// A stack machine on strips short enough that its stack stays in the first-level cache.
+static int add(const Job *job) {
+    enum { STRIP = 8 };
+    ROWS(r) for (long at = 0; at < SIZE('C'); at += STRIP * LANES) {
+        Floats stack[MAX_DEPTH][STRIP], sum[STRIP];
+        for (int n = 1, top = 0;; n++, top++) {
+            Row x = ROW(n, r);
+            UNROLLED(i, STRIP) sum[i] = load(x, at + i * LANES);
+            for (long merges = job->integer[n - 1]; merges > 0; merges--) {
+                top--;
+                UNROLLED(i, STRIP) sum[i] = stack[top][i] + sum[i];
+            }
+            if (n == job->arrays - 1) break;
+            UNROLLED(i, STRIP) stack[top][i] = sum[i];
+        }
+        Row out = ROW(0, r);
+        UNROLLED(i, STRIP) store(out, at + i * LANES, sum[i] + 0.0f);
+    }
+    return 0;
+}
+
+static int convert(const Job *job) {
+    ROWS(r) {
+        Row out = ROW(0, r), x = ROW(1, r);
+        VECTORS(i, x.size) store(out, i, load(x, i));
+    }
+    return 0;
+}
+
+static int row_sums(const Job *job) {
+    ROWS(r) {
+        Row x = ROW(1, r), y = ROW(2, r);
+        Sum sum = {0};
+        VECTORS(i, x.size) accumulate(&sum, i, load(x, i), y.at ? load(y, i) : all(1));
+        FLOAT(0, r) = total(sum);
+    }
+    return 0;
+}
+
+static int scatter_add(const Job *job) {
+    ROWS(r) {
+        long to = index_at(&job->array[1], r);
+        if (to < 0 || to >= SIZE('V')) continue;
+        Row out = FLOAT_ROW(0, to), x = ROW(2, r);
+        VECTORS(i, x.size) store(out, i, load(out, i) + load(x, i));
+    }
+    return 0;
+}
+
+static int activation(const Job *job) {
+    long kind = job->integer[0];
+    ROWS(r) {
+        Row out = ROW(0, r), x = ROW(1, r), up = ROW(2, r);
+        VECTORS(i, x.size) {
+            Floats y = activate(load(x, i), kind).value;
+            store(out, i, up.at ? y * load(up, i) : y);
+        }
+    }
+    return 0;
+}
+
+static int activation_backward(const Job *job) {
+    long kind = job->integer[0];
+    ROWS(r) {
+        Row dx = ROW(0, r), dy = ROW(1, r), x = ROW(2, r), up = ROW(3, r), dup = ROW(4, r);
+        VECTORS(i, x.size) {
+            Activated y = activate(load(x, i), kind);
+            Floats g = load(dy, i);
+            store(dx, i, (up.at ? g * load(up, i) : g) * y.slope);
+            if (dup.at) store(dup, i, g * y.value);
+        }
+    }
+    return 0;
+}
+
+// A normalized row is (x - mean) * scale.
+typedef struct { float mean, scale; } Moments;
+
+INLINE Moments moments(Row x, int center, float eps) {
+    Sum sum = {0}, squares = {0};
+    if (center) VECTORS(i, x.size) accumulate(&sum, i, load(x, i), all(1));
+    float mean = center ? total(sum) / x.size : 0;
+    VECTORS(i, x.size) {
+        Floats d = first_lanes(x.size - i, load(x, i) - mean, all(0));
+        accumulate(&squares, i, d, d);
+    }
+    return (Moments){mean, 1 / sqrtf(total(squares) / x.size + eps)};
+}
+
+static int norm(const Job *job) {
+    Row gain = FLOAT_ROW(2, 0), bias = FLOAT_ROW(3, 0);
+    ROWS(r) {
+        Row out = ROW(0, r), x = ROW(1, r);
+        Moments m = moments(x, job->integer[0], job->real[0]);
+        VECTORS(i, x.size) {
+            Floats y = (load(x, i) - m.mean) * m.scale * load(gain, i);
+            store(out, i, bias.at ? y + load(bias, i) : y);
+        }
+    }
+    return 0;
+}
+
+static int norm_backward(const Job *job) {
+    Row gain = FLOAT_ROW(4, 0);
+    int center = job->integer[0];
+    ROWS(r) {
+        Row dx = ROW(0, r), products = FLOAT_ROW(1, r), dy = ROW(2, r), x = ROW(3, r);
+        Row addend = ROW(5, r);
+        Moments m = moments(x, center, job->real[0]);
+        Sum dots = {0}, sum = {0};
+        VECTORS(i, x.size) {
+            Floats g = load(dy, i) * load(gain, i);
+            accumulate(&dots, i, g, (load(x, i) - m.mean) * m.scale);
+            if (center) accumulate(&sum, i, g, all(1));
+        }
+        float along = total(dots) / x.size, mean = center ? total(sum) / x.size : 0;
+        VECTORS(i, x.size) {
+            Floats d = load(dy, i), unit = (load(x, i) - m.mean) * m.scale;
+            Floats g = fused(unit, all(-along), d * load(gain, i) - mean) * m.scale;
+            store(dx, i, addend.at ? g + load(addend, i) : g);
+            store(products, i, d * unit);
+        }
+    }
+    return 0;
+}
+
+static int rotary(const Job *job) {
+    const Array *out = &job->array[0], *x = &job->array[1];
+    long half = SIZE('E'), heads = SIZE('H');
+    float sign = job->integer[0] ? -1 : 1;
+    ROWS(r) {
+        long position = index_at(&job->array[4], r);
+        Row cos = {ROW(2, position).at, half, 0}, sin = {ROW(3, position).at, half, 0};
+        for (long h = 0; h < heads; h++) {
+            Row from = {ROW(1, r).at + h * x->step[1], half, x->half};
+            Row to = {ROW(0, r).at + h * out->step[1], half, out->half};
+            VECTORS(i, half) {
+                Floats c = load(cos, i), s = load(sin, i) * sign;
+                Floats low = load(from, i), high = load(columns(from, half, half), i);
+                store(to, i, low * c - high * s);
+                store(columns(to, half, half), i, high * c + low * s);
+            }
+        }
+    }
+    return 0;
+}
+
+// Writes exp(x - max x) and returns its sum. The maximum ignores NaN, which the exp passes on.
+INLINE float exponentials(Row out, Row x, float *largest) {
+    Floats tops = all(-FLT_MAX);
+    VECTORS(i, x.size) tops = larger(first_lanes(x.size - i, load(x, i), tops), tops);
+    UNROLLED(pass, __builtin_ctz(LANES)) tops = larger(zip(tops, tops, 0), zip(tops, tops, 1));
+    float top = *largest = tops[0] + 0.0f;
+    Sum sum = {0};
+    VECTORS(i, x.size) {
+        Floats e = first_lanes(x.size - i, bounded_exp(load(x, i) - top, SOFTMAX_FLOOR), all(0));
+        store(out, i, e);
+        accumulate(&sum, i, e, all(1));
+    }
+    return total(sum);
+}
+
+static int softmax(const Job *job) {
+    ROWS(r) {
+        Row out = FLOAT_ROW(0, r);
+        float top, inverse = 1 / exponentials(out, ROW(1, r), &top);
+        VECTORS(i, out.size) store(out, i, load(out, i) * inverse);
+    }
+    return 0;
+}
+
+static int cross_entropy_leaves(const Job *job) {
+    long width = SIZE('C') / SIZE('L');
+    ROWS(r) for (long leaf = 0; leaf < SIZE('L'); leaf++) {
+        long first = job->integer[0] + leaf * width, target = index_at(&job->array[2], r) - first;
+        Row x = columns(FLOAT_ROW(1, r), leaf * width, least(width, most(job->integer[1] - first, 0)));
+        float *stats = (float *)(ROW(0, leaf).at + r * job->array[0].step[1]);
+        stats[2] = 0 <= target && target < x.size ? ((float *)x.at)[target] : 0;
+        stats[1] = exponentials(x, x, &stats[0]);
+        if (x.size < width) memset(x.at + 4 * x.size, 0, 4 * (width - x.size));
+    }
+    return 0;
+}
+
+static int cross_entropy_backward(const Job *job) {
+    long width = SIZE('C') / SIZE('L');
+    ROWS(r) for (long leaf = 0; leaf < SIZE('L'); leaf++) {
+        Row out = columns(ROW(0, r), leaf * width, width);
+        Row e = columns(FLOAT_ROW(1, r), leaf * width, width);
+        float factor = *(float *)(ROW(2, leaf).at + r * job->array[2].step[1]), hit = 0;
+        long target = index_at(&job->array[3], r) - job->integer[0] - leaf * width;
+        int here = 0 <= target && target < width;
+        if (here) hit = ((float *)e.at)[target] * factor - FLOAT(4, r);
+        VECTORS(i, width) store(out, i, load(e, i) * factor);
+        if (here) store(columns(out, target, 1), 0, all(hit));
+    }
+    return 0;
+}
+
+INLINE Floats flushed(Floats x) { return if_less(magnitude(x), all(0x1p-100f), all(0), x); }
+
+static int adamw(const Job *job) {
+    const float *n = job->real, scale = n[0], old1 = n[1], new1 = n[2], old2 = n[3], new2 = n[4];
+    const float decay = n[5], step = n[6], correction = n[7], eps = n[8];
+    ROWS(r) {
+        Row weight = FLOAT_ROW(0, r), first = FLOAT_ROW(1, r), second = FLOAT_ROW(2, r);
+        Row grad = FLOAT_ROW(3, r), copy = ROW(4, r);
+        VECTORS(i, weight.size) {
+            Floats g = load(grad, i) * scale, v = flushed(load(second, i) * old2 + g * g * new2);
+            Floats m = if_less(v, all(0x1p-100f), all(0), flushed(load(first, i) * old1 + g * new1));
+            Floats w = load(weight, i) * decay - m * step / (root(v) * correction + eps);
+            store(first, i, m), store(second, i, v), store(weight, i, w);
+            if (copy.at) store(copy, i, w);
+        }
+    }
+    return 0;
+}
+
+static int sgd(const Job *job) {
+    const float *n = job->real, scale = n[0], lr = n[1], momentum = n[2], decay = n[3];
+    ROWS(r) {
+        Row weight = FLOAT_ROW(0, r), velocity = FLOAT_ROW(1, r), grad = FLOAT_ROW(2, r);
+        Row copy = ROW(3, r);
+        VECTORS(i, weight.size) {
+            Floats w = load(weight, i), g = load(grad, i) * scale + w * decay;
+            Floats v = flushed(load(velocity, i) * momentum + g);
+            w -= v * lr;
+            store(velocity, i, v), store(weight, i, w);
+            if (copy.at) store(copy, i, w);
+        }
+    }
+    return 0;
+}

@@ -1,0 +1,116 @@
+// Running a job on several threads. Python starts them, and they wait here between jobs, where
+// handing one over takes a microsecond and no interpreter lock.
+#pragma once
+#include <alloca.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+
+#include "job.h"
+#include "wait.h"
+
+enum { SPINS = 4000, HUGE_PAGE = 2 << 20, PART_ELEMENTS = 16384 };
+
+static pthread_key_t scratch_key; // frees a thread's scratch memory when it ends
+
+void *scratch(size_t bytes) {
+    static _Thread_local size_t size;
+    void *at = pthread_getspecific(scratch_key);
+    if (at && bytes <= size) return at;
+    free(at);
+    // On a huge page, a packed block spreads evenly over the cache's sets.
+    size_t unit = bytes > HUGE_PAGE / 8 ? HUGE_PAGE : 64;
+    size = round_up(bytes, unit), at = aligned_alloc(unit, size);
+    if (at && unit == HUGE_PAGE) madvise(at, size, MADV_HUGEPAGE);
+    if (at) memset(at, 0, size); // unused lanes may be read, and must not start out subnormal
+    pthread_setspecific(scratch_key, at);
+    return at;
+}
+
+// A job cut into a grid of parts along one or two axes.
+typedef struct { const Job *job; Loop loop; const char *axes; long parts[2]; } Grid;
+
+static long part_unit(char axis) { return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 8 : 1; }
+
+// The grid whose largest part is cheapest. A part of a product also packs its rows and columns.
+static void choose_grid(Grid *grid, long threads) {
+    const Job *job = grid->job;
+    const char *axes = grid->axes;
+    long units[2] = {1, 1}, best = LONG_MAX;
+    for (int i = 0; i < 2 && axes[i]; i++) units[i] = pieces(SIZE(axes[i]), part_unit(axes[i]));
+    for (long down = axes[1] ? 1 : threads; down <= threads; down++) {
+        long across = threads / down, tall = pieces(units[0], down), wide = pieces(units[1], across);
+        long cost = tall * wide + (axes[0] == 'M' ? tall / 2 + 2 * wide : 0);
+        if (cost > best) continue;
+        best = cost, grid->parts[0] = least(down, units[0]), grid->parts[1] = least(across, units[1]);
+    }
+}
+
+static int run_part(const Grid *grid, long part) {
+    Job narrowed = *grid->job, *job = &narrowed;
+    size_t bytes = job->arrays * sizeof(Array);
+    job->array = memcpy(alloca(bytes), grid->job->array, bytes);
+    for (int i = 0; i < 2 && grid->axes[i]; i++) {
+        char axis = grid->axes[i];
+        long index = i ? part % grid->parts[1] : part / grid->parts[1];
+        long unit = part_unit(axis), units = pieces(SIZE(axis), unit);
+        long start = job->start[axis - 'A'] = units * index / grid->parts[i] * unit;
+        SIZE(axis) = least(units * (index + 1) / grid->parts[i] * unit, SIZE(axis)) - start;
+        for (Array *x = job->array; x < job->array + job->arrays; x++) {
+            char *found = strchr(x->axes, axis);
+            if (found && x->at) x->at += start * x->step[found - x->axes];
+        }
+    }
+    return grid->loop(job);
+}
+
+static struct {
+    Word threads, busy, unclaimed, unfinished, sleepers, failed;
+    Grid grid;
+} team = {.threads = 1};
+
+static void wait_for_change(Word *word, uint32_t old) {
+    if (spin(word, old, SPINS)) return;
+    team.sleepers++;
+    sleep_on(word, old, 1e9);
+    team.sleepers--;
+}
+
+// Whoever is awake claims parts, so a thread that has no core delays nobody.
+static void run_unclaimed(void) {
+    for (uint32_t left; (left = team.unclaimed) > 0;) {
+        if (!atomic_compare_exchange_strong(&team.unclaimed, &left, left - 1)) continue;
+        if (run_part(&team.grid, left - 1)) team.failed = 1;
+        if (--team.unfinished == 0 && team.sleepers) wake_all(&team.unfinished);
+    }
+}
+
+static void serve(uint32_t thread) {
+    for (;;) {
+        uint32_t threads = team.threads;
+        if (thread >= threads) sleep_on(&team.threads, threads, 1e9);
+        else wait_for_change(&team.unclaimed, 0), run_unclaimed();
+    }
+}
+
+// Runs a job that touches `elements` values. If another caller has the team, this one works alone.
+static int run(Loop loop, const Job *job, const char *axes, long elements) {
+    long threads = least(team.threads, elements / PART_ELEMENTS);
+    if (threads < 2 || atomic_exchange(&team.busy, 1)) return loop(job);
+    team.grid = (Grid){job, loop, axes, {1, 1}};
+    choose_grid(&team.grid, threads);
+    team.unclaimed = team.unfinished = team.grid.parts[0] * team.grid.parts[1];
+    if (team.sleepers) wake_all(&team.unclaimed);
+    run_unclaimed();
+    for (uint32_t left; (left = team.unfinished) > 0;) wait_for_change(&team.unfinished, left);
+    int failed = atomic_exchange(&team.failed, 0);
+    team.busy = 0;
+    return -failed;
+}
+
+// A forked child has none of its parent's threads.
+static void forget_team(void) { 
+    memset(&team, 0, sizeof team);
+    team.threads = 1;
+}

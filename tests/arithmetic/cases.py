@@ -1,0 +1,208 @@
+"""Seeded random calls of every kernel: odd shapes, strides, both formats and awkward values."""
+
+import numpy as np
+
+from samebits.arithmetic import floats, kernels, tree
+
+F32, BF16 = np.float32, np.uint16
+AWKWARD = [0.0, -0.0, 1e-45, -1e-39, 2.0**-56, -(2.0**-56) * 0.999, 1e-25, -1e-25, 88.5, -80.5, 1e4]
+NON_FINITE = [np.inf, -np.inf, np.nan, 3.4e38, *np.uint32([0x7FFFFFFF, 0xFF800001]).view(F32)]
+
+
+class Draw:
+    """Makes arrays inside larger ones, so that a write out of bounds changes a compared byte."""
+
+    def __init__(self, seed, largest=70, special=AWKWARD):
+        self.rng, self.largest, self.special = np.random.default_rng(seed), largest, special
+        self.memory = []
+
+    def choice(self, *options):
+        return options[self.rng.integers(len(options))]
+
+    def flag(self):
+        return self.choice(False, True)
+
+    def size(self, largest=None):
+        largest = largest or self.largest
+        size = int(self.rng.integers(1, largest + 1))
+        return self.choice(
+            size, size, size, min(size, 3), -(-size // 16) * 16 if largest > 16 else 1
+        )
+
+    def array(self, *shape, dtype=None, scale=1.0):
+        pad = self.choice(0, 0, 3)
+        x = self.rng.standard_normal((shape[0] + 1, *shape[1:-1], shape[-1] + pad)[-len(shape) :])
+        x = (x * scale).astype(F32)
+        if x.size and self.flag():
+            count = self.choice(1, 3, x.size // 4 if self.special is AWKWARD else 1)
+            x.flat[self.rng.integers(x.size, size=count)] = self.rng.choice(
+                F32(self.special), count
+            )
+        if (dtype or self.choice(F32, BF16)) is BF16:
+            with np.errstate(all="ignore"):
+                x = floats.rounded(x)
+        self.memory.append(x)
+        return x[tuple(map(slice, shape))]
+
+    def f32(self, *shape, **options):
+        return self.array(*shape, dtype=F32, **options)
+
+    def maybe(self, *shape, **options):
+        return self.array(*shape, **options) if self.flag() else None
+
+    def matrix(self, rows, columns):
+        match self.choice("rows", "rows", "columns", "columns", "neither"):
+            case "rows":
+                return self.array(rows, columns)
+            case "columns":
+                return self.array(columns, rows).T
+        return self.array(rows, 2 * columns)[::-1, ::2]
+
+    def indices(self, low, high, *shape):
+        return self.rng.integers(low, high, shape).astype(np.int32)
+
+
+def matmul(d):
+    m, n, leaves = d.size(), d.size(), d.choice(1, 1, 2, 3, 5, 8)
+    depths = [leaves * d.size(40) for _ in range(d.choice(1, 1, 2, 3))]
+    out = d.array(m, n)
+    addends = [d.choice(d.array(m, n), d.array(n), out) for _ in range(d.choice(0, 0, 1, 3))]
+    a, b = [d.matrix(m, k) for k in depths], [d.matrix(k, n) for k in depths]
+    return out, a, b, leaves, addends, d.flag()
+
+
+def add(d):
+    shape = d.size(), 3 * d.size()
+    values = [d.array(*shape) for _ in range(d.size(12))]
+    return d.choice(d.array(*shape), *values), values, d.choice(None, tree.leaf_merges(len(values)))
+
+
+def convert(d):
+    shape = d.choice((d.size() * d.size(),), (d.size(), d.size()))
+    return d.array(*shape), d.array(*shape)
+
+
+def column_sums(d):
+    leaves, width = d.size(9), d.size()
+    return d.f32(width), d.array(leaves * d.size(20), width), leaves, [d.f32(width)] * d.flag()
+
+
+def row_sums(d):
+    shape = d.size(), d.size()
+    return d.f32(shape[0]), d.array(*shape), d.maybe(*shape)
+
+
+def scatter_add(d):
+    rows, width = d.size(), d.size()
+    return d.f32(9, width), d.indices(-2, 11, rows), d.array(rows, width)
+
+
+def activation(d):
+    shape = d.size(), d.size()
+    x = d.array(*shape, scale=d.choice(1, 30))
+    return d.choice(x, d.array(*shape)), x, d.choice(*kernels.ACTIVATIONS), d.maybe(*shape)
+
+
+def activation_backward(d):
+    dx, x, kind, up = activation(d)
+    dup = None if up is None else d.choice(up, d.array(*x.shape))
+    return dx, d.array(*x.shape), x, kind, up, dup
+
+
+def norm(d):
+    rows, width = d.size(), d.size()
+    x, bias = d.array(rows, width), d.maybe(width, dtype=F32)
+    return d.choice(x, d.array(rows, width)), x, d.f32(width), 1e-5, bias, d.flag()
+
+
+def norm_backward(d):
+    shape = d.size(), d.size()
+    dy, addend = d.f32(*shape), d.maybe(*shape)
+    dx = d.array(*shape) if addend is None else addend
+    products = d.choice(dy, d.f32(*shape))
+    return dx, products, dy, d.array(*shape), d.f32(shape[1]), 1e-6, d.flag(), addend
+
+
+def rotary(d):
+    rows, heads, half = d.size(), d.size(4), d.size(40)
+    x = d.array(rows, heads, 2 * half)
+    out = d.choice(x, d.array(*x.shape))
+    return out, x, d.f32(7, half), d.f32(7, half), d.indices(0, 7, rows), d.flag()
+
+
+def _heads(d, spare):
+    batch, length, heads, width = d.size(3), d.size(), d.size(4), d.size(min(d.largest, 80))
+    group = d.size(3)
+    first = d.size(3) - 1
+    shared = batch, length + spare, (first + heads - 1) // group + 1, width
+    q, k, v = d.array(batch, length, heads, width), d.array(*shared), d.array(*shared)
+    seeds = d.choice(None, None, d.indices(-(2**31), 2**31, batch, heads).view(np.uint32))
+    return q, (q, k, v, d.choice(0.125, 3.0), group, first, d.flag(), d.flag() or d.flag()), seeds
+
+
+def attention(d):
+    spare = d.choice(0, d.size())
+    q, common, seeds = _heads(d, spare)
+    return d.array(*q.shape), *common, d.choice(None, d.indices(0, spare + 1, len(q))), 0.3, seeds
+
+
+def attention_backward(d):
+    q, common, seeds = _heads(d, 0)
+    return *(d.array(*q.shape) for _ in range(4)), *common, 0.3, seeds
+
+
+def softmax(d):
+    shape = d.size(), d.size()
+    return d.f32(*shape), d.array(*shape, scale=d.choice(1, 20))
+
+
+def cross_entropy_leaves(d):
+    leaves, rows, width, first = d.size(4), d.size(), d.size(), d.size() - 1
+    end = first + leaves * width
+    logits = d.f32(rows, leaves * width, scale=d.choice(1, 20))
+    vocab = d.choice(end, end + 5, d.size(end))
+    return d.f32(leaves, rows, 3), logits, d.indices(0, end + 5, rows), first, vocab
+
+
+def cross_entropy_backward(d):
+    stats, exps, targets, first, _ = cross_entropy_leaves(d)
+    out = d.choice(exps, d.array(*exps.shape))
+    return out, exps, d.f32(*stats.shape[:2]), targets, d.f32(len(exps)), first
+
+
+def adamw(d):
+    size, scale = d.size() * d.size(), d.choice(1, 1e-15)
+    v = d.f32(size, scale=scale * scale)
+    np.abs(v, out=v)
+    return d.f32(size), d.f32(size, scale=scale), v, d.f32(size, scale=scale), d.maybe(size)
+
+
+def sgd(d):
+    weight, m, _, grad, copy = adamw(d)
+    return weight, m, grad, copy
+
+
+CASES = {
+    case.__name__: case
+    for case in (
+        *(matmul, add, convert, column_sums, row_sums, scatter_add, activation),
+        *(activation_backward, norm, norm_backward, rotary, attention, attention_backward),
+        *(softmax, cross_entropy_leaves, cross_entropy_backward, adamw, sgd),
+    )
+}
+_COMMON = {"scale": 0.37, "lr": 3e-3, "weight_decay": 0.1}
+_ADAM = {"beta1": 0.9, "beta2": 0.95, "eps": 1e-8, "correction1": 0.271, "correction2": 0.143}
+KEYWORDS = {"adamw": _COMMON | _ADAM, "sgd": _COMMON | {"momentum": 0.9}}
+
+
+def bits(x):
+    """The bytes of `x`, with every NaN made the same: their payloads are not defined."""
+    x = floats.widened(x)
+    return np.where(np.isnan(x), F32(np.nan), x).tobytes()
+
+
+def run(module, name, seed, case=None, **options):
+    """The bytes of every array of one seeded call, after it has run."""
+    draw = Draw(seed, **options)
+    getattr(module, name)(*(case or CASES[name])(draw), **KEYWORDS.get(name, {}))
+    return b"".join(map(bits, draw.memory))

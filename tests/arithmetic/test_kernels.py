@@ -1,0 +1,136 @@
+"""The fast kernels give the oracle's bits on every instruction set and thread count."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from samebits.arithmetic import floats, kernels, oracle
+from tests.arithmetic.cases import CASES, F32, NON_FINITE, Draw, bits, run
+
+
+def check(name, seed, threads=(1,), **options):
+    expected = run(oracle, name, seed, **options)
+    for isa in kernels.instruction_sets():
+        for count in threads:
+            kernels.configure(isa, count)
+            same = run(kernels, name, seed, **options) == expected
+            assert same, f"{name} differs with seed {seed} on {isa} with {count} threads"
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_equals_the_oracle(name):
+    for seed in range(40 if "attention" in name else 100):
+        check(name, seed)
+
+
+@pytest.mark.parametrize("name", [name for name in CASES if "attention" not in name])
+def test_non_finite_values_equal_the_oracle(name):
+    for seed in range(40):
+        check(name, seed, special=NON_FINITE)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_threads_change_no_bit(name):
+    largest = 150 if "attention" in name else 500
+    for seed in range(8):
+        kernels.configure()
+        expected = run(kernels, name, seed, largest=largest)
+        for isa, threads in zip(kernels.instruction_sets()[:3], (7, 2, 4), strict=False):
+            kernels.configure(isa, threads)
+            same = run(kernels, name, seed, largest=largest) == expected
+            assert same, f"seed {seed} on {isa} with {threads} threads"
+
+
+@pytest.mark.parametrize("bf16", [False, True])
+@pytest.mark.parametrize(
+    ("m", "n", "leaves", "depths"),
+    [
+        (9, 35, 1, [4099]),  # a chain that resumes in later chunks
+        (3, 40, 3, [701, 300]),  # chunks that end inside a leaf
+        (10, 33, 300, [1, 2]),  # more slices than a chunk holds
+        (1100, 40, 2, [3]),
+        (2, 2100, 3, [700]),  # more columns than keep their stacks
+        (5, 7, 2, [0]),
+    ],
+)
+def test_products_that_cross_block_limits(m, n, leaves, depths, bf16):
+    def case(d):
+        a, b = [d.matrix(m, leaves * k) for k in depths], [d.matrix(leaves * k, n) for k in depths]
+        return d.f32(m, n), a, b, leaves, [d.array(m, n)], bf16
+
+    check("matmul", 0, (1, 3), case=case)
+
+
+@pytest.mark.parametrize("bf16", [False, True])
+@pytest.mark.parametrize(("m", "n", "k"), [(1100, 1100, 2200), (1300, 900, 300), (700, 90, 900)])
+def test_large_products_equal_the_oracle_at_sampled_outputs(m, n, k, bf16):
+    d = Draw(k)
+    a, b = d.matrix(m, k), d.matrix(k, n)
+    rows, columns = (np.r_[d.indices(0, size, 24), size - 1] for size in (m, n))
+    expected = np.empty((25, 25), F32)
+    oracle.matmul(expected, a[rows], b[:, columns], 4, bf16=bf16)
+    for isa in set(kernels.instruction_sets()) - {"plain"}:
+        kernels.configure(isa)
+        out = np.full((m, n), np.nan, F32)
+        kernels.matmul(out, a, b, 4, bf16=bf16)
+        assert bits(out[rows][:, columns]) == bits(expected)
+        assert np.isfinite(out).all()
+
+
+@pytest.mark.parametrize("isa", kernels.instruction_sets())
+def test_every_bfloat16_boundary_rounds_like_the_oracle(isa):
+    kernels.configure(isa)
+    high = np.arange(1 << 16, dtype=np.uint32)[:, None] << 16
+    x = (high | np.uint32([0, 1, 0x7FFF, 0x8000, 0x8001, 0xFFFF])).view(F32)
+    with np.errstate(all="ignore"):
+        assert bits(kernels.rounded(x)) == bits(floats.rounded(x))
+        assert (np.isnan(kernels.widened(kernels.rounded(x))) == np.isnan(x)).all()
+
+
+@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("bf16", [False, True])
+def test_decoding_with_a_cache_equals_training(isa, bf16):
+    kernels.configure(isa)
+    d = Draw(1)
+    q, k, v = d.f32(2, 75, 4, 24), d.f32(2, 75, 2, 24), d.f32(2, 75, 2, 24)
+    whole, step = np.empty(q.shape, F32), np.empty((2, 1, 4, 24), F32)
+    kernels.attention(whole, q, k, v, 0.2, group=2, bf16=bf16)
+    for offsets in np.int32([(t, 74 - t) for t in range(75)]):
+        later = np.arange(75)[:, None, None] > offsets[:, None, None, None]
+        cache = [np.where(later, F32(np.nan), x) for x in (k, v)]
+        kernels.attention(step, q[[0, 1], offsets, None], *cache, 0.2, 2, 0, bf16, True, offsets)
+        assert step.tobytes() == whole[[0, 1], offsets].tobytes()
+
+
+@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+@pytest.mark.parametrize("which", range(3))
+def test_attention_passes_on_non_finite_values(isa, value, which):
+    kernels.configure(isa)
+    inputs = np.abs(np.random.default_rng(0).standard_normal((3, 2, 40, 1, 8), F32))
+    inputs[which, 0, 21, 0, 5] = value
+    for bf16 in (False, True):
+        out, dq, dk, dv = np.empty((4, 2, 40, 1, 8), F32)
+        kernels.attention(out, *inputs, 0.3, bf16=bf16)
+        kernels.attention_backward(dq, dk, dv, np.ones_like(out), *inputs, 0.3, bf16=bf16)
+        assert not np.isfinite(out[0, 21]).all()
+        assert not np.isfinite(dq[0, 21]).all()
+        assert np.isfinite([out[1], dq[1], dk[1], dv[1]]).all()
+
+
+def test_two_callers_can_share_the_threads():
+    expected = [run(kernels, "matmul", seed, largest=400) for seed in range(24)]
+    kernels.configure(threads=3)
+    with ThreadPoolExecutor(3) as pool:
+        results = pool.map(lambda seed: run(kernels, "matmul", seed, largest=400), range(24))
+        assert [a == b for a, b in zip(results, expected, strict=True)] == [True] * 24
+
+
+def test_a_bound_call_reads_its_arrays_each_time_and_keeps_them_alive():
+    out, x = np.empty(5, F32), np.zeros(5, F32)
+    call = kernels.add.bind(out, [x, np.full(5, 2, F32)])
+    for value in (1, 7):
+        x[:] = value
+        call()
+        assert (out == value + 2).all()
