@@ -17,7 +17,7 @@ from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import Place, Settings
-from samebits.models.hf.tensors import TYPES, Entry, read_header, widened
+from samebits.models.hf.tensors import TYPES, Entry, read_header, transposed, widened
 from samebits.models.llama import Llama
 
 WEIGHTS = "model.safetensors"
@@ -85,11 +85,12 @@ class Published:
         if not place.transposed:
             return widened(self._rows(place.tensor, start, stop))
         # Our rows are its columns, which touch every chunk. Check those once, not once a block.
-        if self._last is None or self._last[0] != place.tensor:
-            self._last = place.tensor, self._rows(place.tensor, 0, None)
-        whole = self._last[1]
+        last = self._last
+        if last is None or last[0] != place.tensor:
+            last = self._last = place.tensor, self._rows(place.tensor, 0, None)
+        whole = last[1]
         first = whole.shape[-1] // place.parts * place.part
-        return widened(whole[..., first + start : first + stop].T)
+        return widened(transposed(whole[..., first + start : first + stop]))
 
     def _rows(self, tensor: str, start: int, stop: int | None) -> NDArray[Any]:
         index, entry = self._tensors[tensor]

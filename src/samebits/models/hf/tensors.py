@@ -19,6 +19,7 @@ from samebits.errors import Refused
 
 MAX_HEADER = 100_000_000  # the format's own limit
 TYPES = {"F32": np.dtype("<f4"), "F16": np.dtype("<f2"), "BF16": np.dtype("<u2")}
+_STRIP = 64
 FloatName = Literal["float32", "bfloat16"]
 _Size = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -76,6 +77,14 @@ def widened(values: NDArray[Any]) -> NDArray[np.float32]:
         wide <<= 16
         return wide.view(np.float32)
     return values.astype(np.float32, order="C")
+
+
+def transposed(values: NDArray[Any]) -> NDArray[Any]:
+    """`values.T` in C order. Going by strips keeps both sides in cache."""
+    out = np.empty(values.T.shape, values.dtype)
+    for at in range(0, len(values), _STRIP):
+        out[..., at : at + _STRIP] = values[at : at + _STRIP].T
+    return out
 
 
 def narrowed(values: NDArray[np.float32], dtype: FloatName) -> NDArray[Any]:

@@ -1,0 +1,45 @@
+"""samebits eval"""
+
+from typing import Any, get_args
+
+import click
+import msgspec
+
+from samebits.cli import model_options, options
+from samebits.cli.bar import progress
+from samebits.data.table import TokenType
+from samebits.inference import evaluate
+
+
+@click.command()
+@click.argument("model")
+@click.argument("files", nargs=-1)
+@click.option("--seq", type=options.COUNT, help="Tokens a row. [default: the run's, or 1024]")
+@click.option("--rows", type=options.COUNT, help="Use only the first rows.")
+@click.option("--dtype", type=click.Choice(get_args(TokenType)), help="Type of bare token files.")
+@click.option("--mask", multiple=True, help="A mask file for each token file.")
+@click.option("--field", default="text", show_default=True, help="The JSON field with the text.")
+@model_options.step
+@model_options.tokenizer
+@model_options.precision
+@model_options.ranks
+@options.tp
+@options.threads
+@model_options.as_json
+def command(
+    model: str, files: tuple[str, ...], mask: tuple[str, ...], as_json: bool, **keys: Any
+) -> None:
+    """Measure a model's loss on token or text FILES, or on the run's held-out data.
+
+    MODEL is a run, or a Hugging Face name or folder.
+    """
+    with progress("Evaluating") as on_progress:
+        score = evaluate(model, files or None, mask=mask or None, on_progress=on_progress, **keys)
+    if as_json:
+        click.echo(msgspec.json.encode(score))
+        return
+    at = "" if score.step is None else f"step {score.step}  "
+    click.echo(
+        f"{at}loss {score.loss:.6f}  perplexity {score.perplexity:.3f}  "
+        f"({score.tokens:,} targets in {score.rows:,} rows of {score.data})"
+    )

@@ -1,0 +1,28 @@
+"""samebits export"""
+
+from pathlib import Path
+from typing import Any
+
+import click
+
+from samebits.cli import model_options
+from samebits.cli.bar import progress
+from samebits.exporting import export
+
+
+@click.command()
+@click.argument("run")
+@click.argument("out_dir", type=click.Path(path_type=Path))
+@model_options.step
+@model_options.tokenizer
+@click.option(
+    "--dtype", type=click.Choice(["float32", "bfloat16"]), default="float32", show_default=True
+)
+@click.option("--overwrite", is_flag=True, help="Write into a folder that is not empty.")
+def command(run: str, out_dir: Path, **options: Any) -> None:
+    """Write a run's weights as a folder that transformers loads."""
+    with progress("Exporting") as on_progress:
+        done = export(run, out_dir, on_progress=on_progress, **options)
+    click.echo(f"Wrote step {done.step} to {out_dir}: {', '.join(p.name for p in done.files)}.")
+    for note in done.notes:
+        click.echo(note)

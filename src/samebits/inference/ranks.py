@@ -1,0 +1,116 @@
+"""Loads a model's weights once into shared memory, and runs a function on each rank."""
+
+import math
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits import nn
+from samebits.arithmetic import kernels
+from samebits.errors import Refused
+from samebits.parallel.collectives import GroupMemory, SharedGroup
+from samebits.parallel.local import LocalMesh, run_ranks
+from samebits.trained import Rows
+from samebits.transport import machine, shared
+
+Result = TypeVar("Result")
+_LOAD_ELEMENTS = 1 << 22
+
+
+class Ranks(NamedTuple):
+    """`replicas` groups of `tp` ranks, each with `threads` threads."""
+
+    replicas: int
+    tp: int
+    threads: int
+
+
+class Member(NamedTuple):
+    """What one rank works with. `tell` sends a message to the caller's `on_message`."""
+
+    replica: int
+    group: nn.Group
+    weights: Mapping[str, NDArray[Any]]
+    tell: Callable[[Any], None]
+
+
+def arrange(
+    graph: nn.Graph, ranks: int | None, tp: int | None, threads: int | None, tasks: int
+) -> Ranks:
+    """Fills in what the user left open, for work that comes in `tasks` independent parts.
+
+    Replicas never wait for each other, so they come first; then TP, then threads.
+    """
+    if any(count is not None and count < 1 for count in (ranks, tp, threads)):
+        raise Refused(f"ranks, tp and threads must be at least 1, not {ranks}, {tp} and {threads}.")
+    cores = machine.core_count()
+    if ranks is None:
+        ranks = (tp or 1) * max(1, min(tasks, cores // ((tp or 1) * (threads or 1))))
+    if tp is None:
+        fitting = [degree for degree in graph.degrees if ranks % degree == 0]
+        tp = min((degree for degree in fitting if ranks // degree <= tasks), default=max(fitting))
+    graph.check_degree(tp)
+    if ranks % tp:
+        raise Refused(f"{ranks} ranks don't make whole groups of {tp}. Change --ranks or --tp.")
+    return Ranks(ranks // tp, tp, threads or max(1, cores // ranks))
+
+
+def run(
+    graph: nn.Graph,
+    source: Rows,
+    ranks: Ranks,
+    group_bytes: int,
+    work: Callable[[Member], Result],
+    on_message: Callable[[Any], None],
+) -> list[Result]:
+    """What `work` returns for each replica."""
+    count = ranks.replicas * ranks.tp
+
+    def prepare(host: int) -> tuple[dict[str, NDArray[Any]], list[GroupMemory], shared.Barrier]:
+        types = {i.name: np.dtype(np.uint16 if i.rounded else np.float32) for i in graph.parameters}
+        size = sum(math.prod(i.shape) * types[i.name].itemsize for i in graph.parameters)
+        shared.require_memory(size, "the model's weights")
+        weights = {i.name: shared.array(i.shape, types[i.name]) for i in graph.parameters}
+        groups = [GroupMemory(ranks.tp, group_bytes, graph.grain) for _ in range(ranks.replicas)]
+        return weights, groups, shared.Barrier(count)
+
+    def be_rank(host: int, rank: int, memory: Any, mesh: LocalMesh) -> Result:
+        weights, groups, loaded = memory
+        kernels.configure(threads=1)
+
+        def load(part: tuple[str, int, int]) -> None:
+            name, start, stop = part
+            kernels.convert(_flat(weights[name][start:stop]), _flat(source.read(*part)))
+
+        with ThreadPoolExecutor(ranks.threads) as pool:
+            list(pool.map(load, _parts(graph)[rank::count]))
+        loaded.wait()
+        kernels.configure(threads=ranks.threads)
+        replica, index = divmod(rank, ranks.tp)
+        group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else nn.Alone()
+        mine = {
+            info.name: np.split(weights[info.name], ranks.tp)[index]
+            if info.split
+            else weights[info.name]
+            for info in graph.parameters
+        }
+        return work(Member(replica, group, mine, mesh.tell if index == 0 else lambda _: None))
+
+    results = run_ranks([count], prepare, be_rank, threads=ranks.threads, on_message=on_message)
+    return results[:: ranks.tp]
+
+
+def _parts(graph: nn.Graph) -> list[tuple[str, int, int]]:
+    """Ranges of rows that cover every parameter, each small enough for one thread to load."""
+    parts = []
+    for info in graph.parameters:
+        most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
+        parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]
+    return parts
+
+
+def _flat(array: NDArray[Any]) -> NDArray[Any]:
+    return array.reshape(-1)

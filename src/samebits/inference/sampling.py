@@ -1,0 +1,45 @@
+"""Chooses the next token. Weights are integers, so no sum depends on an order or a CPU."""
+
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta
+from numpy.typing import NDArray
+
+from samebits.arithmetic import kernels, random
+from samebits.config import NonNegative, Section, Seed, Whole
+from samebits.errors import NonFinite
+
+_UNIT = np.float32(1 << 32)  # the weight of the likeliest token
+
+
+class Sampling(Section, frozen=True):
+    """A temperature of 0 takes the likeliest token. A `top_k` of 0 and a `top_p` of 1 keep all."""
+
+    temperature: NonNegative = 0.0
+    top_k: Whole = 0
+    top_p: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    seed: Seed = 0
+
+
+def choose(logits: NDArray[np.float32], sampling: Sampling, stream: str, position: int) -> int:
+    """The token for these logits, drawn with the random number at `position` of `stream`."""
+    best = int(logits.argmax())
+    if not np.isfinite(logits[best]):
+        raise NonFinite(f"The model's logits for new token {position + 1} are not finite.")
+    if np.float32(sampling.temperature) == 0:
+        return best
+    with np.errstate(over="ignore"):
+        scaled = np.maximum((logits - logits[best]) / np.float32(sampling.temperature), -80)
+    kernels.activation(scaled, scaled, "exp")
+    weights = (scaled * _UNIT).astype(np.int64)
+    # Tokens that tie with the last one kept are kept too, so no rule for ties is needed.
+    if 0 < sampling.top_k < len(weights):
+        weights *= logits >= np.partition(logits, -sampling.top_k)[-sampling.top_k]
+    if sampling.top_p < 1:
+        falling = np.sort(weights[weights > 0])[::-1]
+        sums = falling.cumsum()
+        weights *= weights >= falling[np.searchsorted(sums, sampling.top_p * int(sums[-1]))]
+    bounds = weights.cumsum()
+    low, high = random.words(sampling.seed, stream, position, 0, 2).tolist()
+    return int(np.searchsorted(bounds, (high << 32 | low) * int(bounds[-1]) >> 64, "right"))

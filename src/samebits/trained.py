@@ -1,0 +1,115 @@
+"""A model to run or export: a checkpoint of a run, or published weights."""
+
+import os
+from bisect import bisect_left, bisect_right
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+import numpy as np
+
+from samebits import models, nn
+from samebits.config import Precision, Table, Train
+from samebits.data import token_fields
+from samebits.data.tokenizer import BYTES
+from samebits.errors import Refused
+from samebits.spec import Spec
+from samebits.state.blocks import blocks_of
+from samebits.state.optimizer import Floats
+from samebits.store import RunLog
+from samebits.store.contents import Contents
+
+_PUBLISHED_TRAIN = Train(steps=1, batch=64)
+_PUBLISHED_SEQ = 1024
+
+
+class Rows(Protocol):
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        """Rows of a stored parameter, without its padding."""
+
+
+@dataclass(frozen=True)
+class Trained:
+    """`step` is None for published weights, and `table` is None for a user's own model."""
+
+    name: str
+    step: int | None
+    train: Train
+    graph: nn.Graph
+    table: Table | None
+    sources: Table
+    weights: Rows
+
+    @staticmethod
+    def open(source: str | os.PathLike[str], step: int | None = None) -> "Trained":
+        """A run, by its store, or a published model, by its Hugging Face name or folder."""
+        name = os.fspath(source)
+        if "://" in name or (os.path.isdir(name) and not Path(name, "config.json").exists()):
+            return Trained.from_run(name, step)
+        if step is not None:
+            raise Refused(f"{name} is not a run, so it has no step {step}.")
+        model, weights = models.pretrained(source)
+        seq = min(_PUBLISHED_SEQ, getattr(model.config, "positions", _PUBLISHED_SEQ))
+        graph = nn.trace(model, token_fields(seq), _PUBLISHED_TRAIN)
+        table, sources = models.to_table(model), {"model": weights.origin}
+        return Trained(name, None, _PUBLISHED_TRAIN, graph, table, sources, weights)
+
+    @staticmethod
+    def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
+        """The kept checkpoint of `step`, or the last one."""
+        log = RunLog.open(run)
+        spec, checkpoint = Spec.decode(log.spec()), log.checkpoint(step)
+        weights = _Masters(Contents(log.store, spec, checkpoint), spec.graph)
+        sources = log.state.start.sources if log.state.start else {}
+        name = os.fspath(run)
+        return Trained(name, checkpoint.step, spec.train, spec.graph, spec.model, sources, weights)
+
+    def model(self) -> models.LanguageModel | None:
+        return None if self.table is None else models.from_table(self.table, Path())[0]
+
+    def graph_for(self, fields: Mapping[str, nn.Field], precision: Precision | None) -> nn.Graph:
+        """The graph for such rows. Only a built-in model can be traced again for other ones."""
+        train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
+        needs = self.graph.fields
+        if train == self.train and all(fields.get(name) == needs[name] for name in needs):
+            return self.graph
+        if (model := self.model()) is None:
+            raise Refused(
+                f"{self.name} holds a user's own model, which runs only as it was trained: in "
+                f"{self.train.precision}, on {needs}. It was given {dict(fields)}."
+            )
+        return nn.trace(model, fields, train)
+
+    @property
+    def seq(self) -> int:
+        """The length of the rows that a language model was traced for."""
+        inputs = self.graph.fields.get("inputs")
+        if inputs is None or inputs.dtype != "int32" or len(inputs.shape) != 1:
+            raise Refused(f"{self.name} is not a language model: it reads no row of input tokens.")
+        return inputs.shape[0]
+
+    @property
+    def tokenizer(self) -> tuple[str, str | None] | None:
+        """The name and revision of the tokenizer that it was trained with, if that is known."""
+        data, model = self.sources.get("data", {}), self.sources.get("model", {})
+        default = BYTES if data.get("kind") in ("text", "pydoc") else model.get("pretrained")
+        name = data.get("tokenizer", default)
+        revision = model.get("revision") if name == model.get("pretrained") else None
+        return (name, revision) if name else None
+
+
+class _Masters:
+    """The master weights in a checkpoint."""
+
+    def __init__(self, contents: Contents, graph: nn.Graph) -> None:
+        self._contents = contents
+        self._blocks = blocks_of(graph)
+
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        blocks = self._blocks[name]
+        first = bisect_right(blocks, start, key=lambda block: block.stop)
+        blocks = blocks[first : bisect_left(blocks, stop, key=lambda block: block.start)]
+        rows = np.concatenate([arrays[0] for arrays in self._contents.read(blocks)])
+        return rows[start - blocks[0].start : stop - blocks[0].start]
