@@ -12,13 +12,13 @@ import numpy as np
 
 from samebits import models, nn
 from samebits.config import Precision, Table, Train
-from samebits.data import token_fields
-from samebits.data.tokenizer import BYTES
-from samebits.errors import Refused
+from samebits.data import Memo, token_fields
+from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
+from samebits.errors import Refused, SamebitsError
 from samebits.spec import Spec
 from samebits.state.blocks import blocks_of
 from samebits.state.optimizer import Floats
-from samebits.store import RunLog
+from samebits.store import RunLog, Store
 from samebits.store.contents import Contents
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)
@@ -41,6 +41,7 @@ class Trained:
     table: Table | None
     sources: Table
     weights: Rows
+    memo: Memo | None = None
 
     @staticmethod
     def open(source: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -63,8 +64,8 @@ class Trained:
         spec, checkpoint = Spec.decode(log.spec()), log.checkpoint(step)
         weights = _Masters(Contents(log.store, spec, checkpoint), spec.graph)
         sources = log.state.start.sources if log.state.start else {}
-        name = os.fspath(run)
-        return Trained(name, checkpoint.step, spec.train, spec.graph, spec.model, sources, weights)
+        known = checkpoint.step, spec.train, spec.graph, spec.model, sources
+        return Trained(os.fspath(run), *known, weights, _KeptHashes(log.store))
 
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else models.from_table(self.table, Path())[0]
@@ -98,6 +99,36 @@ class Trained:
         name = data.get("tokenizer", default)
         revision = model.get("revision") if name == model.get("pretrained") else None
         return (name, revision) if name else None
+
+    def load_tokenizer(self, chosen: str | os.PathLike[str] | None = None) -> Tokenizer:
+        if chosen:
+            return load_tokenizer(chosen)
+        if self.tokenizer is None:
+            raise Refused(
+                f"{self.name} doesn't name its tokenizer, so it can't read text. Pass --tokenizer "
+                "with a Hugging Face name or folder, or bytes."
+            )
+        return load_tokenizer(*self.tokenizer)
+
+    def known_tokenizer(self) -> Tokenizer | None:
+        """Its tokenizer, if that is known and within reach."""
+        try:
+            return self.load_tokenizer()
+        except SamebitsError:
+            return None
+
+
+class _KeptHashes:
+    """The chunk hashes that a run has kept. Nothing is added to them."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    def get(self, key: str) -> bytes | None:
+        return self._store.read(f"hashes/{key}", 1 << 32)
+
+    def put(self, key: str, value: bytes) -> None:
+        pass
 
 
 class _Masters:

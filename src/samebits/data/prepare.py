@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from samebits.data.documents import Piece, pieces
 from samebits.data.formats import Paths, find
 from samebits.data.output import written
-from samebits.data.tokenizer import BYTES, load_tokenizer
+from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
 
 MAX_SEQ = 1 << 24
@@ -35,7 +35,7 @@ def prepare(
     inputs: Paths,
     out: str | os.PathLike[str],
     *,
-    tokenizer: str | os.PathLike[str] = BYTES,
+    tokenizer: str | os.PathLike[str] | Tokenizer = BYTES,
     field: str = "text",
     prompt_field: str | None = None,
     seq: int | None = None,
@@ -58,7 +58,7 @@ def prepare(
             raise Refused(f"{path} is one of the inputs. Choose another name for the output.")
         if path.exists() and not overwrite:
             raise Refused(f"{path} exists. Choose another name, or pass --overwrite.")
-    encoder = load_tokenizer(tokenizer)
+    encoder = load_tokenizer(tokenizer) if isinstance(tokenizer, str | os.PathLike) else tokenizer
     total = sum(path.stat().st_size for path in paths)
     row_shape = (seq + 1,) if seq else ()
     documents = tokens = cut = told = 0

@@ -1,5 +1,6 @@
 """A model's mean loss on a dataset: one tree over all its rows, so the same in every layout."""
 
+import math
 import operator
 import os
 import tempfile
@@ -22,10 +23,9 @@ from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.inference import ranks as local
 from samebits.trained import Trained
-from samebits.transport import machine
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
-_MICRO_BATCH_ELEMENTS = 512
+_MICRO_BATCH_TOKENS = 512
 
 
 class Score(msgspec.Struct, frozen=True):
@@ -70,14 +70,14 @@ def evaluate(
             paths = find(data)  # type: ignore[arg-type]
             name = ", ".join(path.name for path in paths[:3]) + ", ..." * (len(paths) > 3)
             if all(map(is_text, paths)):
-                coder, out = trained.load_tokenizer(tokenizer), Path(scratch, paths[0].name + ".npy")
+                coder, out = trained.load_tokenizer(tokenizer), Path(scratch, "text.npy")
                 count = prepare(paths, out, tokenizer=coder, field=field).tokens
                 paths, seq = [out], seq or max(1, min(trained.seq, count - 1))
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
-        dataset.seal(trained.memo)
+        dataset.seal(trained.memo if data is None else None)
         graph = trained.graph_for(dataset.fields, precision)
         root = Span(0, min(len(dataset), len(dataset) if rows is None else rows) // graph.leaf_rows)
         if root.size < 1:
@@ -100,12 +100,8 @@ def _summed_loss(
     shape: local.Ranks,
     on_progress: Callable[[int, int], None],
 ) -> tuple[np.float32, int]:
-    leaf = graph.leaf_rows * max(int(np.prod(field.shape)) for field in graph.fields.values())
-    most = max(1, min(_MICRO_BATCH_ELEMENTS // leaf, graph.leaves, root.size // shape.replicas))
-    most = max(most, 1 if "inputs" in graph.fields else min(graph.leaves, root.size))
-    arena = nn.activation_bytes(graph, most * graph.leaf_rows, shape.tp, True)
-    machine_bytes = arena * shape.replicas * shape.tp
-    shared.require_memory(machine_bytes, "evaluating on this many ranks")
+    tokens = graph.leaf_rows * math.prod(graph.fields["mask"].shape if "mask" in graph.fields else ())
+    most = max(1, min(_MICRO_BATCH_TOKENS // tokens, graph.leaves, root.size // shape.replicas))
     done = 0
 
     def on_message(leaves: int) -> None:
