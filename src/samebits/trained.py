@@ -92,6 +92,14 @@ class Trained:
         return inputs.shape[0]
 
     @property
+    def vocab(self) -> int:
+        output = self.graph.output
+        shape = () if output is None else self.graph.types[output].shape
+        if len(shape) != 3 or shape[1] != self.seq:
+            raise Refused(f"{self.name} is not a language model: it has no logits for each token.")
+        return shape[2]
+
+    @property
     def tokenizer(self) -> tuple[str, str | None] | None:
         """The name and revision of the tokenizer that it was trained with, if that is known."""
         data, model = self.sources.get("data", {}), self.sources.get("model", {})

@@ -86,7 +86,7 @@ def test_memory_does_not_grow_with_the_file(tmp_path):
         ("a.json", b'[{"text": "a"}]', "not a JSON object"),
         ("a.txt", "caf\u00e9 au lait".encode("latin-1"), "not UTF-8"),
         ("a.txt", "words".encode("utf-16"), "not UTF-8"),
-        ("a.txt", "words".encode("utf-16-le"), "not UTF-8"),
+        ("a.txt", "words".encode("utf-16-le"), "NUL"),
         ("a.txt.gz", gzip.compress(b"words" * 99)[:-9], "damaged gzip"),
         ("a.txt", b"", "no text"),
     ],

@@ -72,4 +72,4 @@ def test_zipf_rows_follow_the_law_and_depend_on_their_index_alone():
     assert np.bincount(rows.ravel()) / rows.size == pytest.approx(law / law.sum(), rel=0.12)
     assert data.read(np.array([7, 3]))["inputs"].tolist() == rows[[7, 3]].tolist()
     assert Zipf(seq=999, vocab=50, seed=1).read(np.array([0]))["inputs"][0].tolist() != [*rows[0]]
-    assert blake3(rows.tobytes()).hexdigest(8) == "ZIPF"
+    assert blake3(rows.tobytes()).hexdigest(8) == "aedf6ca83b3fd7f3"

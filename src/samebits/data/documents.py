@@ -112,7 +112,10 @@ def _plain(file: TextIO, path: Path) -> Iterator[tuple[str, str, bool, bool]]:
     held, first = "", True
     while more := file.read(_PASSAGE):
         if "\0" in more:
-            raise Refused(f"{path} has NUL characters, so it is not UTF-8 text. Save it as UTF-8.")
+            raise Refused(
+                f"{path} has a NUL character, as binary and UTF-16 files do. "
+                "Save it as UTF-8 text with no NULs."
+            )
         if held and (cut := _cut(more, force=len(held) > _LONGEST_PASSAGE)):
             yield "", held + more[:cut], first, False
             held, first = more[cut:], False

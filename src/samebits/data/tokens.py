@@ -97,9 +97,10 @@ class Zipf(Dataset):
         return 1 << 30
 
     def read(self, indices: Indices) -> Batch:
-        width = self._seq + 1
-        words = [random.words(self._seed, "zipf", 0, i * width, width) for i in indices.tolist()]
-        return _shifted(np.searchsorted(self._bounds, np.array(words) % self._bounds[-1], "right"))
+        count = 2 * (self._seq + 1)  # of 32-bit words
+        words = [random.words(self._seed, "zipf", 0, i * count, count) for i in indices.tolist()]
+        draws = np.array(words).view("<u8") % self._bounds[-1]
+        return _shifted(np.searchsorted(self._bounds, draws, "right"))
 
     def seal(self, memo: Memo | None = None) -> str:
         return digest("zipf", self._seq, len(self._bounds), self._seed)

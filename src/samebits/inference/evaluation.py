@@ -100,7 +100,9 @@ def _summed_loss(
     shape: local.Ranks,
     on_progress: Callable[[int, int], None],
 ) -> tuple[np.float32, int]:
-    tokens = graph.leaf_rows * math.prod(graph.fields["mask"].shape if "mask" in graph.fields else ())
+    tokens = graph.leaf_rows * math.prod(
+        graph.fields["mask"].shape if "mask" in graph.fields else ()
+    )
     most = max(1, min(_MICRO_BATCH_TOKENS // tokens, graph.leaves, root.size // shape.replicas))
     done = 0
 
@@ -109,7 +111,9 @@ def _summed_loss(
         on_progress(done := done + leaves, root.size)
 
     spans = tree.split(root, most)
-    work = partial(_work, graph, dataset, [spans[i :: shape.replicas] for i in range(shape.replicas)])
+    work = partial(
+        _work, graph, dataset, [spans[i :: shape.replicas] for i in range(shape.replicas)]
+    )
     group_bytes = nn.group_bytes(graph, most * graph.leaf_rows, shape.tp)
     parts = local.run(graph, trained.weights, shape, group_bytes, work, on_message)
     losses = {span: loss for part in parts for span, (loss, _) in part.items()}
