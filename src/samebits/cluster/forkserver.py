@@ -116,8 +116,15 @@ class ForkServer:
         layout = msgspec.convert(plan.layout, Layout)
         memory = HostMemory(self._job.spec, layout, start.host)
         duty = Duty(
-            *(self._job, self._store, self._cluster, self._secret),
-            *(plan, layout, start.host, memory, self._board),
+            self._job,
+            self._store,
+            self._cluster,
+            self._secret,
+            plan,
+            layout,
+            start.host,
+            memory,
+            self._board,
         )
         ranks = layout.ranks_on(start.host)
         for rank, listener in zip(ranks, self._listeners, strict=False):

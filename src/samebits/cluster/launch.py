@@ -20,7 +20,7 @@ from samebits.parallel.layout import Layout
 from samebits.store import open_store
 from samebits.transport import machine, processes
 from samebits.transport.addresses import LOOPBACK, resolve
-from samebits.transport.loop import Loop
+from samebits.transport.loop import Callback, Loop
 from samebits.transport.processes import Child, Pipe
 
 __all__ = ["Outcome", "run_hosts"]
@@ -90,7 +90,7 @@ class _Launcher:
             Pipe(loop, agent.sock, partial(self._hear, agent), partial(self._closed, agent))
 
     def run(self) -> Outcome:
-        handlers = {
+        handlers: dict[signal.Signals, Callback] = {
             signal.SIGTERM: partial(self._pass_on, signal.SIGTERM),
             signal.SIGINT: self._interrupt,
         }

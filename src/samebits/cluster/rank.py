@@ -26,7 +26,8 @@ from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
-from samebits.parallel.worker import Snapshot, Worker
+from samebits.parallel.owned import Snapshot
+from samebits.parallel.worker import Worker
 from samebits.state.record import StepRecord
 from samebits.store import Store, read_manifest
 from samebits.transport import machine, processes
