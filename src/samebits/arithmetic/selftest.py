@@ -1,10 +1,102 @@
 """The known-answer test that each rank runs at start."""
 
-import numpy as np
+from collections.abc import Iterator
+from math import prod
 
+import numpy as np
+from blake3 import blake3
+
+from samebits.arithmetic import elementary, kernels, random
+from samebits.arithmetic.floats import BF16, F32, Array
 from samebits.errors import Diverged
+
+# Made by the oracle, which the tests hold to them too.
+KNOWN = {
+    "products": "da7213383b3baf3e",
+    "attention": "8b0b2b897044c1e3",
+    "rows": "ad996d008b010a4b",
+    "optimizers": "929e200a74a7dc6f",
+    "functions": "4afbe384b8f79101",
+}
+
+
+def _values(*shape: int) -> Array:
+    """Numbers in [-4, 4) with full mantissas."""
+    words = np.arange(sum(shape), sum(shape) + prod(shape), dtype=np.uint32) * 0x9E3779B9
+    return (words * words).view(np.int32).astype(F32).reshape(shape) / F32(1 << 29)
+
+
+def _products() -> Iterator[Array]:
+    for bf16 in (False, True):
+        a, b, out = _values(11, 111), _values(37, 111), _values(11, 37)
+        kernels.matmul(out, a, b.T, 3, [out], bf16)
+        yield out
+        kernels.matmul(a, kernels.rounded(out.T).T, kernels.rounded(b), bf16=bf16)
+        yield a
+
+
+def _attention() -> Iterator[Array]:
+    for bf16 in (False, True):
+        q, k, v, out, dq, dk, dv = arrays = _values(7, 1, 35, 1, 18)
+        kernels.attention(out, q, k, v, 0.1, bf16=bf16)
+        kernels.attention_backward(dq, dk, dv, out, q, k, v, 0.1, bf16=bf16)
+        yield arrays
+
+
+def _rows() -> Iterator[Array]:
+    x, y, z = arrays = _values(3, 3, 38)
+    index, gain, half = np.arange(3, dtype=np.int32), _values(38), np.empty((3, 38), BF16)
+    for kind in kernels.ACTIVATIONS:
+        kernels.activation(half, x, kind, y)
+        kernels.activation_backward(z, half, x, kind)
+        yield z
+    kernels.norm(z, x, gain, 1e-5)
+    kernels.norm_backward(x, y, z, x, gain, 1e-5, center=True)
+    kernels.rotary(z[:, None], z[:, None], x[:, :19], y[:, :19], index)
+    kernels.scatter_add(x, index // 2, y)
+    kernels.add(y, [x, y, z])
+    stats, factors, losses = _values(2, 3, 3), _values(2, 3), _values(3)
+    kernels.cross_entropy_leaves(stats, z, index, 0, 37)
+    kernels.cross_entropy(losses, factors, stats, gain[:3])
+    kernels.cross_entropy_backward(z, z, factors, index, gain[:3], 0)
+    yield from (arrays, losses)
+
+
+def _optimizers() -> Iterator[Array]:
+    weight, m, grad = arrays = _values(3, 41)
+    v, rule = m * m, {"scale": 0.3, "lr": 0.1, "weight_decay": 0.1}
+    adam = {"beta1": 0.9, "beta2": 0.95, "eps": 1e-8, "correction1": 0.2, "correction2": 0.1}
+    kernels.adamw(weight, m, v, grad, None, **rule, **adam)
+    kernels.sgd(weight, m, grad, None, momentum=0.9, **rule)
+    yield from (arrays, v, np.array(kernels.sum_squares(arrays)))
+
+
+def _functions() -> Iterator[Array]:
+    x = _values(19)
+    yield from (*elementary.sin_cos(x), elementary.tanh(x), elementary.power(x * x, x))
+    yield random.normal(1, "selftest", 2, 3, 19)
+
+
+def answers() -> dict[str, str]:
+    """A short hash of each family's results on fixed inputs."""
+    families = (_products, _attention, _rows, _optimizers, _functions)
+    return {
+        family.__name__[1:]: blake3(b"".join(x.tobytes() for x in family())).hexdigest(8)
+        for family in families
+    }
 
 
 def check() -> None:
-    if (np.ones(1, np.uint32).view(np.float32) * np.float32(2)).view(np.uint32)[0] != 2:
-        raise Diverged("This process flushes subnormal numbers to zero.")
+    """Raises Diverged unless this thread, with the kernels now chosen, computes the known bits."""
+    smallest = np.ones(1, np.uint32).view(F32)
+    if (smallest + smallest).view(np.uint32)[0] != 2:
+        raise Diverged(
+            "This process flushes subnormal numbers to zero, which changes bits. Something it "
+            "loaded set that mode: torch.set_flush_denormal, or a library built with -ffast-math."
+        )
+    if wrong := [name for name, answer in answers().items() if answer != KNOWN[name]]:
+        raise Diverged(
+            f"The self-test got wrong bits in {', '.join(wrong)} with the "
+            f"{kernels.instruction_set()} kernels. The cause is a changed rounding mode, a bad "
+            "build or a faulty processor. Reinstall samebits, or try another layout.isa."
+        )
