@@ -1,1 +1,46 @@
-"""Train one neural network on many CPU processes, with the same bits as one process."""
+"""Train one neural network on many CPU processes, with the same bits as one process.
+
+Names are imported when they are first used, so that a command loads only what it needs.
+"""
+
+import importlib
+from typing import Any
+
+__version__ = "0.1.0"
+
+_HOMES = {
+    "api.reference": ["train_reference"],
+    "api.template": ["init"],
+    "api.training": ["join", "train"],
+    "audit.branch": ["fork", "rewind", "skip_damaged"],
+    "audit.diff": ["diff"],
+    "audit.replay": ["replay"],
+    "audit.report": ["report"],
+    "audit.status": ["committed_steps", "status"],
+    "audit.verify": ["verify"],
+    "config": ["DecayGroup", "Optimizer", "Schedule", "Train"],
+    "data": ["Arrays", "Dataset", "Tokens", "hold_out"],
+    "data.prepare": ["prepare"],
+    "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
+    "exporting": ["export"],
+    "inference": ["evaluate", "generate"],
+    "job": ["Job"],
+    "models": ["pretrained"],
+    "planning": ["plan"],
+    "state.record": ["StepRecord"],
+    "tracking": ["TensorBoard"],
+}
+__all__ = sorted(name for names in _HOMES.values() for name in names)
+
+
+def __getattr__(name: str) -> Any:
+    for home, names in _HOMES.items():
+        if name in names:
+            return getattr(importlib.import_module(f"{__name__}.{home}"), name)
+    if name in ("data", "models", "nn"):
+        return importlib.import_module(f"{__name__}.{name}")
+    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+
+
+def __dir__() -> list[str]:
+    return [*__all__, "data", "models", "nn"]

@@ -9,6 +9,8 @@ import math
 import re
 import tomllib
 from collections.abc import Iterable, Mapping
+from numbers import Integral, Real
+from os import PathLike, fspath
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -151,7 +153,10 @@ def _pair(setting: str) -> tuple[str, Any]:
 
 def convert(table: object, kind: type[Typed], where: str = "") -> Typed:
     """`table` as a `kind`, with every key and range checked. `where` is its name in the config."""
-    builtins = msgspec.to_builtins(table)
+    try:
+        builtins = msgspec.to_builtins(table, enc_hook=_plain)
+    except TypeError as error:
+        raise Refused(f"Bad value in {where or 'the config'}: {error}.") from None
     _refuse_non_finite(builtins, where)
     try:
         return msgspec.convert(builtins, kind)
@@ -160,10 +165,24 @@ def convert(table: object, kind: type[Typed], where: str = "") -> Typed:
         path = at.rstrip("`")
         place = (where + path).lstrip(".")
         if unknown := re.fullmatch(r"Object contains unknown field `(.*)`", problem, re.DOTALL):
-            raise Refused(unknown_key(place, unknown[1], _keys(kind, path))) from None
+            known = [field.encode_name for field in _type_at(kind, path).fields]
+            raise Refused(unknown_key(place, unknown[1], known)) from None
         if missing := re.fullmatch(r"Object missing required field `(.*)`", problem):
             raise Refused(f"The config needs {f'{place}.{missing[1]}'.lstrip('.')}.") from None
+        if choices := getattr(_type_at(kind, path), "values", None):
+            problem += f". The choices are {', '.join(map(str, choices))}"
         raise Refused(f"Bad value for {place or 'the config'}: {problem}.") from None
+
+
+def _plain(value: object) -> object:
+    """NumPy's numbers and paths, as the plain values that a TOML file would hold."""
+    if isinstance(value, Integral):
+        return int(value)
+    if isinstance(value, Real):
+        return float(value)
+    if isinstance(value, PathLike):
+        return fspath(value)
+    raise TypeError(f"{value!r} is not a number, text, list or table")
 
 
 def unknown_key(section: str, key: str, known: Iterable[str]) -> str:
@@ -174,14 +193,14 @@ def unknown_key(section: str, key: str, known: Iterable[str]) -> str:
     return f"Unknown config key {f'{section}.{key}'.lstrip('.')}. {hint}"
 
 
-def _keys(kind: type[msgspec.Struct], path: str) -> list[str]:
+def _type_at(kind: type[msgspec.Struct], path: str) -> Any:
+    """msgspec's description of the type at `path`, seen through lists and optional values."""
     info: Any = msgspec.inspect.type_info(kind)
-    for name in [*re.findall(r"\.(\w+)", path), None]:
-        while not hasattr(info, "fields"):
+    for name in re.findall(r"\.(\w+)", path):
+        info = next(field.type for field in info.fields if field.encode_name == name)
+        while hasattr(info, "types") or hasattr(info, "item_type"):
             info = info.types[0] if hasattr(info, "types") else info.item_type
-        if name is not None:
-            info = next(field.type for field in info.fields if field.encode_name == name)
-    return [field.encode_name for field in info.fields]
+    return info
 
 
 def _refuse_non_finite(value: object, where: str) -> None:

@@ -10,7 +10,7 @@ class StoreMemo:
         self._store = open_store(run)
 
     def get(self, key: str) -> bytes | None:
-        return self._store.read(f"hashes/{key}")
+        return self._store.read(f"hashes/{key}", limit=1 << 32)
 
     def put(self, key: str, value: bytes) -> None:
         self._store.create(f"hashes/{key}", [value])

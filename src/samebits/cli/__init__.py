@@ -7,6 +7,7 @@ from typing import Any
 
 import click
 
+from samebits import __version__
 from samebits.errors import SamebitsError
 
 COMMANDS = (
@@ -38,6 +39,6 @@ class _Commands(click.Group):
 
 
 @click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"]})
-@click.version_option(package_name="samebits")
+@click.version_option(__version__)
 def main() -> None:
     """Train one neural network on many CPU processes, with the same bits as one process."""
