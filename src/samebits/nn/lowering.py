@@ -1,0 +1,201 @@
+"""Turns a graph into one member's calls: the tape forward, and then the tape backward."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from itertools import groupby
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.errors import Refused
+from samebits.nn.builder import Builder, Call, Decoding, Run, call
+from samebits.nn.graph import Graph, learning_nodes, needed_nodes
+from samebits.nn.group import Array, GradientSink
+from samebits.nn.nodes import Field
+from samebits.nn.ops import OPS
+from samebits.nn.ops.base import (
+    Backward,
+    ColumnTerm,
+    DenseGradient,
+    Gradient,
+    Site,
+    SparseGradient,
+)
+from samebits.nn.ops.products import split_product
+from samebits.nn.views import View
+
+
+class Lowering:
+    def __init__(
+        self,
+        graph: Graph,
+        rows: int,
+        members: int,
+        member: int,
+        training: bool = False,
+        decoding: Decoding | None = None,
+    ) -> None:
+        graph.check_degree(members)
+        leaf_rows = 1 if decoding else graph.leaf_rows
+        if rows <= 0 or rows % leaf_rows:
+            raise Refused(f"{rows} rows are not whole leaves of train.leaf_rows = {leaf_rows}.")
+        self.graph = graph
+        self.b = Builder(
+            leaves=rows // leaf_rows,
+            leaf_rows=leaf_rows,
+            grain=graph.grain,
+            bf16=graph.precision == "bf16",
+            members=members,
+            member=member,
+            training=training,
+            decoding=decoding,
+        )
+        self._parameters = {info.name: info for info in graph.parameters}
+        self._values: dict[int, View] = {}
+        self._backwards: dict[int, Backward | None] = {}
+
+    def loss(self) -> None:
+        """Makes the program report the summed loss, and then the mask of what counts in it."""
+        b, graph = self.b, self.graph
+        self.forward(needed_nodes(graph.nodes, [graph.loss, graph.mask]))
+        by_leaf = b.row_sums(b.packed(self._values[graph.loss]).reshape(b.leaves, -1))
+        total = b.new((1,))
+        b.call(kernels.column_sums, total.written, by_leaf.reshape(-1, 1), leaves=b.leaves)
+        b.call(_report, b.run, total)
+        b.call(_report, b.run, self._values[graph.mask])
+
+    def report(self, index: int) -> None:
+        """Makes the program report the whole value of a node, whose calls are already made."""
+        b, kind, value = self.b, self.graph.types[index], self._values[index]
+        if kind.split is not None:
+            value = b.gathered("output", value, kind.split + 1)
+            value = value.cut(kind.split + 1, 0, kind.shape[kind.split])
+        b.call(_report, b.run, value)
+
+    def give(self, index: int, value: View) -> None:
+        """Sets a node's value, in place of the calls that would compute it."""
+        self._values[index] = value
+
+    def forward(self, indices: Iterable[int]) -> None:
+        b, graph = self.b, self.graph
+        for index in indices:
+            node, kind = graph.nodes[index], graph.types[index]
+            if node.op == "input":
+                value = b.new(b.shape(kind), kind.dtype)
+                b.call(_load, value.written, b.run, node.name, graph.fields[node.name])
+            elif node.op == "constant":
+                value = b.repeated(b.fixed(graph.constants[node.ints[0]].array()))
+            elif node.op == "parameter":
+                value = b.repeated(self._weight(node.name, b.shape(kind)[1:]))
+            else:
+                types = [graph.types[i] for i in node.inputs]
+                site = Site(index, node, kind, types, [self._values[i] for i in node.inputs])
+                value, self._backwards[index] = OPS[node.op].lower(b, site)
+            self._values[index] = value
+
+    def _weight(self, name: str, shape: tuple[int, ...]) -> View:
+        """The parameter as float32. Products read the working copy itself, from `b.weights`."""
+        b, rounded = self.b, self._parameters[name].rounded
+        if name not in b.weights:
+            b.weights[name] = b.outside(f"weight/{name}", shape, "u2" if rounded else "f4")
+            b.call(_announce, b.run, name)
+        if not rounded:
+            return b.weights[name]
+        widened = b.new(shape)
+        b.call(kernels.convert, widened.written, b.weights[name])
+        return widened
+
+    def backward(self, recompute: bool) -> None:
+        b, graph = self.b, self.graph
+        blocks = _blocks(graph) if recompute else {}
+        pending: dict[int, list[Gradient]] = defaultdict(list)
+        pending[graph.loss].append(b.filled(self._values[graph.loss].shape, 1.0))
+        use, fresh = 0, range(0)
+        for index in learning_nodes(graph.nodes, graph.types, graph.loss):
+            node, gradients = graph.nodes[index], pending.pop(index)
+            if index in blocks and index not in fresh:
+                # The backward calls will read these new values, so the first ones needn't be kept.
+                fresh = blocks[index]
+                self.forward(i for i in fresh if i in self._values)
+            backward = self._backwards.get(index)
+            if backward is None:
+                self._deliver(use, index, gradients)
+                use += 1
+                continue
+            results = backward(self._sum(index, gradients))
+            for source, gradient in zip(node.inputs, results, strict=True):
+                if graph.types[source].learns:
+                    pending[source].append(gradient)
+
+    def _sum(self, index: int, gradients: Sequence[Gradient]) -> View:
+        """One product for all column-parallel readers, then the others' gradients as they came."""
+        b, node = self.b, self.graph.nodes[index]
+        terms = [each for each in gradients if isinstance(each, View)]
+        if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
+            product = split_product(b, f"{node.layer}:{node.op}#{index}.backward", columns)
+            terms.insert(0, product.reshape(*b.shape(self.graph.types[index])))
+        total = terms[0]
+        for term in terms[1:]:
+            total = b.add(total, term)
+        return total
+
+    def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
+        b, first = self.b, gradients[0]
+        if isinstance(first, SparseGradient):
+            b.call(_deliver_sparse, b.run, use, first.call)
+        elif isinstance(first, DenseGradient):
+            b.call(_deliver_dense, b.run, use, first.call)
+        else:
+            by_leaf = b.packed(self._sum(index, gradients)).reshape(b.leaves, -1)
+            b.call(_deliver_dense, b.run, use, call(_tree_of_rows, by_leaf))
+
+
+def _blocks(graph: Graph) -> dict[int, range]:
+    """For each node inside an item of a list of modules, the run of nodes that is that item."""
+
+    def item(index: int) -> str | None:
+        found = re.match(r"(\w+\.)*?\d+\b", graph.nodes[index].layer)
+        return found and found[0]
+
+    runs = (list(run) for name, run in groupby(range(len(graph.nodes)), item) if name)
+    return {index: range(run[0], run[-1] + 1) for run in runs for index in run}
+
+
+def _load(out: Array, run: Run, name: str, field: Field) -> None:
+    given, shape = run.batch.get(name), (out.shape[0] * out.shape[1], *field.shape)
+    if given is None or given.shape != shape or given.dtype != field.dtype:
+        found = "none" if given is None else f"{given.dtype} of shape {given.shape}"
+        raise Refused(f"The model needs {name} as {field.dtype} of shape {shape}, but got {found}.")
+    out[...] = given.reshape(out.shape)
+
+
+def _announce(run: Run, name: str) -> None:
+    if run.before_use:
+        run.before_use(name)
+
+
+def _report(run: Run, value: Array) -> None:
+    run.results.append(np.array(value, order="C"))
+
+
+def _tree_of_rows(out: Array, rows: Array, addends: Sequence[Array]) -> None:
+    flat = [addend.reshape(-1) for addend in addends]
+    kernels.column_sums(out.reshape(-1), rows, leaves=len(rows), addends=flat)
+
+
+def _sink(run: Run) -> GradientSink:
+    if run.sink is None:
+        raise TypeError("a training program needs a sink for its gradients")
+    return run.sink
+
+
+def _deliver_dense(run: Run, use: int, gradient: Call) -> None:
+    out, addends = _sink(run).dense(use)
+    gradient.function(out, *gradient.args, **gradient.options, addends=addends)
+    _sink(run).done(use)
+
+
+def _deliver_sparse(run: Run, use: int, gradient: Call) -> None:
+    _sink(run).sparse(use, *gradient.function(*gradient.args))
+    _sink(run).done(use)

@@ -1,0 +1,190 @@
+"""Programs: a graph's calls, bound to memory and ready to run many times."""
+
+import mmap
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from samebits.errors import Refused
+from samebits.nn.builder import Builder, Call
+from samebits.nn.graph import Graph, needed_nodes
+from samebits.nn.group import Array, GradientSink, Group
+from samebits.nn.lowering import Lowering
+from samebits.nn.planning import plan
+from samebits.nn.views import View
+
+_HUGE_PAGE = 2 << 20
+
+
+class Arena:
+    """Memory for activations. Programs that never run at the same time can share one."""
+
+    def __init__(self, nbytes: int) -> None:
+        try:
+            pages = mmap.mmap(-1, nbytes + _HUGE_PAGE, flags=mmap.MAP_PRIVATE)
+        except (OSError, OverflowError):
+            raise Refused(
+                f"This machine can't give {nbytes / 2**30:.1f} GiB for activations. Set a smaller "
+                "layout.micro_batch, or layout.recompute = true."
+            ) from None
+        memory = np.frombuffer(pages, np.uint8)
+        start = -memory.ctypes.data % _HUGE_PAGE
+        if huge := nbytes // _HUGE_PAGE * _HUGE_PAGE:
+            with suppress(OSError, AttributeError):  # not every kernel has huge pages
+                pages.madvise(mmap.MADV_HUGEPAGE, start, huge)
+        self.memory = memory[start : start + nbytes]
+
+
+class Bound:
+    """A builder's calls on real arrays. `outside` gives those that are not in the arena."""
+
+    def __init__(
+        self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
+    ) -> None:
+        calls, self._offsets, nbytes = plan(b)
+        self._memory = (arena or Arena(nbytes)).memory
+        if len(self._memory) < nbytes:
+            raise ValueError(f"the program needs an arena of {nbytes} bytes")
+        self._outside = outside
+        self.run = b.run
+        self.run.group = group
+        self.calls = [self._bind(call) for call in calls]
+
+    def __call__(self) -> list[Array]:
+        self.run.results = []
+        with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
+            for call in self.calls:
+                call()
+        return self.run.results
+
+    def _bind(self, call: Call) -> Callable[[], object]:
+        call = self._real(call)
+        bind = getattr(call.function, "bind", None) or partial(partial, call.function)
+        return bind(*call.args, **call.options)
+
+    def _real(self, item: Any) -> Any:
+        if type(item) is View:
+            buffer = item.buffer.root
+            if buffer.outside is None:
+                return item.on(self._memory[self._offsets[buffer] :][: buffer.nbytes])
+            if isinstance(buffer.outside, str):
+                return item.on(self._outside(buffer.outside, item))
+            return item.on(buffer.outside)
+        if type(item) is list:
+            return [self._real(each) for each in item]
+        if type(item) is Call:
+            options = {key: self._real(value) for key, value in item.options.items()}
+            return Call(item.function, tuple(map(self._real, item.args)), options)
+        return item
+
+
+def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
+    name, buffer = key.removeprefix("weight/"), view.buffer
+    weight = weights[name]
+    if (weight.size, weight.dtype) != (buffer.size, buffer.dtype) or not weight.flags.c_contiguous:
+        raise ValueError(
+            f"{name} must be {buffer.size} contiguous {buffer.dtype}, "
+            f"not {weight.dtype} of shape {weight.shape}"
+        )
+    return weight
+
+
+def _for_loss(
+    graph: Graph, rows: int, members: int, member: int, training: bool, recompute: bool
+) -> Builder:
+    lowering = Lowering(graph, rows, members, member, training)
+    lowering.loss()
+    if training:
+        lowering.backward(recompute)
+    return lowering.b
+
+
+def _for_output(graph: Graph, rows: int, members: int, member: int) -> Builder:
+    if graph.output is None:
+        raise Refused("The model's loss is not cross_entropy or mse_loss, so it predicts nothing.")
+    lowering = Lowering(graph, rows, members, member)
+    lowering.forward(needed_nodes(graph.nodes, [graph.output]))
+    lowering.report(graph.output)
+    return lowering.b
+
+
+class Program:
+    """One member's forward and backward pass for micro-batches of `rows` rows.
+
+    `weights` are this member's working copies, which must stay where they are. Without
+    `training` there is no dropout and no backward pass.
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        rows: int,
+        group: Group,
+        weights: Mapping[str, Array],
+        seed: int = 0,
+        recompute: bool = False,
+        training: bool = True,
+        arena: Arena | None = None,
+    ) -> None:
+        b = _for_loss(graph, rows, group.size, group.index, training, recompute)
+        b.run.seed = seed
+        self._bound = Bound(b, group, partial(working_copy, weights), arena)
+
+    def run(
+        self,
+        batch: Mapping[str, Array],
+        step: int,
+        first_row: int,
+        sink: GradientSink | None = None,
+        before_use: Callable[[str], None] | None = None,
+    ) -> tuple[np.float32, int]:
+        """The summed loss and the number of targets, of rows that are one subtree of the batch."""
+        run = self._bound.run
+        run.batch, run.step, run.first_row = batch, step, first_row
+        run.sink, run.before_use = sink, before_use
+        loss, mask = self._bound()
+        return loss[0], int(np.count_nonzero(mask))
+
+
+class Predictor:
+    """The forward pass up to what enters the model's first cross_entropy or mse_loss."""
+
+    def __init__(self, graph: Graph, rows: int, group: Group, weights: Mapping[str, Array]) -> None:
+        b = _for_output(graph, rows, group.size, group.index)
+        self._bound = Bound(b, group, partial(working_copy, weights), None)
+
+    def run(self, batch: Mapping[str, Array]) -> Array:
+        self._bound.run.batch = batch
+        (output,) = self._bound()
+        return output.reshape(-1, *output.shape[2:])
+
+
+def activation_bytes(graph: Graph, rows: int, tp: int, recompute: bool = False) -> int:
+    """An arena of this size serves any member's program, for training or not."""
+    # Members differ only in how many key/value heads their queries use.
+    uneven = any(
+        node.op == "attention" and _heads_straddle(graph, node.inputs, node.ints[0], tp)
+        for node in graph.nodes
+    )
+    members = range(tp if uneven else 1)
+    return max(plan(_for_loss(graph, rows, tp, i, True, recompute)).arena_bytes for i in members)
+
+
+def _heads_straddle(graph: Graph, inputs: tuple[int, ...], heads: int, tp: int) -> bool:
+    kv_heads = heads * graph.types[inputs[1]].size // graph.types[inputs[0]].size
+    return bool(kv_heads % tp and tp % kv_heads)
+
+
+def group_bytes(graph: Graph, rows: int, tp: int, predicting: bool = False) -> int:
+    """The size of the largest result of a collective, in a Program or else in a Predictor."""
+    if tp == 1:
+        return 0
+    b = (
+        _for_output(graph, rows, tp, 0)
+        if predicting
+        else _for_loss(graph, rows, tp, 0, True, False)
+    )
+    return plan(b).group_bytes

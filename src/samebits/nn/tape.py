@@ -1,0 +1,68 @@
+"""The record that a model's forward pass leaves while it is traced."""
+
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+from samebits.errors import Refused
+from samebits.nn.nodes import MAX_CONSTANT_BYTES, Constant, Node, ParameterInfo, Type
+
+
+class Tape:
+    def __init__(self, names: Mapping[int, str]) -> None:
+        self.names = names  # of the model's modules and parameters, by id()
+        self.nodes: list[Node] = []
+        self.types: list[Type] = []
+        self.parameters: dict[str, ParameterInfo] = {}
+        self.constants: dict[Constant, int] = {}
+        self.layer = ""
+        self.output: int | None = None
+        self._streams = 0
+
+    def append(self, node: Node, kind: Type) -> int:
+        self.nodes.append(node)
+        self.types.append(kind)
+        return len(self.nodes) - 1
+
+    def constant(self, constant: Constant) -> int:
+        """The constant's place in the graph's list."""
+        if constant not in self.constants:
+            total = len(constant.data) + sum(len(each.data) for each in self.constants)
+            if total > MAX_CONSTANT_BYTES:
+                raise Refused(
+                    f"A constant of shape {constant.shape} takes the model's constants to {total} "
+                    "bytes, and the limit is 8 MiB, because they are stored in the spec. Make it "
+                    "a frozen parameter, or part of the data."
+                )
+            self.constants[constant] = len(self.constants)
+        return self.constants[constant]
+
+    def stream(self) -> str:
+        """A name for the next node that draws random numbers."""
+        self._streams += 1
+        return f"dropout.{self._streams - 1}"
+
+    @contextmanager
+    def recording(self) -> Iterator[None]:
+        token = _CURRENT.set(self)
+        try:
+            yield
+        except Refused as error:
+            if self.layer:
+                error.args = (f"In {self.layer}: {error}",)
+            raise
+        finally:
+            _CURRENT.reset(token)
+
+
+_CURRENT: ContextVar[Tape] = ContextVar("tape")
+
+
+def current() -> Tape:
+    try:
+        return _CURRENT.get()
+    except LookupError:
+        raise Refused(
+            "Tensors have no values, and can be used only in a model's forward method while "
+            "samebits traces it. Pass the model to samebits.train or nn.trace."
+        ) from None

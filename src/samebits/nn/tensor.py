@@ -1,0 +1,490 @@
+"""Tensors as a model sees them: a global shape and a dtype, but never a value."""
+
+import math
+from collections.abc import Iterator, Sequence
+from types import EllipsisType
+from typing import Any, NoReturn, Self, overload
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from samebits.errors import Refused
+from samebits.nn import ops, tape
+from samebits.nn.graph import parameter_type
+from samebits.nn.nodes import Constant, DType, Init, Node, ParameterInfo, Shape, Type
+from samebits.nn.ops.base import require
+from samebits.nn.tape import Tape
+
+Axes = int | Sequence[int] | None
+Index = int | slice | EllipsisType | None
+
+
+class Tensor:
+    """The result of a traced operation. If it comes from the batch, axis 0 runs over its rows."""
+
+    __array_ufunc__ = None  # so that `array * tensor` comes to us
+    __hash__ = object.__hash__
+
+    def __init__(self, owner: Tape, index: int) -> None:
+        self._owner, self._index = owner, index
+
+    @property
+    def type(self) -> Type:
+        return self._owner.types[self._index]
+
+    def node(self, on: Tape) -> int:
+        """The node that gives this tensor to the next operation on the tape."""
+        require(on is self._owner, "A tensor from an earlier trace was kept and used again.")
+        return self._index
+
+    @property
+    def shape(self) -> Shape:
+        return self.type.shape
+
+    @property
+    def dtype(self) -> DType:
+        return self.type.dtype
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    def size(self, dim: int) -> int:
+        return self.shape[self.axis(dim)]
+
+    def axis(self, dim: int) -> int:
+        """`dim`, counted from the front."""
+        require(-self.ndim <= dim < self.ndim, f"Shape {self.shape} has no axis {dim}.")
+        return int(dim) % self.ndim
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}(shape={self.shape}, dtype={self.dtype})"
+
+    def _no_value(self, *args: object, **kwargs: object) -> NoReturn:
+        raise Refused(
+            f"The model asked for the value of a tensor of shape {self.shape}. forward runs once, "
+            "before there is any data, so Python can't branch on a value or hand it to NumPy. "
+            "Use nn.where to choose between tensors."
+        )
+
+    __bool__ = __float__ = __int__ = __index__ = __array__ = item = numpy = tolist = _no_value
+
+    def __iter__(self) -> Iterator["Tensor"]:
+        return (self[i] for i in range(self.size(0)))
+
+    def __add__(self, other: "Operand") -> "Tensor":
+        return NotImplemented if _is_loss(other) else _binary("add", self, other)
+
+    def __radd__(self, other: "Operand") -> "Tensor":
+        return _binary("add", other, self)
+
+    def __sub__(self, other: "Operand") -> "Tensor":
+        return _binary("subtract", self, other)
+
+    def __rsub__(self, other: "Operand") -> "Tensor":
+        return _binary("subtract", other, self)
+
+    def __mul__(self, other: "Operand") -> "Tensor":
+        return NotImplemented if _is_loss(other) else _binary("multiply", self, other)
+
+    def __rmul__(self, other: "Operand") -> "Tensor":
+        return _binary("multiply", other, self)
+
+    def __truediv__(self, other: "Operand") -> "Tensor":
+        return _binary("divide", self.float(), other)
+
+    def __rtruediv__(self, other: "Operand") -> "Tensor":
+        return _binary("divide", other, self.float())
+
+    def __neg__(self) -> "Tensor":
+        return self * -1
+
+    def __pow__(self, exponent: "Number") -> "Tensor":
+        if exponent < 0:
+            return 1 / self**-exponent
+        if exponent == 0.5:
+            return self.sqrt()
+        if exponent not in range(1, 17):
+            return (self.log() * exponent).exp()
+        result = self
+        for _ in range(int(exponent) - 1):
+            result = result * self
+        return result
+
+    def __matmul__(self, other: "Operand") -> "Tensor":
+        left, right = as_tensor(self).float(), as_tensor(other).float()
+        if right.ndim == 1:
+            return (left @ right.unsqueeze(-1)).squeeze(-1)
+        return record("matmul", left, right)
+
+    def __rmatmul__(self, other: "Operand") -> "Tensor":
+        return as_tensor(other) @ self
+
+    def __lt__(self, other: "Operand") -> "Tensor":
+        return _binary("less", self, other)
+
+    def __le__(self, other: "Operand") -> "Tensor":
+        return _binary("less_equal", self, other)
+
+    def __gt__(self, other: "Operand") -> "Tensor":
+        return _binary("less", other, self)
+
+    def __ge__(self, other: "Operand") -> "Tensor":
+        return _binary("less_equal", other, self)
+
+    def __eq__(self, other: "Operand") -> "Tensor":  # type: ignore[override]
+        return _binary("equal", self, other)
+
+    def __ne__(self, other: "Operand") -> "Tensor":  # type: ignore[override]
+        return ~(self == other)
+
+    def __invert__(self) -> "Tensor":
+        return where(self, False, True)
+
+    def __and__(self, other: "Operand") -> "Tensor":
+        return where(self, other, False)
+
+    def __or__(self, other: "Operand") -> "Tensor":
+        return where(self, True, other)
+
+    def __getitem__(self, key: Index | tuple[Index, ...]) -> "Tensor":
+        items = list(key) if isinstance(key, tuple) else [key]
+        require(
+            all(item is None or isinstance(item, _INDEXES) for item in items),
+            "Index with numbers, slices, None and `...`. To pick by a tensor, use an Embedding, "
+            "or multiply by nn.one_hot.",
+        )
+        x, axis = self, 0
+        for item in items:
+            if item is ...:
+                axis += self.ndim - sum(each is not None for each in items) + 1
+            elif item is None:
+                x, axis = x.unsqueeze(axis), axis + 1
+            elif isinstance(item, slice):
+                bounds = item.indices(x.size(axis))
+                if bounds != (0, x.shape[axis], 1):
+                    x = record("slice", x, ints=(axis, *bounds))
+                axis += 1
+            else:
+                start = item + x.size(axis) if item < 0 else item
+                x = record("slice", x, ints=(axis, start, start + 1, 1)).squeeze(axis)
+        return x
+
+    def reshape(self, *shape: int | Sequence[int]) -> "Tensor":
+        sizes = [int(size) for size in np.ravel(shape)]  # type: ignore[arg-type]
+        if sizes.count(-1) == 1 and 0 not in sizes:
+            sizes[sizes.index(-1)] = self.type.size // -math.prod(sizes)
+        return self if tuple(sizes) == self.shape else record("reshape", self, ints=sizes)
+
+    view = reshape
+
+    def flatten(self, start_dim: int = 0, end_dim: int = -1) -> "Tensor":
+        before, after = self.shape[: self.axis(start_dim)], self.shape[self.axis(end_dim) + 1 :]
+        return self.reshape(*before, -1, *after)
+
+    def unsqueeze(self, dim: int) -> "Tensor":
+        axis = dim + self.ndim + 1 if dim < 0 else dim
+        require(axis or not self.type.batch, "Axis 0 must stay the batch's.")
+        return self.reshape(*self.shape[:axis], 1, *self.shape[axis:])
+
+    def squeeze(self, dim: int) -> "Tensor":
+        axis = self.axis(dim)
+        if self.shape[axis] != 1:
+            return self
+        return self.reshape(*self.shape[:axis], *self.shape[axis + 1 :])
+
+    def transpose(self, dim0: int, dim1: int) -> "Tensor":
+        axes = self.axis(dim0), self.axis(dim1)
+        return self if axes[0] == axes[1] else record("transpose", self, ints=axes)
+
+    @property
+    def T(self) -> "Tensor":
+        """With the last two axes swapped."""
+        return self.transpose(-2, -1)
+
+    def permute(self, *dims: int) -> "Tensor":
+        x, order, wanted = self, list(range(self.ndim)), [self.axis(dim) for dim in dims]
+        require(sorted(wanted) == order, f"{dims} is no order of the axes of shape {self.shape}.")
+        for axis, source in enumerate(wanted):
+            at = order.index(source)
+            x, order[axis], order[at] = x.transpose(axis, at), source, order[axis]
+        return x
+
+    def split(self, sizes: int | Sequence[int], dim: int = 0) -> tuple["Tensor", ...]:
+        axis = self.axis(dim)
+        starts = range(0, self.shape[axis], sizes) if isinstance(sizes, int) else None
+        edges = [*starts, self.shape[axis]] if starts else [0, *np.cumsum(sizes).tolist()]
+        require(edges[-1] == self.shape[axis], f"{sizes} don't add up to {self.shape[axis]}.")
+        before = (slice(None),) * axis
+        return tuple(self[(*before, slice(*edges[i : i + 2]))] for i in range(len(edges) - 1))
+
+    def chunk(self, chunks: int, dim: int = 0) -> tuple["Tensor", ...]:
+        return self.split(-(-self.size(dim) // chunks), dim)
+
+    def contiguous(self) -> Self:
+        return self
+
+    def expand_as(self, other: "Tensor") -> "Tensor":
+        """Broadcast against `other`. This is how a parameter gets the batch's rows."""
+        return where(where(other == other, True, True), self, self.dtype == "bool")
+
+    def _reduce(self, op: str, dim: Axes, keepdim: bool) -> "Tensor":
+        dims = range(self.ndim) if dim is None else [dim] if isinstance(dim, int) else dim
+        axes = sorted({self.axis(each) for each in dims}, reverse=True)
+        x = self.float()
+        for axis in axes:
+            x = record(op, x, ints=(axis,))
+        kept = [size for axis, size in enumerate(x.shape) if keepdim or axis not in axes]
+        return x.reshape(*kept)
+
+    def sum(self, dim: Axes = None, keepdim: bool = False) -> "Tensor":
+        return self._reduce("sum", dim, keepdim)
+
+    def amax(self, dim: Axes = None, keepdim: bool = False) -> "Tensor":
+        return self._reduce("max", dim, keepdim)
+
+    @overload
+    def mean(self) -> Any: ...
+
+    @overload
+    def mean(self, dim: int | Sequence[int], keepdim: bool = False) -> "Tensor": ...
+
+    def mean(self, dim: Axes = None, keepdim: bool = False) -> "Tensor | Loss":
+        """The mean over some axes. Over all of them, the batch included, it is a Loss."""
+        if dim is None and self.type.batch:
+            return Loss(self)
+        total = self.sum(dim, keepdim)
+        return total / (self.type.size // total.type.size)
+
+    def softmax(self, dim: int = -1) -> "Tensor":
+        return record("softmax", self.transpose(dim, -1)).transpose(dim, -1)
+
+    def logsumexp(self, dim: int = -1, keepdim: bool = False) -> "Tensor":
+        top = self.detach().amax(dim, keepdim=True)
+        total = (self - top).exp().sum(dim, keepdim=True).log() + top
+        return total if keepdim else total.squeeze(dim)
+
+    def log_softmax(self, dim: int = -1) -> "Tensor":
+        return self - self.logsumexp(dim, keepdim=True)
+
+    def exp(self) -> "Tensor":
+        return record("activation", self.float(), name="exp")
+
+    def tanh(self) -> "Tensor":
+        return record("activation", self.float(), name="tanh")
+
+    def sigmoid(self) -> "Tensor":
+        return record("activation", self.float(), name="sigmoid")
+
+    def relu(self) -> "Tensor":
+        return record("activation", self.float(), name="relu")
+
+    def log(self) -> "Tensor":
+        return record("function", self.float(), name="log")
+
+    def sqrt(self) -> "Tensor":
+        return record("function", self.float(), name="sqrt")
+
+    def sin(self) -> "Tensor":
+        return record("function", self.float(), name="sin")
+
+    def cos(self) -> "Tensor":
+        return record("function", self.float(), name="cos")
+
+    def rsqrt(self) -> "Tensor":
+        return 1 / self.sqrt()
+
+    def square(self) -> "Tensor":
+        return self * self
+
+    pow = __pow__
+
+    def abs(self) -> "Tensor":
+        return self * ((self > 0).float() - (self < 0).float())
+
+    def clamp(self, min: "Number | None" = None, max: "Number | None" = None) -> "Tensor":
+        x = self if min is None else where(self < min, min, self)
+        return x if max is None else where(x > max, max, x)
+
+    def masked_fill(self, mask: "Operand", value: "Operand") -> "Tensor":
+        return where(mask, value, self)
+
+    def detach(self) -> "Tensor":
+        return record("detach", self) if self.dtype == "float32" else self
+
+    def float(self) -> "Tensor":
+        return self if self.dtype == "float32" else record("detach", self)
+
+
+Number = int | float
+Operand = Tensor | ArrayLike
+_INDEXES = (int, np.integer, slice, EllipsisType)
+
+
+class Parameter(Tensor):
+    """An array that training changes, unless it is frozen. Set it as an attribute of a Module.
+
+    With `split`, the TP group divides axis 0. With `padded` too, that axis may have any size.
+    """
+
+    def __init__(
+        self,
+        shape: int | Sequence[int],
+        init: Init | Number = 0.0,
+        *,
+        split: bool = False,
+        padded: bool = False,
+        requires_grad: bool = True,
+    ) -> None:
+        sizes = np.ravel(shape)
+        require(
+            np.ndim(shape) <= 1 and sizes.size and sizes.dtype.kind == "i" and sizes.min() > 0,
+            f"A Parameter takes a shape of one or more positive sizes, not {shape!r}.",
+        )
+        self._shape = tuple(sizes.tolist())
+        self.init = init if isinstance(init, Init) else Init("constant", float(init))
+        self._split, self._padded = split or padded, padded
+        self.requires_grad = requires_grad
+
+    def _info(self, name: str) -> ParameterInfo:
+        flags = self._split, False, self.requires_grad
+        return ParameterInfo(name, self._shape, self._shape[0], *flags, self.init, self._padded)
+
+    @property
+    def type(self) -> Type:
+        return parameter_type(self._info("a parameter"))
+
+    def node(self, on: Tape) -> int:
+        require(
+            id(self) in on.names,
+            f"A Parameter of shape {self.shape} is not part of the model. Make parameters and "
+            "layers in __init__, and keep them as attributes.",
+        )
+        info = on.parameters[on.names[id(self)]] = self._info(on.names[id(self)])
+        return on.append(Node("parameter", name=info.name, layer=on.layer), parameter_type(info))
+
+
+class Fixed(Tensor):
+    """A constant."""
+
+    def __init__(self, value: ArrayLike) -> None:
+        array = np.asarray(value)
+        dtypes: dict[str, DType] = {"f": "float32", "i": "int32", "u": "int32", "b": "bool"}
+        require(array.dtype.kind in dtypes, f"A {type(value).__name__} is not a tensor or number.")
+        dtype = dtypes[array.dtype.kind]
+        stored = array.astype(dtype)
+        require(dtype != "int32" or (stored == array).all(), "Whole numbers must fit in 32 bits.")
+        self.constant = Constant(array.shape, dtype, stored.tobytes())
+
+    @property
+    def type(self) -> Type:
+        return ops.checked(Type(self.constant.shape, self.constant.dtype))
+
+    def node(self, on: Tape) -> int:
+        node = Node("constant", ints=(on.constant(self.constant),), layer=on.layer)
+        return on.append(node, self.type)
+
+    def float(self) -> Tensor:
+        return Fixed(self.constant.array().astype(np.float32))
+
+
+class Loss:
+    """The mean of `values` over the whole global batch, or over its elements where `mask` holds.
+
+    The values are summed by the tree, and divided once by their count, outside the model.
+    """
+
+    __array_ufunc__ = None
+
+    def __init__(self, values: Tensor, mask: Tensor | None = None) -> None:
+        require(
+            isinstance(values, Tensor) and values.type.batch,
+            f"A Loss takes a tensor that has the batch on axis 0, not {values!r}.",
+        )
+        self.values, self.mask = values.float(), mask
+
+    def __add__(self, other: "Loss | Operand") -> "Loss":
+        if not isinstance(other, Loss):
+            return Loss(self.values + _scalar(other), self.mask)
+        if self.mask is other.mask and self.values.shape == other.values.shape:
+            return Loss(self.values + other.values, self.mask)
+        require(
+            self.mask is None and other.mask is None,
+            "Losses with different masks are means over different counts, and a step divides "
+            "only once. Add their values, and make one nn.Loss(values, mask).",
+        )
+        rows = [each.values.reshape(each.values.type.batch, -1).mean(1) for each in (self, other)]
+        return Loss(rows[0] + rows[1])
+
+    def __mul__(self, factor: Operand) -> "Loss":
+        return Loss(self.values * _scalar(factor), self.mask)
+
+    def __truediv__(self, divisor: Operand) -> "Loss":
+        return Loss(self.values / _scalar(divisor), self.mask)
+
+    def __neg__(self) -> "Loss":
+        return self * -1
+
+    def __sub__(self, other: "Loss | Operand") -> "Loss":
+        return self + -(other if isinstance(other, Loss) else _scalar(other))
+
+    __radd__ = __add__
+    __rmul__ = __mul__
+
+
+_MEAN_USED = (
+    "A mean over the batch can only be scaled, added to and returned as the loss. Anything else "
+    "would mix rows of the batch, and a rank holds only some of them."
+)
+
+
+def _is_loss(value: object) -> bool:
+    return isinstance(value, Loss)
+
+
+def _scalar(value: Operand) -> Tensor:
+    tensor = as_tensor(value)
+    require(tensor.type.size == 1 and not tensor.type.batch, _MEAN_USED)
+    return tensor.reshape()
+
+
+def as_tensor(value: Operand) -> Tensor:
+    require(not _is_loss(value), _MEAN_USED)
+    return value if isinstance(value, Tensor) else Fixed(value)
+
+
+def _alike(x: Operand, y: Operand) -> tuple[Tensor, Tensor]:
+    left, right = as_tensor(x), as_tensor(y)
+    return (left, right) if left.dtype == right.dtype else (left.float(), right.float())
+
+
+def _binary(op: str, x: Operand, y: Operand) -> Tensor:
+    left, right = _alike(x, y)
+    if left.dtype == "bool" and op in ("add", "subtract", "multiply"):
+        left, right = left.float(), right.float()
+    return record(op, left, right)
+
+
+def where(condition: Operand, x: Operand, y: Operand) -> Tensor:
+    """`x` where the condition holds, and `y` elsewhere."""
+    return record("where", condition, *_alike(x, y))
+
+
+def record(
+    op: str,
+    *inputs: Operand,
+    ints: Sequence[int] = (),
+    floats: Sequence[float] = (),
+    name: str = "",
+) -> Tensor:
+    """Put one operation on the tape, after whatever gathers and splits its inputs need."""
+    on, tensors = tape.current(), [as_tensor(each) for each in inputs]
+    require(all(map(math.isfinite, floats)), f"The settings of {op} must be finite: {floats}.")
+    settings = tuple(map(int, ints)), tuple(map(float, floats)), name, on.layer
+    splits = ops.OPS[op].place(Node(op, (), *settings), [x.type for x in tensors])
+    for index, (x, split) in enumerate(zip(tensors, splits, strict=True)):
+        if x.type.split != split:
+            x = x if x.type.split is None else record("gather", x)
+            tensors[index] = x if split is None else record("split", x, ints=(split,))
+    node = Node(op, tuple(x.node(on) for x in tensors), *settings)
+    return Tensor(on, on.append(node, ops.infer(node, [on.types[i] for i in node.inputs])))

@@ -1,0 +1,83 @@
+"""Runs a model's forward method once, on tensors without values, and keeps the tape."""
+
+import math
+from collections.abc import Mapping
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from samebits.config import Train
+from samebits.errors import Refused
+from samebits.nn.functional import constant, gather
+from samebits.nn.graph import Graph, degrees_of, input_type, needed_nodes, stored_parameters
+from samebits.nn.modules import Module
+from samebits.nn.nodes import Field, Node
+from samebits.nn.ops.base import require
+from samebits.nn.tape import Tape
+from samebits.nn.tensor import Loss, Tensor, where
+
+
+class _Batch(dict[str, Tensor]):
+    def __missing__(self, name: str) -> NoReturn:
+        raise Refused(f"The model reads batch[{name!r}], but the data has {', '.join(self)}.")
+
+
+def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
+    """The graph of `model(batch)`, where the batch has `train.batch` rows of each field."""
+    require(
+        isinstance(model, Module),
+        f"The model must be a samebits.nn.Module, not a {type(model).__name__}.",
+    )
+    require(
+        train.batch % train.leaf_rows == 0,
+        f"train.batch is {train.batch}, which is not a multiple of train.leaf_rows, "
+        f"{train.leaf_rows}.",
+    )
+    tape = Tape({id(part): name for name, part in model.named_parts()})
+    with tape.recording():
+        batch = _Batch()
+        for name in sorted(fields):
+            index = tape.append(Node("input", name=name), input_type(fields[name], train.batch))
+            batch[name] = Tensor(tape, index)
+        loss, mask = (x.node(tape) for x in _masked(model(batch)))
+    kept = needed_nodes(tape.nodes, [loss, mask])
+    number = {old: new for new, old in enumerate(kept)}
+    types = [tape.types[i] for i in kept]
+    nodes = [tape.nodes[i] for i in kept]
+    nodes = [replace(node, inputs=tuple(number[i] for i in node.inputs)) for node in nodes]
+    grain = math.lcm(*degrees_of(nodes, types, train.max_tp))
+    declared = tape.parameters.values()
+    return Graph(
+        batch=train.batch,
+        leaf_rows=train.leaf_rows,
+        precision=train.precision,
+        max_tp=train.max_tp,
+        grain=grain,
+        fields={node.name: fields[node.name] for node in nodes if node.op == "input"},
+        parameters=stored_parameters(declared, nodes, types, number[loss], grain, train.precision),
+        constants=tuple(tape.constants),
+        nodes=tuple(nodes),
+        loss=number[loss],
+        mask=number[mask],
+        output=None if tape.output is None else number.get(tape.output),
+    )
+
+
+def _masked(loss: object) -> tuple[Tensor, Tensor]:
+    """The values to add up, and which of them count."""
+    if not isinstance(loss, Loss):
+        raise Refused(
+            f"The model's forward must return a loss, such as nn.cross_entropy(...), "
+            f"nn.mse_loss(...) or values.mean(), but it returned {loss!r}."
+        )
+    values = gather(loss.values)
+    if loss.mask is None:
+        return values, constant(True).expand_as(values)
+    mask = gather(loss.mask)
+    masked = where(mask, values, 0.0)
+    require(
+        masked.shape == values.shape,
+        f"A mask of shape {mask.shape} doesn't fit losses of shape {values.shape}.",
+    )
+    exact = (mask.shape, mask.type.batch) == (values.shape, values.type.batch)
+    return masked, mask if exact else mask.expand_as(values)

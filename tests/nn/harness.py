@@ -1,0 +1,155 @@
+"""Runs a graph for one batch in any layout, with threads for the members of the TP group."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits import nn
+from samebits.arithmetic import kernels, tree
+from samebits.arithmetic.tree import Span
+from samebits.config import Train
+
+
+class Meeting:
+    def __init__(self, size):
+        self.size, self.barrier, self.slots = size, threading.Barrier(size), [None] * size
+
+
+class ThreadGroup:
+    def __init__(self, meeting, index):
+        self.meeting, self.size, self.index = meeting, meeting.size, index
+
+    def exchange(self, op, value):
+        self.meeting.slots[self.index] = op, value
+        self.meeting.barrier.wait()
+        ops, values = zip(*self.meeting.slots, strict=True)
+        self.meeting.barrier.wait()
+        assert set(ops) == {op}
+        return values
+
+    def reduce(self, op, leaves, out, fill, addends=()):
+        share, root, mine = leaves // self.size, Span(0, leaves), {}
+        for span in tree.cover(root, Span(self.index * share, (self.index + 1) * share)):
+            mine[span] = np.full_like(out, np.nan)
+            fill(span, mine[span])
+        parts = {span: value for each in self.exchange(op, mine) for span, value in each.items()}
+        out[...] = tree.fold(root, parts, np.add)
+        for addend in addends:
+            out += addend
+
+    def gather(self, op, part, out):
+        out[...] = self.exchange(op, part.copy())
+
+
+def on_members(tp, work, group_type=ThreadGroup):
+    """`work(group)` on each member. One member's failure frees the others."""
+    if tp == 1:
+        return [work(nn.Alone())]
+    meeting = Meeting(tp)
+
+    def member(index):
+        try:
+            return work(group_type(meeting, index))
+        except threading.BrokenBarrierError:
+            return None
+        except BaseException:
+            meeting.barrier.abort()
+            raise
+
+    with ThreadPoolExecutor(tp) as pool:
+        return list(pool.map(member, range(tp)))
+
+
+def trace(model, batch, **train):
+    fields = {name: nn.Field(x.shape[1:], str(x.dtype)) for name, x in batch.items()}
+    rows = len(next(iter(batch.values())))
+    return nn.trace(model, fields, Train(steps=1, batch=rows, **train))
+
+
+def random_weights(graph, seed=0, scale=0.3):
+    """Initial weights with noise, so that no gain is 1 and no bias 0."""
+    rng, weights = np.random.default_rng(seed), {}
+    for info in graph.parameters:
+        weight = weights[info.name] = nn.initial_rows(info, seed, 0, info.shape[0])
+        weight[: info.rows] += scale * rng.standard_normal(weight[: info.rows].shape, np.float32)
+    return weights
+
+
+def working_copies(graph, weights, group):
+    copies = {}
+    for info in graph.parameters:
+        weight = weights[info.name]
+        weight = np.split(weight, group.size)[group.index] if info.split else weight
+        copies[info.name] = kernels.rounded(weight) if info.rounded else weight
+    return copies
+
+
+class Sink:
+    def __init__(self, graph, copies):
+        self.shapes = [copies[use.parameter].shape for use in graph.uses]
+        self.uses, self.gradients, self.finished = graph.uses, [], 0
+
+    def dense(self, use):
+        assert use == self.finished and not self.uses[use].sparse
+        self.gradients.append(np.full(self.shapes[use], np.nan, np.float32))
+        return self.gradients[use], []
+
+    def sparse(self, use, rows, values):
+        assert use == self.finished and self.uses[use].sparse and (np.diff(rows) > 0).all()
+        self.gradients.append(np.zeros(self.shapes[use], np.float32))
+        self.gradients[use][rows] = values
+
+    def done(self, use):
+        self.finished += 1
+
+
+class Result(NamedTuple):
+    loss: np.float32
+    count: int
+    gradients: dict
+
+    def bits(self):
+        return self.loss.tobytes(), self.count, {k: v.tobytes() for k, v in self.gradients.items()}
+
+
+def run(graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_type=ThreadGroup):
+    """The summed loss and its gradients. `micro` counts leaves."""
+    root = Span(0, graph.leaves)
+
+    def member(group):
+        copies, values, count = working_copies(graph, weights, group), {}, 0
+        for span in tree.split(root, micro or root.size):
+            lo, hi = span.lo * graph.leaf_rows, span.hi * graph.leaf_rows
+            arena = nn.Arena(nn.activation_bytes(graph, hi - lo, tp, recompute))
+            arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
+            program = nn.Program(graph, hi - lo, group, copies, 7, recompute, arena=arena)
+            sink = Sink(graph, copies)
+            loss, targets = program.run({k: v[lo:hi] for k, v in batch.items()}, step, lo, sink)
+            assert sink.finished == len(graph.uses)
+            values[span], count = [loss, *sink.gradients], count + targets
+        loss, *uses = tree.fold(root, values, lambda a, b: list(map(np.add, a, b)))
+        gradients = {}
+        for use, gradient in zip(graph.uses, uses, strict=True):
+            gradients[use.parameter] = gradients.get(use.parameter, 0) + gradient
+        return Result(loss, count, gradients)
+
+    results = on_members(tp, member, group_type)
+    assert len({(each.loss.tobytes(), each.count) for each in results}) == 1
+    gradients = {}
+    for info in graph.parameters:
+        parts = [each.gradients[info.name] for each in results if info.trainable]
+        if parts:
+            assert info.split or len({part.tobytes() for part in parts}) == 1, info.name
+            gradients[info.name] = np.concatenate(parts) if info.split else parts[0]
+    return results[0]._replace(gradients=gradients)
+
+
+def token_batch(rows, length, vocab, seed=0):
+    rng = np.random.default_rng(seed)
+    tokens = rng.integers(0, vocab, (rows, length + 1), np.int32)
+    tokens[0, :2] = vocab - 1
+    mask = rng.random((rows, length)) < 0.8
+    mask[0, 0] = True
+    return {"inputs": tokens[:, :-1], "targets": tokens[:, 1:], "mask": mask}
