@@ -45,7 +45,7 @@ def frequencies(config: LlamaConfig, head_dim: int) -> NDArray[np.float64]:
         raise Refused(f"model.rope_scaling needs high_freq_factor above {low}, not {high}.")
     turns = scaling.original_positions * plain / (2 * np.pi)
     kept = np.clip((turns - low) / (high - low), 0, 1)
-    return (1 - kept) * plain / scaling.factor + kept * plain
+    return np.asarray((1 - kept) * plain / scaling.factor + kept * plain)
 
 
 class Attention(nn.Module):

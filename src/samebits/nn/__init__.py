@@ -1,5 +1,6 @@
 """Write a model here much as in PyTorch. docs/own-models.md is the guide."""
 
+from samebits.nn.decoding import Decoder, decoder_group_bytes, position_limit
 from samebits.nn.functional import (
     attention,
     cat,
@@ -63,6 +64,7 @@ __all__ = [
     "Alone",
     "Arena",
     "ColumnLinear",
+    "Decoder",
     "Dropout",
     "Embedding",
     "Field",
@@ -95,6 +97,7 @@ __all__ = [
     "constant",
     "cos",
     "cross_entropy",
+    "decoder_group_bytes",
     "dropout",
     "embedding",
     "exp",
@@ -111,6 +114,7 @@ __all__ = [
     "mse_loss",
     "normal",
     "one_hot",
+    "position_limit",
     "positions",
     "relu",
     "rms_norm",

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, Generic, Literal, Self, TypeVar
+from typing import Any, Generic, Literal, ParamSpec, Protocol, Self, TypeVar
 
 from samebits.errors import Refused
 from samebits.nn import functional, tape
@@ -10,13 +10,22 @@ from samebits.nn.initial import normal, uniform
 from samebits.nn.nodes import Init
 from samebits.nn.tensor import Operand, Parameter, Tensor, as_tensor, record
 
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result", covariant=True)
+
+
+class _HasForward(Protocol[Arguments, Result]):
+    def forward(self, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result: ...
+
 
 class Module:
     """Subclass this, make layers and parameters in `__init__`, and write `forward`."""
 
     forward: Callable[..., Any]
 
-    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+    def __call__(
+        self: _HasForward[Arguments, Result], *args: Arguments.args, **kwargs: Arguments.kwargs
+    ) -> Result:
         on = tape.current()
         if not hasattr(self, "forward"):
             raise Refused(f"{type(self).__name__} has no forward method.")

@@ -164,18 +164,19 @@ class Predictor:
 
 def activation_bytes(graph: Graph, rows: int, tp: int, recompute: bool = False) -> int:
     """An arena of this size serves any member's program, for training or not."""
-    # Members differ only in how many key/value heads their queries use.
-    uneven = any(
-        node.op == "attention" and _heads_straddle(graph, node.inputs, node.ints[0], tp)
-        for node in graph.nodes
-    )
-    members = range(tp if uneven else 1)
+    members = range(tp if _members_differ(graph, tp) else 1)
     return max(plan(_for_loss(graph, rows, tp, i, True, recompute)).arena_bytes for i in members)
 
 
-def _heads_straddle(graph: Graph, inputs: tuple[int, ...], heads: int, tp: int) -> bool:
-    kv_heads = heads * graph.types[inputs[1]].size // graph.types[inputs[0]].size
-    return bool(kv_heads % tp and tp % kv_heads)
+def _members_differ(graph: Graph, tp: int) -> bool:
+    """Whether some members' queries use more key/value heads than others' do."""
+    for node in graph.nodes:
+        if node.op == "attention":
+            queries, keys = (graph.types[i].size for i in node.inputs[:2])
+            kv_heads = node.ints[0] * keys // queries
+            if kv_heads % tp and tp % kv_heads:
+                return True
+    return False
 
 
 def group_bytes(graph: Graph, rows: int, tp: int, predicting: bool = False) -> int:

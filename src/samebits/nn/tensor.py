@@ -171,7 +171,7 @@ class Tensor:
         return x
 
     def reshape(self, *shape: int | Sequence[int]) -> "Tensor":
-        sizes = [int(size) for size in np.ravel(shape)]  # type: ignore[arg-type]
+        sizes = [int(size) for size in np.ravel(shape)]
         if sizes.count(-1) == 1 and 0 not in sizes:
             sizes[sizes.index(-1)] = self.type.size // -math.prod(sizes)
         return self if tuple(sizes) == self.shape else record("reshape", self, ints=sizes)

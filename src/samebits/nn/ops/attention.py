@@ -128,7 +128,7 @@ class _Heads:
             dk = self._own_columns(self._rotated(self._shared(dk, "keys"), inverse=True))
             dv = self._own_columns(self._shared(dv, "values"))
             shapes = (x.shape for x in site.inputs)
-            gradients = [b.packed(x).reshape(*next(shapes)) for x in (dq, dk, dv)]
+            gradients: list[Gradient] = [b.packed(x).reshape(*next(shapes)) for x in (dq, dk, dv)]
             return [*gradients, None][: len(site.inputs)]
 
         return out.reshape(*b.shape(site.type)), backward

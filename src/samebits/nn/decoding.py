@@ -1,0 +1,165 @@
+"""Runs a language model a few tokens at a time, from the graph that it was trained with.
+
+That is possible when only causal attention looks across positions. Every other operation then
+does the same arithmetic on a token whatever is around it, so the logits equal training's.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from samebits.errors import Refused
+from samebits.nn.builder import Builder, Decoding
+from samebits.nn.graph import Graph, needed_nodes
+from samebits.nn.group import Array, Group
+from samebits.nn.lowering import Lowering
+from samebits.nn.ops import OPS, elementwise
+from samebits.nn.ops.base import require
+from samebits.nn.planning import plan
+from samebits.nn.program import Bound, working_copy
+from samebits.nn.views import View
+
+# A prompt goes through in pieces of these lengths, each with a program of its own.
+_PIECES = (16, 64)
+
+
+class Decoder:
+    """Up to `slots` sequences of up to `capacity` tokens, with their keys and values cached."""
+
+    def __init__(
+        self, graph: Graph, group: Group, weights: Mapping[str, Array], slots: int, capacity: int
+    ) -> None:
+        self.limit = position_limit(graph)
+        require(slots > 0 and capacity > 0, "A decoder needs at least one slot and one position.")
+        require(
+            capacity <= (self.limit or capacity),
+            f"The model has {self.limit} positions, too few for sequences of {capacity} tokens.",
+        )
+        self.lengths = [0] * slots
+        self._graph, self._group, self._weights = graph, group, weights
+        self._capacity = capacity
+        self._arrays: dict[str, Array] = {}
+        self._programs = {1: self._program(1)}
+
+    def reset(self, slot: int) -> None:
+        """Empty a slot for another sequence."""
+        self.lengths[slot] = 0
+
+    def extend(self, tokens: Sequence[Sequence[int] | Array]) -> Array:
+        """Append `tokens[i]` to slot i, and give the logits that follow each slot's last token.
+
+        The row of a slot that was given no token means nothing.
+        """
+        for length, new in zip(self.lengths, tokens, strict=True):
+            require(
+                length + len(new) <= self._capacity,
+                f"{length + len(new)} tokens don't fit a decoder made for {self._capacity}.",
+            )
+        done = 0
+        while (left := max(map(len, tokens)) - 1 - done) > 0:
+            piece = next((piece for piece in _PIECES if piece >= left), _PIECES[-1])
+            self._run(piece, [new[:-1][done : done + piece] for new in tokens])
+            done += piece
+        (logits,) = self._run(1, [new[-1:] for new in tokens])
+        return logits.reshape(len(tokens), -1)
+
+    def _run(self, piece: int, tokens: Sequence[Sequence[int] | Array]) -> list[Array]:
+        """Short rows are filled out. What the filling puts in the cache is overwritten unread."""
+        if piece not in self._programs:
+            self._programs[piece] = self._program(piece)
+        shape, offsets = (len(tokens), piece), np.array(self.lengths, np.int32)
+        ids = np.zeros(shape, np.int32)
+        for slot, new in enumerate(tokens):
+            ids[slot, : len(new)] = new
+        positions = np.minimum(offsets[:, None] + np.arange(piece), self._capacity - 1)
+        given = {f"tokens/{piece}": ids, f"positions/{piece}": positions, "offsets/": offsets}
+        for key in given.keys() & self._arrays.keys():
+            self._arrays[key][:] = given[key].reshape(-1)
+        results = self._programs[piece]()
+        self.lengths = [length + len(new) for length, new in zip(self.lengths, tokens, strict=True)]
+        return results
+
+    def _program(self, piece: int) -> Bound:
+        group, decoding = self._group, Decoding(piece, self._capacity + _PIECES[-1])
+        b = _lower(self._graph, len(self.lengths), group.size, group.index, decoding)
+        return Bound(b, group, self._outside, None)
+
+    def _outside(self, key: str, view: View) -> Array:
+        if key.startswith("weight/"):
+            return working_copy(self._weights, key, view)
+        if key not in self._arrays:
+            self._arrays[key] = np.zeros(view.buffer.size, view.buffer.dtype)
+        return self._arrays[key]
+
+
+def position_limit(graph: Graph) -> int | None:
+    """How many positions the model has learned vectors for, or None if it has no such table."""
+    lookups = (node.inputs for node in graph.nodes if node.op == "embedding")
+    tables = [table for ids, table in lookups if graph.nodes[ids].op == "positions"]
+    return min((graph.types[table].shape[0] for table in tables), default=None)
+
+
+def decoder_group_bytes(graph: Graph, slots: int, tp: int) -> int:
+    """The size of the largest result of a collective in a Decoder."""
+    programs = (_lower(graph, slots, tp, 0, Decoding(piece, piece)) for piece in (1, _PIECES[-1]))
+    return max(plan(b).group_bytes for b in programs)
+
+
+def _lower(graph: Graph, slots: int, members: int, member: int, decoding: Decoding) -> Builder:
+    """A program of one token reports its logits. A longer one only fills the cache."""
+    tokens, *nodes = _path(graph)
+    lowering = Lowering(graph, slots, members, member, decoding=decoding)
+    b = lowering.b
+    lowering.give(tokens, b.outside(f"tokens/{decoding.tokens}", (slots, 1, decoding.tokens), "i4"))
+    lowering.forward(nodes)
+    if decoding.tokens == 1:
+        lowering.report(nodes[-1])
+    return b
+
+
+def _path(graph: Graph) -> list[int]:
+    """The node of the tokens, and then the nodes that lead from it to the logits."""
+    nodes, types, logits = graph.nodes, graph.types, graph.output
+    if logits is None:
+        raise Refused("This model can't generate, because its loss is not a cross_entropy.")
+    while nodes[logits].op == "reshape":
+        logits = nodes[logits].inputs[0]
+    needed = needed_nodes(nodes, [logits])
+    sources = [i for i in needed if nodes[i].op == "input"]
+    require(
+        [(types[i].dtype, len(types[i].shape)) for i in sources] == [("int32", 2)]
+        and len(types[logits].shape) == 3,
+        "This model can't generate. It must make logits of shape [batch, length, vocabulary] "
+        "from one array of tokens of shape [batch, length], and nothing else.",
+    )
+    readers = [i for i in needed if sources[0] in nodes[i].inputs]
+    if [(nodes[i].op, nodes[i].ints[:2]) for i in readers] == [("slice", (1, 0))]:
+        sources += readers  # the model drops the last token itself
+    path = [i for i in needed if i not in sources]
+    for index in path:
+        require(
+            not types[index].batch or _by_position(graph, index, types[sources[-1]].shape),
+            f"This model can't generate, because a {nodes[index].op} in "
+            f"{nodes[index].layer or 'it'} looks across positions. Only causal nn.attention may "
+            "do so. Keep tensors as [batch, length, ...], and take positions from nn.positions.",
+        )
+    return [sources[-1], *path]
+
+
+def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:
+    node, kind = graph.nodes[index], graph.types[index]
+    if kind.shape[:2] != tokens or kind.split == 1:
+        return False
+    if node.op == "attention":
+        return bool(node.ints[1])
+    if node.op in ("reshape", "positions", "embedding", "gather"):
+        return True
+    if node.op in ("transpose", "slice", "concatenate", "split", "sum", "max"):
+        return 1 not in node.ints[: 2 if node.op == "transpose" else 1]
+    if node.op != "matmul" and not isinstance(OPS[node.op], elementwise.Elementwise):
+        return len(kind.shape) > 2
+    inputs = [graph.types[i] for i in node.inputs]
+    if node.op == "matmul" and len(kind.shape) <= 3:
+        return len(kind.shape) == 3 and bool(inputs[0].batch) and not inputs[1].batch
+    along = 1 - len(kind.shape)
+    return all(x.batch or len(x.shape) < -along or x.shape[along] == 1 for x in inputs)
