@@ -85,6 +85,4 @@ class Agent:
                 election.vacate(sender, body)
             case m.Bye():
                 election.vacate(sender, m.Resign(f"the leader {sender} died"))
-            case m.Ping():
-                election.on_heartbeat(sender)
         self._member.on_leader(body)

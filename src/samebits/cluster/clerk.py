@@ -143,7 +143,7 @@ class Clerk:
             try:
                 return msgspec.json.decode(data, type=Lease)
             except msgspec.DecodeError:
-                return Lease(numbers[-1])  # Nobody renews a damaged lease, so it lapses.
+                return Lease(numbers[-1], released=True)
         return Lease(0, released=True)
 
     def _write_lease(self, lease: Lease) -> Lease:

@@ -14,7 +14,6 @@ from samebits.store.entries import RunState
 
 Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Ready | m.Stepped | m.Written | m.Trouble
 Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
-Result = m.Outcome | m.Failure
 
 STORE_PATIENCE = 3  # time-outs
 
@@ -42,11 +41,12 @@ class Setup(Struct, frozen=True):
     def last_step(self) -> int:
         return self.steps if self.until is None else min(self.until, self.steps)
 
-    def outcome(self, state: RunState, until: int) -> m.Outcome:
-        """What to tell a host that was to train up to `until`, if it left now."""
+    def release(self, state: RunState, until: int, leaving: bool = False) -> m.Outcome | None:
+        """The outcome for a host that is to train up to `until`, unless it should carry on."""
         saved = state.latest.step if state.latest else 0
-        reason = "finished" if saved >= self.steps else "until" if saved >= until else "stopped"
-        return m.Outcome(state.step, saved, reason)
+        if saved >= until:
+            return m.Outcome(state.step, saved, "finished" if saved >= self.steps else "until")
+        return m.Outcome(state.step, saved, "stopped") if leaving else None
 
     def refusal(self, run_spec: bytes, host_spec: bytes) -> m.Failure:
         differences = "; ".join(self.differences(run_spec, host_spec))
@@ -81,14 +81,15 @@ class Context:
         self.now = 0.0
         self.inbox: deque[Event] = deque()
         self.actions: list[Action] = []
-        self.result: Result | None = None
-        self._clock: float | None = None
+        self.result: m.Result | None = None
+        self.clock = float("inf")  # the real time, pauses included
+        self.generation = 0  # the last one that this host was in
+        self.pings = 0  # counted across spells as leader, so that no old answer looks new
         self._lanes = {"lease": _Lane(), "log": _Lane(), "sweep": _Lane()}
 
     def set_clock(self, clock: float) -> None:
-        if self._clock is not None:
-            self.now += min(clock - self._clock, 2 * self.beat)
-        self._clock = clock
+        self.now += max(0.0, min(clock - self.clock, 2 * self.beat))
+        self.clock = clock
 
     def send(self, to: str, address: str, body: m.Message, sender: str | None = None) -> None:
         envelope = m.Envelope(sender or self.name, self.setup.me.address, to, body)
@@ -97,9 +98,18 @@ class Context:
         else:
             self.actions.append(m.Send(address, envelope))
 
-    def finish(self, result: Result) -> None:
+    def finish(self, result: m.Result) -> None:
         """End the agent. The first result stands."""
         self.result = self.result or result
+
+    def failure_in(self, state: RunState, other_spec: bytes | None) -> m.Failure | None:
+        """Why the log bars this host, if it does. An earlier failure doesn't bar a new attempt."""
+        if other_spec is not None:
+            return self.setup.refusal(other_spec, self.setup.spec)
+        ended = state.ended
+        if ended and ended.outcome == "failed" and ended.generation == self.generation:
+            return m.Failure(ended.cause, ended.exit_code)
+        return None
 
     def ask(self, request: Request, then: Callable[[Any], None]) -> None:
         """Have the clerk do `request`, and pass its answer to `then`."""

@@ -7,8 +7,8 @@ because only the one that wins the log's next slot can commit.
 
 from samebits.cluster import messages as m
 from samebits.cluster.clerk import Lease, ReadLease, ReadLog, WriteLease
-from samebits.cluster.context import Context, Result
-from samebits.cluster.leader import Leader, verdict
+from samebits.cluster.context import Context
+from samebits.cluster.leader import Leader
 from samebits.cluster.member import Member
 from samebits.store.entries import RunState
 
@@ -20,22 +20,26 @@ class Election:
         self._context = context
         self._member = member
         self.leader: Leader | None = None
-        self.farewell: Result | None = None  # what to exit with, once the lease is released
+        self.farewell: m.Result | None = None  # what to exit with, once the lease is released
         self._exit_at = 0.0
-        self._lease: Lease | None = None
+        self._lease = Lease(0)
         self._seen_at = 0.0  # when this lease was first seen
+        self._written_at = 0.0  # by the real clock, when this host last began to write it
         self._look_at = 0.0
         self._log_read_for: int | None = None  # the number of the lease then
+        self._vacated: str | None = None  # a holder that no longer leads
+        self._cause = ""  # and why
         self._hold_until = 0.0
-        self._yielded_in: int | None = None  # the member's last generation when it gave way
-        self._vacated = ("", "")  # a holder that seems to be gone, and how
-        self._overruled: set[str] = set()
-
-    def on_heartbeat(self, leader: str) -> None:
-        self._overruled.discard(leader)
+        self._yielded_in: int | None = None  # this host's last generation when it gave way
+        self._wary = False
 
     def on_gone(self, address: str) -> None:
-        if self._lease and self._lease.address == address and not self.leader:
+        """A refusal usually means a death, but a firewall refuses too.
+
+        A host that was deposed while in good health has seen that, and trusts refusals no more. So
+        the sides of such a cut soon stop taking the lease from each other, and the larger keeps it.
+        """
+        if self._lease.address == address and not self.leader and not self._wary:
             self.vacate(self._lease.holder, m.Resign(f"the leader {self._lease.holder} died"))
 
     def vacate(self, holder: str, resign: m.Resign) -> None:
@@ -43,15 +47,13 @@ class Election:
         if holder != self._member.leader:
             return
         self._member.unfollow()
-        self._vacated = (holder, resign.cause)
-        if holder not in self._overruled:
-            self._look_at = self._context.now
+        self._vacated, self._cause, self._look_at = holder, resign.cause, self._context.now
         if resign.hold:
             self._hold_until = self._context.now + resign.hold
-            self._yielded_in = self._member.last_generation
+            self._yielded_in = self._context.generation
 
     def advance(self) -> None:
-        context, lease = self._context, self._lease
+        context = self._context
         if self.leader and self.leader.resignation:
             self.farewell, self._exit_at = self.leader.result, context.now + context.timeout / 4
             self._step_down(self.leader.resignation)
@@ -60,15 +62,69 @@ class Election:
                 context.finish(self.farewell)
         elif context.asking("lease"):
             return
-        elif self.leader and lease:
-            if context.now - self._seen_at >= context.timeout / 4:
-                self._write(lease)
+        elif self.leader:
+            if context.clock >= self._written_at + context.timeout / 4:
+                self._write(self._lease)
         elif context.asking("log") or self._member.silence <= 2 * context.beat:
             return
         elif self._log_read_for is None:
             context.ask(ReadLog(), self._on_log)
         elif context.now >= self._look_at:
             context.ask(ReadLease(), self._on_lease)
+
+    def _on_log(self, answer: tuple[RunState, bytes | None]) -> None:
+        """A host with nothing to do leaves before it has written anything."""
+        context, (state, other_spec) = self._context, answer
+        self._log_read_for, self._look_at = self._lease.number, context.now
+        self._member.step, self._member.saved = state.step, state.latest.step if state.latest else 0
+        outcome = context.setup.release(state, context.setup.last_step)
+        if result := context.failure_in(state, other_spec) or outcome:
+            context.finish(result)
+
+    def _on_lease(self, lease: Lease) -> None:
+        context = self._context
+        self._note(lease)
+        if lease.holder != self._vacated:
+            self._vacated = None  # It may yet come back and hold the lease again.
+        if self._member.silence <= 2 * context.beat:
+            return
+        lapses_at = self._seen_at + context.timeout
+        self._look_at = context.now + 2 * context.beat
+        vacant = lease.released or lease.holder in (self._vacated, context.name)
+        if not vacant and context.now < lapses_at:
+            self._look_at = min(self._look_at, lapses_at)
+            self._member.follow(lease.holder, lease.address)
+        elif context.now < self._hold_until:
+            return
+        elif lease.released and lease.number != self._log_read_for:
+            context.ask(ReadLog(), self._on_log)  # The run may have ended.
+        else:
+            self._write(lease)
+
+    def _write(self, last: Lease) -> None:
+        """Take the lease after `last`, or renew it."""
+        context, renewing, began = self._context, self.leader, self._context.clock
+        mine = Lease(last.number + 1, context.name, context.setup.me.address)
+
+        def written(lease: Lease) -> None:
+            self._note(lease)
+            if lease == mine:
+                self._written_at = began
+                if not renewing:
+                    self._lead(last.holder)
+            elif renewing:
+                renewing.resign(f"the leader {context.name} lost its lease")
+            else:
+                self._on_lease(lease)
+
+        context.ask(WriteLease(mine), written)
+
+    def _lead(self, deposed: str) -> None:
+        context = self._context
+        lapsed = deposed not in ("", self._vacated, context.name)
+        cause = f"the leader {deposed} fell silent" if lapsed else self._cause
+        self.leader = Leader(context, cause, deposed, self._yielded_in == context.generation)
+        self._member.follow(context.name, context.setup.me.address)
 
     def _step_down(self, resignation: m.Resign) -> None:
         context = self._context
@@ -78,66 +134,10 @@ class Election:
         def release(lease: Lease) -> None:
             if lease.holder == context.name:
                 context.ask(WriteLease(Lease(lease.number + 1, released=True)), self._note)
+            elif context.clock < self._written_at + context.timeout:
+                self._wary = True
 
         context.ask(ReadLease(), release)
-
-    def _on_log(self, answer: tuple[RunState, bytes | None]) -> None:
-        state = answer[0]
-        self._log_read_for = self._lease.number if self._lease else 0
-        self._member.step = state.step
-        self._member.saved = state.latest.step if state.latest else 0
-        self._look_at = self._context.now
-        if result := verdict(self._context.setup, *answer, self._member.last_generation):
-            self._context.finish(result)
-
-    def _on_lease(self, lease: Lease) -> None:
-        context = self._context
-        self._note(lease)
-        if self._member.silence <= 2 * context.beat:
-            return
-        lapses_at = self._seen_at + context.timeout
-        self._look_at = context.now + 2 * context.beat
-        # A firewall can refuse us too, so a refusal overrules each holder only once.
-        vacated = lease.holder == self._vacated[0] and lease.holder not in self._overruled
-        if not (
-            lease.released or vacated or lease.holder == context.name or context.now >= lapses_at
-        ):
-            self._look_at = min(self._look_at, lapses_at)
-            if lease.holder:
-                self._member.follow(lease.holder, lease.address)
-        elif context.now < self._hold_until:
-            return
-        elif lease.released and lease.number != self._log_read_for:
-            context.ask(ReadLog(), self._on_log)  # The run may have ended.
-        else:
-            self._overruled.add(lease.holder)
-            self._write(lease)
-
-    def _write(self, last: Lease) -> None:
-        """Take the lease after `last`, or renew it."""
-        context, renewing = self._context, self.leader
-        mine = Lease(last.number + 1, context.name, context.setup.me.address)
-
-        def written(lease: Lease) -> None:
-            if lease != mine and renewing:
-                renewing.resign(f"the leader {context.name} lost its lease")
-            elif lease != mine:
-                self._on_lease(lease)
-            elif not renewing:
-                self._lead(last)
-            self._note(lease)
-
-        context.ask(WriteLease(mine), written)
-
-    def _lead(self, last: Lease) -> None:
-        context, member = self._context, self._member
-        holder, cause = self._vacated
-        if last.holder and last.holder != holder:
-            holder, cause = last.holder, f"the leader {last.holder} fell silent"
-        yielded = self._yielded_in == member.last_generation
-        self.leader = Leader(context, cause, last.holder, yielded, member.last_generation)
-        member.unfollow()
-        member.follow(context.name, context.setup.me.address)
 
     def _note(self, lease: Lease) -> None:
         if lease != self._lease:

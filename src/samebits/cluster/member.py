@@ -18,7 +18,6 @@ class Member:
         self._has_ranks = False
         self._orders = m.Orders(0)
         self._trouble: m.Trouble | None = None
-        self.last_generation = 0
         self.leaving = False
         self.step = 0
         self.saved = 0
@@ -92,7 +91,7 @@ class Member:
 
     def _begin(self, plan: m.Plan) -> None:
         self.halt()
-        self._running = self.last_generation = plan.generation
+        self._running = self._context.generation = plan.generation
         self._reports, self._trouble, self._orders = 0, None, m.Orders(plan.step)
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(m.Show(plan))
@@ -117,7 +116,7 @@ class Member:
                 setup.last_step,
                 self._running,
                 self._reports,
-                self.last_generation > 0,
+                self._context.generation > 0,
                 self.leaving,
                 self._trouble,
                 None if self._ping.spec == setup.spec_hash else setup.spec,

@@ -52,6 +52,9 @@ class Outcome(Struct, frozen=True):
     reason: str
 
 
+Result = Outcome | Failure
+
+
 class Plan(Struct, frozen=True):
     """All that a generation's ranks need. They are numbered host by host, `ranks[i]` on host i."""
 
@@ -90,6 +93,9 @@ class Orders(Struct, frozen=True):
     limit: int
     save: int = 0
     stop: bool = False
+
+
+HALT = (0, Orders(0))  # the generation and orders of a ping between generations
 
 
 # What a host's ranks have done, merged over them. Each is an event, and is passed on to the leader.
@@ -207,6 +213,10 @@ class Dismiss(Struct, frozen=True, tag=True):
     result: Outcome | None = None
     failure: Failure | None = None
 
+    @staticmethod
+    def of(result: Result) -> "Dismiss":
+        return Dismiss(result) if isinstance(result, Outcome) else Dismiss(failure=result)
+
 
 class Resign(Struct, frozen=True, tag=True):
     """From the leader: find another, but leave the lease to a larger side for `hold` seconds."""
@@ -280,4 +290,4 @@ class Show(Struct, frozen=True):
 class Exit(Struct, frozen=True):
     """The last action. The ranks have been killed."""
 
-    result: Outcome | Failure
+    result: Result

@@ -23,9 +23,13 @@ class Roster:
         self._context = context
         self.seats: dict[str, Seat] = {}
         self.absent: dict[str, str] = {}
-        self.losses: dict[str, str] = {}  # how each host was lost since the last roll call
+        self.losses: dict[
+            str, str
+        ] = {}  # how each host was lost since the last generation was planned
         self.last_arrival = context.now
-        self._ping = m.Ping(1, context.setup.spec_hash, 0, m.Orders(0))
+        context.pings += 1
+        self._first = context.pings
+        self._ping = m.Ping(context.pings, context.setup.spec_hash, *m.HALT)
         self._ping_at = 0.0
         self._roll_call = 0
 
@@ -44,7 +48,7 @@ class Roster:
             if pong.serial > seat.pong.serial:
                 seat.heard = now
             seat.pong = pong
-        else:
+        elif pong.serial >= self._first:
             self.seats[name] = Seat(pong, now, now)
             self.absent.pop(name, None)
             self.last_arrival = now
@@ -59,6 +63,10 @@ class Roster:
         if self.seats.pop(name, None):
             self.losses[name] = f"host {name} {how}"
 
+    def dismiss(self, name: str, result: m.Result) -> None:
+        self.tell(name, m.Dismiss.of(result))
+        self.remove(name, "left")
+
     def tell(self, name: str, message: m.Message) -> None:
         self._context.send(name, self.seats[name].pong.host.address, message)
 
@@ -68,7 +76,7 @@ class Roster:
 
     def ping(self, generation: int, orders: m.Orders) -> None:
         """Send a heartbeat now. One that names another generation is also a roll call."""
-        serial = self._ping.serial + 1
+        serial = self._context.pings = self._context.pings + 1
         if generation != self._ping.generation:
             self._roll_call = serial
         self._ping = m.Ping(serial, self._ping.spec, generation, orders)
@@ -90,3 +98,8 @@ class Roster:
             self.remove(name, f"was silent for {context.timeout:g} s")
             self.absent[name] = address
         self.ping(generation, orders)
+
+
+def some(names: list[str]) -> str:
+    more = f" and {len(names) - 3} more" if len(names) > 3 else ""
+    return f"{'hosts' if len(names) > 1 else 'host'} {', '.join(names[:3])}{more}"

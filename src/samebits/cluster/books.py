@@ -35,6 +35,7 @@ class Books:
         self.stopping = False
         self.stopped = False
         self.moved_at = self.saved_at = now
+        self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
         self._save = 0
@@ -46,10 +47,6 @@ class Books:
     @property
     def ready(self) -> bool:
         return len(self._ready) == len(self.workers)
-
-    @property
-    def saving(self) -> bool:
-        return self._save > self.saved or bool(self._written)
 
     @property
     def urgent(self) -> bool:
@@ -76,6 +73,7 @@ class Books:
                 self.saved_at = now
             case m.Written():
                 self._written.setdefault(report.step, {})[host] = report
+                self.saving_since = self.saving_since or now
             case m.Stepped():
                 parts = self._stepped.setdefault(report.record.step, {})
                 parts[host] = report
@@ -91,9 +89,14 @@ class Books:
         """Order a save if one is due by the clock and none is under way."""
         policy = self.plan.saving
         by_time = policy.seconds is not None or policy.every is None
-        if not by_time or not self.ready or self.saving or now < self.saved_at + self.interval:
+        if (
+            not by_time
+            or not self.ready
+            or self.saving_since
+            or now < self.saved_at + self.interval
+        ):
             return False
-        self._save = self.saved + 1
+        self._save, self.saving_since = self.saved + 1, now
         return True
 
     def whole_checkpoint(self) -> list[m.Written]:
@@ -107,6 +110,7 @@ class Books:
         self.saved, self.stopped = parts[0].step, parts[0].last
         self.saved_at = self.moved_at = now
         self._written = {s: written for s, written in self._written.items() if s > self.saved}
+        self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
         self.interval = self.plan.saving.seconds or max(
             SHORTEST_INTERVAL,

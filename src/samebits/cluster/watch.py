@@ -1,0 +1,128 @@
+"""The leader's watch over one generation: when to save, when to stop, when to halt, and why."""
+
+from samebits.cluster import messages as m
+from samebits.cluster.blame import Blame
+from samebits.cluster.books import Books
+from samebits.cluster.context import Context
+from samebits.cluster.roster import Roster, some
+from samebits.store.entries import RunState
+
+
+class Watch:
+    """A stop ends the generation at a step's end, with a checkpoint. A halt ends it at once."""
+
+    def __init__(self, context: Context, roster: Roster, blame: Blame, books: Books) -> None:
+        self._context = context
+        self._roster = roster
+        self._blame = blame
+        self.books = books
+        self.running = True
+        self._cause = f"some hosts were to train only until step {books.plan.until}"
+        self._stuck: m.Trouble | None = None
+        self._halt_at = float("inf")
+
+    @property
+    def heartbeat(self) -> tuple[int, m.Orders]:
+        return (self.books.plan.generation, self.books.orders) if self.running else m.HALT
+
+    def advance(self, state: RunState) -> None:
+        books = self.books
+        if (
+            books.stopped
+            or books.failure
+            or self._host_lost()
+            or self._troubled()
+            or self._stalled()
+        ):
+            self.running = False
+        elif not books.ready and any(self._roster.seats[n].pong.leaving for n in books.workers):
+            self._cause, self.running = self._change(state), False  # No step can be lost yet.
+        elif not books.stopping and (change := self._change(state)):
+            self._cause, books.stopping = change, True
+        elif not books.ask_for_save(self._context.now):
+            return
+        self._roster.ping(*self.heartbeat)
+
+    def finding(self, state: RunState) -> str | m.Failure:
+        """Once all have halted and said what they saw: the next generation's cause, or the end."""
+        books, lost = self.books, self._roster.losses
+        if books.failure or books.stopped:
+            return books.failure or self._cause
+        losses = [lost[name] for name in books.workers if name in lost]
+        troubles = self._troubles()
+        if losses:  # These explain any lost link.
+            troubles = {name: t for name, t in troubles.items() if t.kind != "link"}
+        elif self._stuck:
+            troubles[""] = self._stuck
+        if troubles:
+            return self._blame.judge(books.plan, troubles, state, self._context.now)
+        more = f", and {len(losses) - 3} more hosts were lost" if len(losses) > 3 else ""
+        return ", ".join(losses[:3]) + more or self._cause
+
+    def _troubles(self) -> dict[str, m.Trouble]:
+        return {
+            name: trouble
+            for name, seat in self._roster.seats.items()
+            if (trouble := seat.pong.trouble) and trouble.generation == self.books.plan.generation
+        }
+
+    def _host_lost(self) -> bool:
+        roster = self._roster
+        for name in self.books.workers:
+            if name in roster.losses:
+                return True
+            if roster.answered(name) and not self.books.in_touch(roster.seats[name].pong):
+                self._cause = f"host {name} lost touch with the leader"
+                return True
+        return False
+
+    def _troubled(self) -> bool:
+        """Some troubles wait a moment for news that is on its way.
+
+        A lost link waits for its cause, and an error for the other parts of the steps before it.
+        """
+        troubles = self._troubles().values()
+        if troubles:
+            self._halt_at = min(self._halt_at, self._context.now + self._context.beat)
+        return self._context.now >= self._halt_at or not all(
+            t.kind == "link" or (t.kind == "error" and t.step > self.books.whole_step)
+            for t in troubles
+        )
+
+    def _stalled(self) -> bool:
+        """The watchdog. Time spent waiting for the log is the store's fault, not the ranks'."""
+        books, now = self.books, self._context.now
+        watchdog = self._context.setup.settings.cluster.watchdog
+        if self._context.asking("log"):
+            books.moved_at = max(books.moved_at, now - watchdog / 2)
+        if now > books.moved_at + watchdog:
+            text = f"the ranks were alive, but stuck for {watchdog:g} s"
+        elif books.saving_since is not None and now > books.saving_since + 3 * watchdog:
+            text = f"a save was not done after {3 * watchdog:g} s"
+        else:
+            return False
+        failure = m.Failure(f"{text} (if they need longer, raise cluster.watchdog)")
+        self._stuck = m.Trouble(books.plan.generation, "stuck", failure)
+        return True
+
+    def _change(self, state: RunState) -> str:
+        """Who wants to leave or to join. Hosts that arrive close together join together."""
+        context, roster = self._context, self._roster
+        planned = {host.name for host in self.books.plan.hosts}
+        leaving, joining = [], []
+        for name, seat in list(roster.seats.items()):
+            if name in self.books.workers or name == context.name:
+                leaving += [name] * seat.pong.leaving
+            elif outcome := context.setup.release(state, seat.pong.until, seat.pong.leaving):
+                roster.dismiss(name, outcome)
+                continue
+            if name not in planned and not self._blame.benched(name, context.now):
+                joining.append(name)
+        if leaving:
+            return f"{some(leaving)} left"
+        if joining and context.now >= min(
+            roster.last_arrival + 2 * context.beat,
+            min(roster.seats[name].arrived for name in joining) + context.timeout,
+        ):
+            return f"{some(joining)} joined"
+        return ""

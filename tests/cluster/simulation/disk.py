@@ -1,0 +1,71 @@
+"""The simulated store: files in memory behind the real `Store`, with faults for each host."""
+
+import errno
+
+from samebits.store import Store
+
+
+class Disk:
+    """The files that all hosts share. `watcher` hears of each one created or deleted."""
+
+    def __init__(self, watcher):
+        self.files = {}
+        self.watcher = watcher
+        self.calls = 0
+
+
+class Mount:
+    """One host's way to the disk. `faults` counts "down", "full" and "forgetful" spells."""
+
+    remote = False
+
+    def __init__(self, disk, faults, rng):
+        self.disk, self.faults, self.rng = disk, faults, rng
+        self.store = Store("sim://run", patience=0, backend=self)
+
+    def _reach(self):
+        self.disk.calls += 1
+        if self.faults("down"):
+            raise OSError(errno.EIO, "Input/output error")
+
+    def create(self, name, parts, private):
+        self._reach()
+        if self.faults("full") or (self.faults("nearly full") and name.endswith(".shard")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        created = name not in self.disk.files
+        if created:
+            self.disk.files[name] = b"".join(parts)
+            self.disk.watcher.on_create(name)
+        if self.faults("forgetful") and self.rng.random() < 0.4:
+            raise OSError(errno.ETIMEDOUT, "The reply was lost")
+        return created
+
+    def read(self, name, most):
+        self._reach()
+        return self.disk.files.get(name)
+
+    def read_into(self, name, offset, parts):
+        data, start = self.read(name, 0) or b"", offset
+        for part in parts:
+            piece = data[offset : offset + len(part)]
+            part[: len(piece)] = piece
+            offset += len(piece)
+        return offset - start
+
+    def size(self, name):
+        data = self.read(name, 0)
+        return None if data is None else len(data)
+
+    def list(self, folder):
+        self._reach()
+        prefix = folder + "/"
+        return list(
+            {n[len(prefix) :].split("/")[0] for n in self.disk.files if n.startswith(prefix)}
+        )
+
+    def delete(self, name):
+        self._reach()
+        self.disk.watcher.on_delete(name)
+        files, prefix = self.disk.files, name + "/"
+        for doomed in [name] if name in files else [n for n in files if n.startswith(prefix)]:
+            del files[doomed]

@@ -1,0 +1,128 @@
+"""Checks the promises from outside, on what reaches the disk and the user. It has its own books."""
+
+import msgspec
+
+from samebits.cluster import messages as m
+from samebits.errors import Damaged, Refused
+from samebits.store import Generation, Record, Retired, Saved, Steps, read_manifest
+from samebits.store.shards import read_shard
+from tests.cluster.simulation.ranks import BLOCKS, reference
+
+
+class Broken(Exception):
+    """A promise was broken."""
+
+
+def require(holds, problem):
+    if not holds:
+        raise Broken(problem)
+
+
+class Promises:
+    def __init__(self, world):
+        self.world = world
+        self.entries = []
+        self.generations = []
+        self.logged = {}  # (generation, step): time
+        self.kept = []
+        self.saved = set()  # (generation, step)
+        self.damaged = set()  # by a fault, on purpose
+
+    @property
+    def step(self):
+        return max((step for _, step in self.logged), default=0)
+
+    @property
+    def redone(self):
+        return len(self.logged) - self.step
+
+    def on_create(self, name):
+        if not name.startswith("log/"):
+            return
+        record = msgspec.json.decode(self.world.disk.files[name], type=Record)
+        require(record.index == len(self.entries), "the log has a gap")
+        self.entries.append(entry := record.entry)
+        match entry:
+            case Generation():
+                self._on_generation(entry)
+            case Steps():
+                self._on_steps(entry)
+            case Saved(checkpoint):
+                self._on_saved(checkpoint)
+            case Retired(checkpoints):
+                require(not entry.damage or self.damaged >= set(checkpoints), "false damage")
+                self.kept = [c for c in self.kept if c not in checkpoints]
+                require(self.kept, "no checkpoint remains")
+
+    def _on_generation(self, entry):
+        self.generations.append(entry)
+        passed = (
+            self.kept[self.kept.index(entry.checkpoint) + 1 :] if entry.checkpoint else self.kept
+        )
+        require(entry.checkpoint or not self.kept, "training began again from step 0")
+        require(self.damaged >= set(passed), "it didn't resume from the last whole checkpoint")
+        require(len(entry.hosts) >= self.world.settings.cluster.min_hosts, "too few hosts")
+
+    def _on_steps(self, entry):
+        require(entry.generation == len(self.generations), "a replaced leader committed steps")
+        ranks = list(self.world.generations[entry.generation].values())
+        for record in entry.records:
+            applied = sum(host.step >= record.step for host in ranks)
+            require(applied == ranks[0].workers, "a step was committed before all had applied it")
+            wrong = record.digest != reference(record.step)[1]
+            require(not wrong, f"step {record.step} differs from the reference")
+            self.logged[entry.generation, record.step] = self.world.now
+
+    def _on_saved(self, checkpoint):
+        where = checkpoint.generation, checkpoint.step
+        require(checkpoint.generation == len(self.generations), "a replaced leader saved")
+        require(where in self.logged, "a checkpoint is of a step that is not committed")
+        found = self._load(checkpoint), checkpoint.digest
+        require(found == reference(checkpoint.step), "a saved checkpoint is not whole and right")
+        self.kept.append(checkpoint)
+        self.saved.add(where)
+
+    def _load(self, checkpoint):
+        buffers = {id: [bytearray(8)] for id in range(BLOCKS)}
+        try:
+            for shard in read_manifest(self.world.store, checkpoint).shards:
+                read_shard(self.world.store, shard, buffers)
+        except Damaged:
+            return None
+        return {id: int.from_bytes(data, "little") for id, (data,) in buffers.items()}
+
+    def on_delete(self, name):
+        require(not name.startswith("log"), "the log was cut")
+        require(all(c.folder != name for c in self.kept), "a kept checkpoint was deleted")
+
+    def on_start(self, host, plan):
+        require(host.spec == self.world.spec, "a host with another spec started ranks")
+        require(plan.generation <= len(self.generations), "ranks ran before they were in the log")
+        entry = self.generations[plan.generation - 1]
+        same = [host.name for host in entry.hosts] == [host.name for host in plan.hosts]
+        require(same and entry.checkpoint == plan.checkpoint, "ranks ran an unlogged plan")
+
+    def on_show(self, news):
+        if isinstance(news, m.Committed):
+            for record in news.records:
+                require((news.generation, record.step) in self.logged, "an unlogged step was shown")
+                require(record.digest == reference(record.step)[1], "a wrong step was shown")
+            saved = news.saved is None or (news.generation, news.saved) in self.saved
+            require(saved, "a checkpoint was reported before it was committed")
+
+    def on_exit(self, host, result):
+        if isinstance(result, m.Outcome):
+            require(host.spec == self.world.spec or host.told_to_leave, "a mismatch was let pass")
+            if result.reason == "stopped":
+                require(host.told_to_leave, "a host stopped unasked")
+            else:
+                done = any(step == result.saved >= host.last_step for _, step in self.saved)
+                require(done, "a host said that it was done before it was")
+            return
+        kind = type(result.error())
+        excused = (
+            kind in self.world.excuses
+            or (kind is Refused and host.spec != self.world.spec)
+            or (kind is Damaged and self.kept and self.damaged >= set(self.kept))
+        )
+        require(excused, f"a host failed for no reason: {result.text}")

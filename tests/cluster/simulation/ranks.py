@@ -1,0 +1,154 @@
+"""A stand-in for one host's ranks, with a toy model in which any mixed state spoils every block."""
+
+from functools import cache
+
+from blake3 import blake3
+
+from samebits.cluster import messages as m
+from samebits.errors import Damaged, Unavailable
+from samebits.state.record import StepRecord
+from samebits.store import read_manifest, write_shards
+from samebits.store.shards import read_shard
+
+BLOCKS = 8
+SAVE, STOP = 1, 2
+
+
+def update(value, total, step):
+    return hash((value, total, step)) % 2**64
+
+
+def lanes(blocks):
+    """Each block has lanes of its own, so the parts add up to all the values in order."""
+    return b"".join([blocks.get(id, 0).to_bytes(8, "little") for id in range(BLOCKS)])
+
+
+@cache
+def reference(step):
+    """The blocks after `step` in one process, and their digest."""
+    blocks = {id: id + 1 for id in range(BLOCKS)}
+    for done in range(1, step + 1):
+        total = sum(blocks.values())
+        blocks = {id: update(value, total, done) for id, value in blocks.items()}
+    return blocks, blake3(lanes(blocks)).hexdigest()
+
+
+class Ranks:
+    """Follows the real rank loop. Hosts finish a step at different times, so some never do."""
+
+    def __init__(self, host, plan, index, orders):
+        self.host, self.world, self.plan, self.orders = host, host.world, plan, orders
+        self.index = index
+        self.workers = sum(plan.ranks)
+        self.peers = self.world.generations.setdefault(plan.generation, {})
+        self.peers[index] = self
+        self.alive = True
+        self.frozen_until = 0.0
+        self.step = self.snapped = plan.step
+        self.blocks = {}
+        self.votes = {}
+        self.waiting = None  # what to do when the orders change or the write ends
+        self.writing = False
+        self.later(0.1, self.load)
+
+    def later(self, most, then, *args):
+        self.world.after(self.world.rng.uniform(most / 2, most), self._run, then, args)
+
+    def _run(self, then, args):
+        wakes = max(self.frozen_until, self.host.frozen_until)
+        if self.alive and wakes > self.world.now:
+            self.world.at(wakes, self._run, then, args)
+        elif self.alive:
+            then(*args)
+
+    def trouble(self, kind, text, exit_code=1, peer=-1):
+        failure = m.Failure(text, exit_code)
+        self.host.deliver(m.Trouble(self.plan.generation, kind, failure, self.step, peer))
+
+    def die(self):
+        """Peers that can still be reached see their connections close."""
+        if self.alive:
+            self.alive = False
+            for peer in self.peers.values():
+                if peer.alive and self.world.reaches(self.host, peer.host):
+                    peer.later(0.01, peer.trouble, "link", "a rank lost a link", 75, self.index)
+
+    def obey(self, orders):
+        self.orders = orders
+        self._resume()
+
+    def _resume(self):
+        if waiting := self.waiting:
+            self.waiting = None
+            self._run(waiting[0], waiting[1:])
+
+    def load(self):
+        mine = range(self.index, BLOCKS, self.workers)
+        buffers = {id: [bytearray((id + 1).to_bytes(8, "little"))] for id in mine}
+        try:
+            if self.plan.checkpoint:
+                for shard in read_manifest(self.host.store, self.plan.checkpoint).shards:
+                    if any(block.id in buffers for block in shard.blocks):
+                        read_shard(self.host.store, shard, buffers)
+        except Damaged as error:
+            return self.trouble("damaged", str(error), error.exit_code)
+        except Unavailable as error:
+            return self.later(1.0, self.trouble, "error", str(error), error.exit_code)
+        self.blocks = {id: int.from_bytes(data, "little") for id, (data,) in buffers.items()}
+        self.host.deliver(m.Ready(self.plan.generation))
+        return self.vote()
+
+    def vote(self):
+        step, orders = self.step + 1, self.orders
+        if step > orders.limit:
+            self.waiting = (self.vote,)
+        elif not self.world.sabotage(self, step):
+            flags = SAVE * (orders.save > self.snapped) | STOP * orders.stop
+            self.votes[step] = (sum(self.blocks.values()), flags)
+            if sum(step in peer.votes for peer in self.peers.values()) == self.workers:
+                for peer in self.peers.values():
+                    peer.later(self.world.step_seconds, peer.apply, self.world.now)
+
+    def apply(self, since):
+        world = self.world
+        for peer in self.peers.values() if world.cuts else ():
+            if not (world.reaches(self.host, peer.host) and world.reaches(peer.host, self.host)):
+                if world.now > since + world.timeout + 1:
+                    return self.trouble("link", "a link timed out", 75, peer.index)
+                return self.later(0.5, self.apply, since)
+        self.step += 1
+        total = flags = 0
+        for peer in self.peers.values():
+            total += peer.votes[self.step][0]
+            flags |= peer.votes[self.step][1]
+        self.blocks = {id: update(value, total, self.step) for id, value in self.blocks.items()}
+        record = StepRecord(self.step, 1.0, 1.0, 1, 0.1, "")
+        self.host.deliver(m.Stepped(self.plan.generation, record, lanes(self.blocks)))
+        last = self.step == self.plan.until or bool(flags & STOP)
+        if last or flags & SAVE or self.plan.saves_at(self.step):
+            return self.snapshot(last)
+        return self.vote()
+
+    def snapshot(self, last):
+        if self.writing:
+            self.waiting = (self.snapshot, last)
+            return
+        self.writing, self.snapped = True, self.step
+        self.later(
+            self.world.write_seconds, self.write, self.step, self.blocks, last, self.world.now
+        )
+        if not last:
+            self.vote()
+
+    def write(self, step, blocks, last, since):
+        generation, seconds = self.plan.generation, self.world.now - since
+        data = [(id, [value.to_bytes(8, "little")]) for id, value in blocks.items()]
+        try:
+            shards = write_shards(self.host.store, step, generation, self.index, data)
+        except Unavailable as error:
+            if seconds > self.world.timeout:
+                return self.trouble("error", str(error), error.exit_code)
+            return self.later(0.5, self.write, step, blocks, last, since)
+        self.writing = False
+        self.host.deliver(m.Written(generation, step, shards, last, 0.001, seconds))
+        return self._resume()

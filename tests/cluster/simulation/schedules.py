@@ -1,0 +1,171 @@
+"""Random schedules of faults. To see one: python -m tests.cluster.simulation.schedules SEED"""
+
+import sys
+
+from samebits.cluster import messages as m
+from samebits.config import Checkpoints, Cluster
+from samebits.errors import Damaged
+from tests.cluster.simulation.promises import require
+from tests.cluster.simulation.world import Host, World
+
+TIMEOUT = 3.0
+FAULTY_SECONDS = 8.0
+
+
+def spell(world):
+    """How long a fault lasts: about half are shorter than the time-out."""
+    return world.rng.choice([0.3, 1, 2.5, 3.7, 5, 11]) * world.rng.uniform(0.8, 1.1)
+
+
+def kill(world, host):
+    host.kill()
+    if world.rng.random() < 0.5:
+        world.after(spell(world), restart, world, host.address)
+
+
+def restart(world, address):
+    if address not in world.listening:
+        Host(world, address=address)
+
+
+def destroy(world, host):
+    host.destroy()
+
+
+def kill_all(world, host):
+    for each in list(world.listening.values()):
+        each.kill()
+    world.after(world.rng.random(), world.launch, world.rng.randint(1, 3))
+
+
+def kill_rank(world, host):
+    if ranks := host.ranks:
+        world.after(0.02 * world.rng.random(), ranks.trouble, "killed", "a rank was killed")
+        ranks.die()
+
+
+def pause(world, host):
+    host.pause(spell(world), ranks_too=world.rng.random() < 0.5)
+
+
+def pause_rank(world, host):
+    if ranks := host.ranks:
+        ranks.frozen_until = world.now + (seconds := spell(world))
+        if seconds > TIMEOUT:
+            world.after(TIMEOUT, ranks.trouble, "paused", "a rank was paused")
+
+
+def hang_rank(world, host):
+    if host.ranks:
+        host.ranks.frozen_until = 1e9
+
+
+def partition(world, host):
+    side = [host, *(h for h in world.hosts if world.rng.random() < 0.3)]
+    rest = [h for h in world.hosts if h not in side]
+    if world.rng.random() < 0.5:
+        side, rest = rest, side
+    how = world.rng.choice(["drop", "drop", "reject"])
+    world.cut(side, rest, spell(world), world.rng.random() < 0.6, how)
+
+
+def cut_pair(world, host):
+    other = world.rng.choice(world.hosts)
+    world.cut([host], [other], 2 * spell(world), world.rng.random() < 0.6)
+
+
+def reset_links(world, host):
+    """A connection breaks and is made again, and what was on its way is lost."""
+    world.during(
+        world.rng.random(), world.cuts, [(host.address, h.address, "lose") for h in world.hosts]
+    )
+
+
+def delay(world, host):
+    name = world.rng.choice(["latency", "store_latency", "write_seconds"])
+    setattr(world, name, spell(world) / 4)
+    world.after(spell(world), setattr, world, name, 0.02)
+
+
+def fail_store(world, host):
+    kind = world.rng.choice(["down", "full", "nearly full", "forgetful", "forgetful"])
+    world.fail_store(kind, spell(world), world.rng.choice([host, None]))
+
+
+def damage(world, host):
+    if kept := world.promises.kept:
+        world.damage(kept[-1] if world.rng.random() < 0.8 else world.rng.choice(kept))
+        kill_rank(world, host)
+
+
+def terminate(world, host):
+    for each in [host] if world.rng.random() < 0.8 else list(world.listening.values()):
+        each.terminate()
+
+
+def join(world, host):
+    world.launch(world.rng.randint(1, 2), until=world.rng.choice([None, None, world.steps // 2]))
+
+
+def join_with_another_spec(world, host):
+    if world.promises.entries:
+        Host(world, spec=b"1")
+
+
+FAULTS = (
+    *(kill, destroy, kill_all, kill_rank, pause, pause, pause_rank, hang_rank),
+    *(partition, partition, cut_pair, reset_links, delay, fail_store, fail_store, damage),
+    *(terminate, join, join_with_another_spec),
+)
+
+
+def strike(world, fault):
+    if hosts := list(world.listening.values()):
+        at_leader = world.promises.generations and world.leader.alive and world.rng.random() < 0.4
+        fault(world, world.leader if at_leader else world.rng.choice(hosts))
+
+
+def make_world(seed):
+    choose = World(seed).rng.choice
+    checkpoint = Checkpoints(choose([None, None, 1, 4]), keep=2, keep_every=choose([0, 10]))
+    return World(seed, 20, checkpoint, Cluster(TIMEOUT, 4 * TIMEOUT, choose([1, 1, 2])))
+
+
+def run(world):
+    """Raises `Broken` if a promise breaks, or if training doesn't go on once the faults stop."""
+    rng, needed = world.rng, world.settings.cluster.min_hosts
+    world.launch(rng.randint(needed, 4))
+    time = 0.0
+    for _ in range(rng.randint(1, 7)):
+        # Bursts land in the recovery from the fault before.
+        time += rng.choice([0.02, 0.2, 1.0, TIMEOUT + 1]) * 2 * rng.random()
+        world.at(time % FAULTY_SECONDS, strike, world, rng.choice(FAULTS))
+    world.run(FAULTY_SECONDS)
+
+    def over():
+        return not world.listening
+
+    for _ in range(40):
+        staying = [
+            host
+            for host in world.listening.values()
+            if host.spec == world.spec and host.last_step == world.steps and not host.told_to_leave
+        ]
+        results = [host.result for host in world.hosts]
+        if any(isinstance(r, m.Failure) and r.exit_code == Damaged.exit_code for r in results):
+            return  # Promises has checked that no whole checkpoint was left.
+        finished = any(isinstance(r, m.Outcome) and r.reason == "finished" for r in results)
+        if finished and over():
+            return
+        if not finished:
+            world.launch(needed - len(staying))  # as a scheduler would
+        world.run(TIMEOUT, over)
+    require(False, "training did not go on to its end")
+
+
+if __name__ == "__main__":
+    world = make_world(int(sys.argv[1]))
+    try:
+        run(world)
+    finally:
+        print(*world.promises.entries, *((h.name, h.result) for h in world.hosts), sep="\n")

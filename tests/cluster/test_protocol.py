@@ -1,0 +1,542 @@
+"""What the protocol does about each fault, and how soon. The clock is a simulated one."""
+
+import pytest
+
+from samebits.cluster import messages as m
+from samebits.cluster.books import RUN_AHEAD
+from samebits.cluster.clerk import LEASES
+from samebits.config import Checkpoints, Cluster
+from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
+from samebits.store import Ended, Retired, Rewound, RunLog, Saved
+from tests.cluster.simulation import schedules
+from tests.cluster.simulation.world import Host, World, place
+
+TIMEOUT = Cluster().timeout
+ENDLESS = 10**6
+
+
+def training(hosts=8, seed=0, steps=ENDLESS, **options):
+    world = World(seed, steps, **options)
+    world.launch(hosts)
+    world.run(5 + world.rng.random())
+    assert len(world.promises.generations) == 1 and world.promises.step > 5
+    return world
+
+
+def pick(world, role):
+    return world.leader if role == "leader" else members(world)[0]
+
+
+def members(world):
+    return [host for host in world.listening.values() if host is not world.leader]
+
+
+def recovery_time(world):
+    """Until a later generation commits a step."""
+    began, last = world.now, len(world.promises.generations)
+    assert world.run(20 * TIMEOUT, lambda: any(g > last for g, _ in world.promises.logged))
+    return world.now - began
+
+
+def last_hosts(world):
+    return {host.name for host in world.promises.generations[-1].hosts}
+
+
+def names(hosts):
+    return {host.name for host in hosts}
+
+
+def goes_on_undisturbed(world, seconds):
+    generations, step = len(world.promises.generations), world.promises.step
+    world.run(seconds)
+    return len(world.promises.generations) == generations and world.promises.step > step + seconds
+
+
+def errors(hosts):
+    return {(type(error := host.result.error()), str(error)) for host in hosts}
+
+
+def sabotage_at(world, step, kind, error=None):
+    def sabotage(ranks, next_step):
+        if hit := next_step == step and ranks.index == 1:
+            ranks.trouble(kind, str(error or "rank 1 got SIGSEGV"), getattr(error, "exit_code", 1))
+        return hit
+
+    world.sabotage = sabotage
+
+
+seeds = pytest.mark.parametrize("seed", range(5))
+roles = pytest.mark.parametrize("role", ["leader", "member"])
+
+
+# Starting and ending.
+
+
+@pytest.mark.parametrize("hosts", [1, 8, 64, 256])
+def test_a_fresh_start_waits_only_for_its_hosts(hosts):
+    world = World()
+    world.launch(hosts)
+    assert world.run(0.2, lambda: world.promises.generations)
+    assert len(last_hosts(world)) == hosts
+    assert goes_on_undisturbed(world, 3)
+
+
+def test_until_stops_with_a_checkpoint_and_the_same_command_goes_on_at_once():
+    world = World()
+    first = world.launch(3, until=7)
+    world.finish(5)
+    assert {host.result for host in first} == {m.Outcome(7, 7, "until")}
+    second = world.launch(2)
+    assert recovery_time(world) < 1
+    world.finish()
+    assert {host.result for host in second} == {m.Outcome(24, 24, "finished")}
+    assert world.promises.redone == 0
+    assert [g.cause for g in world.promises.generations] == ["started", "resumed"]
+    assert world.promises.entries[-1] == Ended(2, "finished")
+
+
+def test_a_host_with_an_earlier_until_leaves_and_the_rest_go_on():
+    world = World(cluster=Cluster(min_hosts=1))
+    early, late = Host(world, expected=2, until=5), Host(world, expected=2)
+    world.finish()
+    assert (early.result.reason, early.result.saved, late.result.reason) == ("until", 5, "finished")
+    assert world.promises.redone == 0
+
+
+def test_a_finished_run_says_so_to_a_late_host_and_stays_as_it_is():
+    world = training(2, steps=24)
+    world.finish()
+    before = dict(world.disk.files)
+    (late,) = world.launch()
+    world.finish(1)
+    assert late.result == m.Outcome(24, 24, "finished") and world.disk.files == before
+
+
+@seeds
+@pytest.mark.parametrize("reachable", [True, False])
+def test_the_same_job_started_twice_leaves_one_history(seed, reachable):
+    world = World(seed)
+    first, second = world.launch(2), world.launch(2)
+    if not reachable:  # as on two machines, each listening on its loopback
+        world.cut(first, second, ENDLESS, how="reject")
+    world.finish()
+    assert {host.result for host in world.hosts} == {m.Outcome(24, 24, "finished")}
+    assert [record.step for record in RunLog(world.store).steps()] == list(range(1, 25))
+
+
+@seeds
+@pytest.mark.parametrize("same_addresses", [True, False])
+def test_resuming_after_everything_was_killed_waits_for_nothing(seed, same_addresses):
+    world = training(seed=seed)
+    for host in world.hosts:
+        host.kill()
+    for old in world.hosts[:2]:
+        Host(world, expected=2, address=old.address if same_addresses else None)
+    assert recovery_time(world) < 1
+
+
+def test_training_waits_for_min_hosts():
+    world = World(cluster=Cluster(min_hosts=3))
+    first, _ = Host(world), Host(world)
+    world.run(10 * TIMEOUT)
+    assert not world.promises.entries
+    assert (
+        m.Notice("Waiting for more hosts: 2 of the 3 that the job needs are here.") in first.shown
+    )
+    Host(world)
+    assert recovery_time(world) < 2
+    first.kill()
+    world.run(10 * TIMEOUT)
+    assert len(world.promises.generations) == 1
+    Host(world)
+    world.finish()
+
+
+def test_a_job_that_no_longer_fits_waits_for_hosts_and_one_that_never_did_is_refused():
+    def needs_three(hosts, resizing):
+        if len(hosts) < 3:
+            raise Refused("The job needs 3 GB.")
+        return place(hosts, resizing)
+
+    world = World(steps=ENDLESS, place=needs_three)
+    world.excuses.add(Refused)
+    few = world.launch(2)
+    world.finish(1)
+    assert errors(few) == {(Refused, "The job needs 3 GB.")} and not world.promises.entries
+    world.excuses.clear()
+    enough = world.launch(3)
+    world.run(5)
+    enough[0].kill()
+    world.run(5 * TIMEOUT)
+    Host(world)
+    assert recovery_time(world) < 2
+
+
+# Crashes, pauses and cuts.
+
+
+@seeds
+@roles
+@pytest.mark.parametrize("fault", [schedules.kill_rank, lambda world, host: host.kill()])
+def test_steps_run_within_two_seconds_of_a_kill(seed, role, fault):
+    world = training(seed=seed)
+    victim = pick(world, role)
+    fault(world, victim)
+    assert recovery_time(world) < 1
+    assert last_hosts(world) == names(world.listening.values())
+    cause = world.promises.generations[1].cause
+    assert victim.name in cause and ("killed" if victim.alive else "died") in cause
+    assert goes_on_undisturbed(world, 2 * TIMEOUT)
+
+
+@seeds
+@roles
+def test_steps_run_within_the_time_out_and_three_seconds_of_silence(seed, role):
+    world = training(seed=seed)
+    victim = pick(world, role)
+    victim.destroy()
+    assert TIMEOUT < recovery_time(world) < TIMEOUT + 3
+    assert len(last_hosts(world)) == 7
+    assert f"{victim.name} " in world.promises.generations[1].cause
+
+
+@seeds
+@roles
+@pytest.mark.parametrize("ranks_too", [True, False])
+def test_a_pause_shorter_than_the_time_out_is_waited_for(seed, role, ranks_too):
+    world = training(seed=seed)
+    pick(world, role).pause(TIMEOUT - 0.01, ranks_too)
+    assert goes_on_undisturbed(world, 3 * TIMEOUT)
+
+
+@seeds
+def test_agents_that_were_all_paused_blame_nobody(seed):
+    world = training(seed=seed)
+    for host in world.hosts:
+        host.pause(10 * TIMEOUT + 3 * world.rng.random())
+    world.run(10 * TIMEOUT)
+    assert goes_on_undisturbed(world, 2 * TIMEOUT)
+
+
+@seeds
+def test_a_replaced_leader_wakes_commits_nothing_and_joins(seed):
+    world = training(seed=seed)
+    old = world.leader
+    old.pause(2 * TIMEOUT, ranks_too=False)
+    world.run(3 * TIMEOUT)
+    causes = [g.cause for g in world.promises.generations[1:]]
+    assert causes == [f"the leader {old.name} fell silent", f"host {old.name} joined"]
+    assert world.leader is not old and len(last_hosts(world)) == 8
+
+
+@seeds
+@pytest.mark.parametrize("direction", ["both", "out", "in"])
+@pytest.mark.parametrize("with_leader", [True, False])
+def test_the_larger_side_of_a_cut_goes_on_and_the_rest_rejoin(seed, direction, with_leader):
+    world = training(seed=seed)
+    few = [world.leader if with_leader else members(world)[2], *members(world)[:2]]
+    many = [host for host in world.hosts if host not in few]
+    ends = (many, few) if direction == "in" else (few, many)
+    world.cut(*ends, 12 * TIMEOUT, both_ways=direction == "both")
+    seconds = recovery_time(world)
+    assert last_hosts(world) == names(many)
+    assert seconds < TIMEOUT + 3
+    assert goes_on_undisturbed(world, 9 * TIMEOUT)
+    world.run(4 * TIMEOUT)
+    assert len(last_hosts(world)) == 8
+
+
+@seeds
+@roles
+def test_a_firewall_that_refuses_connections_starts_no_endless_duel(seed, role):
+    world = training(seed=seed)
+    alone = pick(world, role)
+    world.cut([alone], world.hosts, ENDLESS, how="reject")
+    world.run(2 * TIMEOUT)
+    assert last_hosts(world) == names(world.hosts) - {alone.name}
+    assert goes_on_undisturbed(world, 10 * TIMEOUT)
+
+
+@seeds
+def test_a_minority_goes_on_when_the_rest_never_come_back(seed):
+    world = training(seed=seed)
+    for host in members(world)[1:]:
+        host.destroy()
+    assert recovery_time(world) < 3 * TIMEOUT
+    assert len(last_hosts(world)) == 2
+
+
+def test_of_two_hosts_that_cannot_reach_each_other_one_is_left_out_ever_longer():
+    world = training()
+    pair = members(world)[:2]
+    world.cut(pair[:1], pair[1:], 40 * TIMEOUT)
+    world.run(3 * TIMEOUT)
+    assert len(last_hosts(world)) == 7 and len(last_hosts(world) & names(pair)) == 1
+    world.run(37 * TIMEOUT)
+    causes = [g.cause for g in world.promises.generations if "left out" in g.cause]
+    assert [cause.split()[-2] for cause in causes] == ["60", "120", "240", "480"]
+    world.run(40 * TIMEOUT)
+    assert len(last_hosts(world)) == 8
+
+
+def test_the_watchdog_halts_ranks_that_are_alive_but_stuck():
+    world = training(cluster=Cluster(watchdog=40))
+    schedules.hang_rank(world, pick(world, "member"))
+    assert 39 < recovery_time(world) < 42
+    assert "cluster.watchdog" in world.promises.generations[1].cause
+
+
+@pytest.mark.parametrize("hosts", [64, 256])
+def test_many_hosts_elect_with_a_few_store_calls_each_and_one_generation(hosts):
+    world = training(hosts, checkpoint=Checkpoints(seconds=100))
+    calls = world.disk.calls
+    world.leader.kill()
+    assert recovery_time(world) < 1
+    assert world.disk.calls - calls < 8 * hosts
+    assert len(world.promises.generations) == 2 and len(last_hosts(world)) == hosts - 1
+    calls = world.disk.calls
+    assert goes_on_undisturbed(world, 4)
+    assert world.disk.calls - calls < 30
+
+
+def test_one_kill_a_minute_keeps_95_percent_of_the_rate():
+    calm, rough = training(4), training(4)
+    for minute in range(10):
+        victim = rough.leader if minute % 2 else pick(rough, "member")
+        victim.kill()
+        rough.run(seconds := 60 * rough.rng.random())
+        Host(rough)
+        rough.run(60 - seconds)
+    calm.run(600)
+    assert rough.promises.step > 0.95 * calm.promises.step
+
+
+# Leaving and joining.
+
+
+@seeds
+@pytest.mark.parametrize("who", ["leader", "member", "all"])
+def test_sigterm_loses_no_step(seed, who):
+    world = training(seed=seed, checkpoint=Checkpoints(seconds=100))
+    leavers = list(world.hosts) if who == "all" else [pick(world, who)]
+    for host in leavers:
+        host.terminate()
+    world.run(2)
+    (outcome,) = {host.result for host in leavers}
+    assert outcome.reason == "stopped" and outcome.saved == outcome.step > 5
+    if who == "all":
+        assert world.promises.entries[-1] == Ended(1, "stopped")
+        world.launch(2)
+    world.run(2)
+    assert world.promises.step > outcome.step and world.promises.redone == 0
+    cause = "resumed" if who == "all" else f"host {leavers[0].name} left"
+    assert [g.cause for g in world.promises.generations] == ["started", cause]
+
+
+def test_hosts_that_arrive_close_together_join_together_and_lose_no_step():
+    world = training(2, checkpoint=Checkpoints(seconds=100))
+    for _ in range(6):
+        Host(world)
+        world.run(0.5)
+    world.run(3)
+    assert len(world.promises.generations) == 2 and len(last_hosts(world)) == 8
+    assert world.promises.redone == 0
+
+
+# Checkpoints.
+
+
+@pytest.mark.parametrize(("write_seconds", "least", "most"), [(0.05, 1, 2), (24, 120, 270)])
+def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, most):
+    world = World(steps=ENDLESS)
+    world.write_seconds = write_seconds
+    world.launch(2)
+    world.run(8 * most)
+    saves = sum(isinstance(entry, Saved) for entry in world.promises.entries)
+    assert least < 8 * most / saves < most
+
+
+def test_every_saves_exactly_those_steps_and_slow_saves_never_pile_up():
+    world = World(checkpoint=Checkpoints(every=2))
+    world.step_seconds, world.store_latency = 0.01, 0.5
+    world.launch(2)
+    most = 0
+    while world.listening:
+        world.run(0.05)
+        folders = {name.split("/")[1] for name in world.disk.files if name.startswith("checkp")}
+        steps = [int(folder.split("-")[1]) for folder in folders]
+        saved = world.promises.kept[-1].step if world.promises.kept else 0
+        most = max(most, sum(step > saved for step in steps))
+    assert most == 2
+    assert sorted(step for _, step in world.promises.saved) == list(range(2, 25, 2))
+    assert sorted(steps) == [20, 22, 24]
+
+
+def test_ranks_run_only_so_far_ahead_of_the_log():
+    world = training(2)
+    world.step_seconds = 0.001
+    world.fail_store("down", 5)
+    world.run(4.9)
+    assert RUN_AHEAD // 2 < world.leader.ranks.step - world.promises.step <= RUN_AHEAD
+
+
+def test_leases_do_not_accumulate():
+    world = training(2)
+    world.run(20 * TIMEOUT)
+    assert len(world.store.list(LEASES)) == 2
+
+
+def test_a_damaged_checkpoint_is_named_passed_over_and_retired():
+    world = training()
+    *_, older, last = world.promises.kept
+    world.damage(last)
+    schedules.kill_rank(world, world.leader)
+    assert recovery_time(world) < 1
+    generation = world.promises.generations[-1]
+    assert generation.checkpoint == older and last.folder in generation.cause
+    assert any(isinstance(e, Retired) and e.damage for e in world.promises.entries)
+
+
+def test_with_no_whole_checkpoint_left_the_run_stops_every_time_and_deletes_nothing():
+    world = training()
+    for host in world.hosts:
+        host.kill()
+    kept = list(world.promises.kept)
+    for checkpoint in kept:
+        world.damage(checkpoint)
+    for _ in range(2):
+        hosts = world.launch(3)
+        world.finish(3)
+        ((kind, text),) = errors(hosts)
+        assert kind is Damaged and all(checkpoint.folder in text for checkpoint in kept)
+    assert world.promises.kept == kept
+
+
+def test_redone_steps_are_delivered_again_on_every_host():
+    world = training(2, checkpoint=Checkpoints(every=10), steps=24)
+    step = world.promises.step
+    schedules.kill_rank(world, world.leader)
+    world.finish()
+    for host in world.hosts:
+        steps = [r.step for n in host.shown if isinstance(n, m.Committed) for r in n.records]
+        turn = len(steps) - 14
+        assert turn >= step > 10 and steps == [*range(1, turn + 1), *range(11, 25)]
+
+
+def test_a_redone_step_that_differs_ends_the_job_and_is_not_committed():
+    def flip_a_bit(ranks, step):
+        ranks.blocks[ranks.index] ^= step == 12
+        return False
+
+    world = training(checkpoint=Checkpoints(every=10))
+    world.sabotage = flip_a_bit
+    world.excuses.add(Diverged)
+    assert world.promises.step >= 12
+    schedules.kill_rank(world, world.leader)
+    world.finish(3)
+    ((kind, text),) = errors(world.hosts)
+    assert kind is Diverged and text.startswith("Step 12 was redone")
+
+
+def test_a_rewind_fences_the_running_generation():
+    world = training(checkpoint=Checkpoints(every=5))
+    assert RunLog(world.store).append(Rewound(7))
+    world.promises.kept.pop()
+    assert recovery_time(world) < 2
+    assert world.promises.generations[-1].checkpoint.step == 5
+
+
+# Failures that end the job.
+
+
+@seeds
+@pytest.mark.parametrize("error", [SamebitsError("Traceback: ..."), NonFinite("Step 20 is NaN.")])
+def test_an_error_that_would_repeat_ends_every_host_after_the_steps_before_it(seed, error):
+    world = training(seed=seed)
+    world.excuses.add(type(error))
+    sabotage_at(world, 20, "error", error)
+    world.finish(4)
+    assert errors(world.hosts) == {(type(error), str(error))}
+    assert world.promises.step == 19
+    assert world.promises.entries[-1] == Ended(1, "failed", str(error), error.exit_code)
+    world.sabotage = lambda ranks, step: False
+    world.launch(2)
+    assert recovery_time(world) < 1
+
+
+@pytest.mark.parametrize(("kind", "generations"), [("crashed", 3), ("killed", 20)])
+def test_generations_that_fail_at_the_same_point_end_the_job(kind, generations):
+    world = training()
+    world.excuses.add(SamebitsError)
+    sabotage_at(world, 20, kind)
+    world.finish()
+    ((_, text),) = errors(world.hosts)
+    assert "SIGSEGV" in text and "step 19" in text
+    assert generations <= len(world.promises.generations) <= generations + 1
+
+
+def test_a_soak_of_random_kills_never_ends_the_job():
+    world = training(4)
+    for _ in range(300):
+        schedules.kill_rank(world, world.rng.choice(world.hosts))
+        world.run(world.rng.expovariate(1))
+    assert len(world.listening) == 4 and len(world.promises.generations) > 200
+
+
+@seeds
+def test_a_mismatch_among_starting_hosts_is_refused_on_all(seed):
+    world = World(seed, cluster=Cluster(min_hosts=5))
+    world.excuses.add(Refused)
+    for index in range(5):
+        world.at(world.rng.random() * 5, Host, world, 1, b"7" if index == 3 else world.spec)
+    world.run(5.5)
+    (odd,) = [host for host in world.hosts if host.spec != world.spec]
+    ((kind, text),) = errors(world.hosts)
+    assert kind is Refused and f"and host {odd.name}: train.seed: 0 against 7" in text
+    assert not world.promises.entries
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_a_joiner_or_a_resume_with_another_spec_is_refused_alone_and_writes_nothing(running):
+    world = training(2)
+    for host in world.hosts:
+        host.pause(1) if running else host.kill()
+    world.run(0.1)
+    before = dict(world.disk.files)
+    odd = Host(world, spec=b"7")
+    world.run(0.5)
+    ((kind, text),) = errors([odd])
+    assert kind is Refused and "train.seed: 0 against 7" in text
+    assert world.disk.files == before
+    assert not running or goes_on_undisturbed(world, 10)
+
+
+@pytest.mark.parametrize("kind", ["down", "full", "nearly full"])
+def test_a_store_that_stays_unusable_halts_every_host_and_loses_nothing_saved(kind):
+    world = training()
+    world.fail_store(kind, 8 * TIMEOUT)
+    world.finish(7 * TIMEOUT)
+    assert {error for error, _ in errors(world.hosts)} == {Unavailable}
+    saved = world.promises.kept[-1]
+    world.run(8 * TIMEOUT)
+    world.launch(2)
+    assert recovery_time(world) < 1
+    assert world.promises.generations[-1].checkpoint == saved
+
+
+@pytest.mark.parametrize("kind", ["down", "full", "forgetful"])
+def test_a_short_store_outage_is_waited_for(kind):
+    world = training()
+    world.fail_store(kind, TIMEOUT - 2)
+    assert goes_on_undisturbed(world, 3 * TIMEOUT)
+
+
+@seeds
+@roles
+def test_one_host_that_loses_the_store_does_not_end_the_job(seed, role):
+    world = training(seed=seed)
+    cut_off = pick(world, role)
+    world.fail_store("down", ENDLESS, cut_off)
+    world.run(30 * TIMEOUT)
+    assert names(world.listening.values()) >= names(world.hosts) - {cut_off.name}
+    assert world.promises.kept[-1].step > 20 * TIMEOUT / world.step_seconds
