@@ -6,7 +6,8 @@ from os import PathLike
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.status import Run
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
+from contextlib import contextmanager
 from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats, slots
 from samebits.store import (
@@ -35,7 +36,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
         state = run_log.state
         if not state.first_step <= step <= state.step:
             raise Refused(
-                f"Can't rewind to step {step}: the run has steps {state.first_step} to {state.step}."
+                f"Can't rewind to {step}: the run has steps {state.first_step} to {state.step}."
             )
         if state.origin and all(checkpoint.step > step for checkpoint in state.checkpoints):
             raise Refused(f"This fork has no checkpoint left at or before step {step}.")
@@ -71,7 +72,7 @@ def fork(
     if new.train.steps <= checkpoint.step:
         raise Refused(
             f"train.steps is {new.train.steps}, but the fork's steps go on from "
-            f"{checkpoint.step + 1}. Give the total, such as --set train.steps={2 * checkpoint.step}."
+            f"{checkpoint.step + 1}. Give the total, as in --set train.steps={2 * checkpoint.step}."
         )
     target = RunLog(open_store(run))
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
@@ -111,7 +112,20 @@ def _copy(contents: Contents, store: Store, spec: str) -> Checkpoint:
 
     def write(number: int, arrays: dict[int, Floats]) -> None:
         blocks = [(id, [array]) for id, array in arrays.items()]
-        shards.extend(write_shards(store, step, 0, number, blocks))
+        with _remains(store):
+            shards.extend(write_shards(store, step, 0, number, blocks))
 
     contents.check(write)
-    return write_manifest(store, spec, step, 0, digest, shards)
+    with _remains(store):
+        return write_manifest(store, spec, step, 0, digest, shards)
+
+
+@contextmanager
+def _remains(store: Store) -> Iterator[None]:
+    try:
+        yield
+    except Damaged:
+        raise Refused(
+            f"{store.url} holds part of another fork, which failed or is still copying. "
+            "Delete it, or fork into a new place."
+        ) from None

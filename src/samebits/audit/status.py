@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
-from samebits.store import Generation, Host, Parent, RunLog
+from samebits.store import Generation, Host, Parent, Record, RunLog
 from samebits.store.records import read_record
 
 Run = str | PathLike[str]
@@ -56,10 +56,7 @@ def committed_steps(run: Run) -> list[StepRecord]:
 
 def status(run: Run) -> Status:
     """The state of a run. It reads the log's tail and its generation entries, and nothing more."""
-    return status_of(RunLog.open(run))
-
-
-def status_of(log: RunLog) -> Status:
+    log = RunLog.open(run)
     state = log.state
     recent = list(log.steps_after(max(state.first_step, state.step - _RATE_STEPS)).values())
     seconds = sum(record.seconds for record in recent)
@@ -77,25 +74,14 @@ def status_of(log: RunLog) -> Status:
         updated=read_record(log.store, state.entries - 1).time,
         head=log.head,
         parent=state.start.parent if state.start else None,
-        generations=tuple(_periods(log)),
+        generations=tuple(filter(None, map(period_of, log.records(state.elections)))),
     )
 
 
-def _periods(log: RunLog) -> list[Period]:
-    periods = []
-    for record in log.records(log.state.elections):
-        if isinstance(entry := record.entry, Generation) and (state := record.state):
-            periods.append(
-                Period(
-                    entry.number,
-                    record.time,
-                    state.position,
-                    state.step - state.position,
-                    entry.cause,
-                    entry.leader,
-                    entry.hosts,
-                    entry.layout,
-                    entry.versions,
-                )
-            )
-    return periods
+def period_of(record: Record) -> Period | None:
+    """The generation that `record` begins, if it begins one."""
+    entry, state = record.entry, record.state
+    if not isinstance(entry, Generation) or state is None:
+        return None
+    step, redone = state.position, state.step - state.position
+    return Period(entry.number, record.time, step, redone, entry.cause, entry.leader, entry.hosts, entry.layout, entry.versions)

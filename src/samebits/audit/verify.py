@@ -48,10 +48,14 @@ def verify(
     `head` is a hash that the log's head once had. With it, any later change to the entries up to
     that one is found, even if the chain was rebuilt. `on_checkpoint` gets each sound one's step.
     """
+    store = open_store(run)
+    return check_run(store, survey(store), head, on_checkpoint)
+
+
+def check_run(store: Store, found: Sequence[Record | Flaw], head: str | None, on_checkpoint: Callable[[int], None] | None = None) -> Verification:
+    """`verify`, for a log that has been surveyed."""
     if head is not None and not re.fullmatch(r"[0-9a-f]{64}", head := head.strip().lower()):
         raise Refused(f"A head hash has 64 hexadecimal digits, unlike {head!r}.")
-    store = open_store(run)
-    found = survey(store)
     records = [record for record in found if isinstance(record, Record)]
     state = last_good_state(found)
     problems = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]

@@ -43,12 +43,13 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
             facts = (host.name, text.count(host.ranks, "rank"), host.address, host.machine, role)
             yield "" if index else "hosts", ", ".join(filter(None, facts))
     for index, period in enumerate(run.generations):
+        cause = period.cause and f": {period.cause}"
         redone = f", {text.count(period.redone, 'step')} to redo" if period.redone else ""
         yield (
             "" if index else "generations",
             (
                 f"{period.generation}: {text.moment(period.time)}, from step {period.step} on "
-                f"{text.count(len(period.hosts), 'host')}{redone}{period.cause and ': ' + period.cause}"
+                f"{text.count(len(period.hosts), 'host')}{redone}{cause}"
             ),
         )
     yield "head", run.head

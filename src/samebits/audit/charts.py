@@ -1,0 +1,110 @@
+"""Charts as inline SVG. Their size doesn't grow with the length of a run."""
+
+import math
+from collections.abc import Sequence
+from html import escape
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.audit import text
+from samebits.audit.facts import Event
+
+WIDTH, HEIGHT = 520, 230
+LEFT, RIGHT, TOP, BOTTOM = 52, 14, 12, 26
+MOST_POINTS = 400
+Points = Sequence[tuple[float, float]]
+
+
+class _Axis(NamedTuple):
+    """Maps the values from `low` to `high` onto the pixels from `start` to `stop`."""
+
+    low: float
+    high: float
+    start: float
+    stop: float
+
+    def at(self, value: float) -> float:
+        share = (value - self.low) / (self.high - self.low)
+        return round(self.start + share * (self.stop - self.start), 1)
+
+    def ticks(self, least: float = 0) -> list[float]:
+        rough = max((self.high - self.low) / 6, least)
+        unit = 10.0 ** math.floor(math.log10(rough))
+        gap = next(unit * factor for factor in (1, 2, 5, 10) if unit * factor >= rough)
+        return [gap * k for k in range(math.ceil(self.low / gap), math.floor(self.high / gap) + 1)]
+
+
+def curve(title: str, points: Points, dots: Points = (), from_zero: bool = False) -> str:
+    """A line over steps. Long runs show each stretch's mean, and a band from least to most."""
+    points, dots = ([p for p in some if abs(p[1]) < 1e30] for some in (points, dots))
+    if not points:
+        return '<p class="empty">No steps yet.</p>'
+    stretches = np.array_split(np.array(points, float), min(MOST_POINTS, len(points)))
+    values = [value for _, value in (*points, *dots)]
+    low, high = 0 if from_zero else min(values), max(values)
+    margin = max(0.05 * (high - low), 1e-4 * abs(high), 1e-9)
+    x = _Axis(points[0][0] - 1, points[-1][0], LEFT, WIDTH - RIGHT)
+    y = _Axis(low if from_zero else low - margin, high + margin, HEIGHT - BOTTOM, TOP)
+    means, highs, lows = (
+        [f"{x.at(part[:, 0].mean())},{y.at(pick(part[:, 1]))}" for part in stretches]
+        for pick in (np.mean, np.max, np.min)
+    )
+    marks = [
+        f'<polygon class="band" points="{" ".join(highs + lows[::-1])}"/>',
+        f'<polyline class="line" points="{" ".join(means + means[-1:])}"/>',
+        *(
+            f'<circle class="dot" cx="{x.at(step)}" cy="{y.at(value)}" r="3">'
+            f"<title>held-out loss {value:.4f} at step {step}</title></circle>"
+            for step, value in dots[:: len(dots) // MOST_POINTS + 1]
+        ),
+    ]
+    labels = [(tick, _short(tick)) for tick in x.ticks(1)]
+    return _frame(title, WIDTH, x, labels, y, marks)
+
+
+def timeline(events: Sequence[Event]) -> str:
+    """The run's step against the clock, with a mark for each event."""
+    if not events:
+        return ""
+    width, began = 2 * WIDTH + 40, min(event.time for event in events)
+    span = max(max(event.time for event in events) - began, 0.1)
+    unit, name = next(u for u in ((86400, "d"), (3600, "h"), (60, "min"), (1, "s")) if span >= 3 * u[0] or u[0] == 1)
+    steps = [event.step for event in events]
+    x = _Axis(0, span / unit, LEFT, width - RIGHT)
+    y = _Axis(min(steps), max(steps) + 1 + 0.04 * (max(steps) - min(steps)), HEIGHT - BOTTOM, TOP)
+    saves = [event for event in events if event.kind == "checkpoint"]
+    hidden = set(saves) - set(saves[:: len(saves) // 100 + 1])
+    placed = [(e, x.at((e.time - began) / unit), y.at(e.step)) for e in events if e not in hidden]
+    marks = [f'<polyline class="path" points="{" ".join(f"{a},{b}" for _, a, b in placed)}"/>']
+    for event, across, up in sorted(placed, key=lambda item: item[0].kind != "checkpoint"):
+        tip = escape(f"{text.moment(event.time)}, step {event.step}: {event.text}")
+        marks.append(
+            f'<circle class="{event.kind}" cx="{across}" cy="{up}" '
+            f'r="{3 if event.kind == "checkpoint" else 5}"><title>{tip}</title></circle>'
+        )
+    labels = [(tick, f"{tick:g} {name}") for tick in x.ticks()]
+    return _frame("Step against time", width, x, labels, y, marks, 1)
+
+
+def _frame(
+    title: str, width: int, x: _Axis, labels: Sequence[tuple[float, str]], y: _Axis, marks: Sequence[str], least: float = 0
+) -> str:
+    grid = "".join(
+        f'<line class="grid" x1="{x.start}" x2="{x.stop}" y1="{y.at(tick)}" y2="{y.at(tick)}"/>'
+        f'<text x="{LEFT - 8}" y="{y.at(tick) + 4}" text-anchor="end">{_short(tick)}</text>'
+        for tick in y.ticks(least)
+    )
+    under = "".join(
+        f'<text x="{x.at(tick)}" y="{HEIGHT - 6}" text-anchor="middle">{label}</text>'
+        for tick, label in labels
+    )
+    opening = f'<svg viewBox="0 0 {width} {HEIGHT}" role="img" aria-label="{escape(title)}">'
+    return f"{opening}{grid}{under}{''.join(marks)}</svg>"
+
+
+def _short(value: float) -> str:
+    for unit, suffix in ((1e9, "G"), (1e6, "M"), (1e3, "k")):
+        if abs(value) >= unit:
+            return f"{value / unit:g}{suffix}"
+    return f"{value:g}"

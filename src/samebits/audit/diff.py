@@ -1,0 +1,97 @@
+"""Where two runs part: in their specs, their steps and their tensors."""
+
+import numpy as np
+from msgspec import Struct
+
+from samebits.audit.status import Run
+from samebits.nn import ParameterInfo
+from samebits.spec import Spec, differences
+from samebits.state.optimizer import Floats
+from samebits.state.record import StepRecord
+from samebits.store import RunLog
+from samebits.store.contents import Contents
+
+
+class TensorDifference(Struct, frozen=True):
+    """Of `size` weights, `weights` differ in their bits, by at most `largest`.
+
+    `moments` counts the optimizer's values that differ. `problem` says why none could be compared.
+    """
+
+    name: str
+    size: int = 0
+    weights: int = 0
+    largest: float = 0.0
+    moments: int = 0
+    problem: str = ""
+
+
+class Diff(Struct, frozen=True):
+    """`first` is both runs' record of the first step that differs, of the `common` that both have.
+
+    `tensors` differ after step `checkpoint`, the first from there on that both runs have kept.
+    """
+
+    spec: tuple[str, ...]
+    steps: tuple[int, int]
+    common: int
+    first: tuple[StepRecord, StepRecord] | None
+    checkpoint: int | None
+    tensors: tuple[TensorDifference, ...]
+
+    @property
+    def equal(self) -> bool:
+        return not self.spec and self.first is None
+
+
+def diff(a: Run, b: Run) -> Diff:
+    """Compares two runs. One that is merely longer doesn't differ."""
+    logs = RunLog.open(a), RunLog.open(b)
+    specs = [Spec.decode(log.spec()) for log in logs]
+    right = {record.step: record for record in logs[1].steps()}
+    pairs = [(record, right[record.step]) for record in logs[0].steps() if record.step in right]
+    first = next((pair for pair in pairs if _bits(pair[0]) != _bits(pair[1])), None)
+    kept = set.intersection(*({c.step for c in log.state.checkpoints} for log in logs))
+    step = min((step for step in kept if first and step >= first[0].step), default=None)
+    tensors = []
+    if step is not None:
+        sides = [
+            (Contents(log.store, spec, log.checkpoint(step)), spec)
+            for log, spec in zip(logs, specs, strict=True)
+        ]
+        tensors = _tensors(*sides)
+    lengths = logs[0].state.step, logs[1].state.step
+    return Diff(tuple(differences(*specs)), lengths, len(pairs), first, step, tuple(tensors))
+
+
+def _bits(record: StepRecord) -> tuple[object, ...]:
+    return record.digest, record.loss, record.grad_norm, record.tokens
+
+
+def _tensors(a: tuple[Contents, Spec], b: tuple[Contents, Spec]) -> list[TensorDifference]:
+    left, right = ({info.name: info for info in spec.graph.parameters} for _, spec in (a, b))
+    found = []
+    for name in left | right:
+        if name not in left or name not in right:
+            side = "first" if name in left else "second"
+            found.append(TensorDifference(name, problem=f"only in the {side} run"))
+        elif difference := _compare(name, _read(a[0], left[name]), _read(b[0], right[name])):
+            found.append(difference)
+    return found
+
+
+def _read(contents: Contents, info: ParameterInfo) -> Floats:
+    blocks = [block for block in contents.blocks if block.parameter == info.name]
+    return np.concatenate(contents.read(blocks), axis=1)[:, : info.rows]
+
+
+def _compare(name: str, a: Floats, b: Floats) -> TensorDifference | None:
+    if a.shape[1:] != b.shape[1:]:
+        return TensorDifference(name, problem=f"shape {a.shape[1:]} against {b.shape[1:]}")
+    weights, *moments = (
+        int(np.count_nonzero(x.view(np.uint32) != y.view(np.uint32)))
+        for x, y in zip(a, b, strict=False)
+    )
+    if not weights and not any(moments):
+        return None
+    return TensorDifference(name, a[0].size, weights, float(abs(a[0] - b[0]).max()), sum(moments))

@@ -1,0 +1,175 @@
+"""A report's page. It has no script and loads nothing, and all text from the run is escaped."""
+
+import shlex
+from collections.abc import Iterable, Iterator, Sequence
+from html import escape
+from importlib.resources import files
+from itertools import groupby
+from typing import Any
+
+import msgspec
+
+from samebits.audit import charts, text
+from samebits.audit.facts import Event, Report
+
+_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
+_KINDS = ("generation", "checkpoint", "fault", "rewind", "end")
+
+
+class _Html(str):
+    """Markup that is safe as it is. Any other value is escaped on its way into a tag."""
+
+
+def _tag(name: str, *children: object, kind: str = "") -> _Html:
+    inside = "".join(c if isinstance(c, _Html) else escape(text.printable(str(c))) for c in children)
+    attributes = f' class="{escape(kind)}"' if kind else ""
+    return _Html(f"<{name}{attributes}>{inside}</{name}>")
+
+
+def render(facts: Report) -> str:
+    name = facts.url.rpartition("/")[2]
+    style = files("samebits.audit").joinpath("report.css").read_text("utf-8")
+    body = _tag(
+        "main",
+        _tag("header", _tag("p", "samebits run report", kind="over"), _tag("h1", name), _tag("p", f"{facts.url} · written {text.moment(facts.written)}", kind="quiet")),
+        _verdict(facts),
+        _figures(facts),
+        _curves(facts),
+        _timeline(facts),
+        _tag("div", _spec(facts), _tag("div", _fingerprints(facts), _machines(facts)), kind="pair"),
+    )
+    return (
+        '<!doctype html>\n<html lang="en"><head><meta charset="utf-8">'
+        f'<meta http-equiv="Content-Security-Policy" content="{_POLICY}">'
+        '<meta name="viewport" content="width=device-width, initial-scale=1">'
+        f"{_tag('title', name, ' · samebits')}<style>{style}</style></head><body>{body}</body></html>\n"
+    )
+
+
+def _verdict(facts: Report) -> _Html:
+    found = facts.verification
+    checked = (
+        f"{text.count(found.entries, 'log entry', 'log entries')} and every byte of "
+        f"{text.count(len(found.checkpoints), 'checkpoint')} match their hashes. "
+        "No step was recomputed: samebits replay does that."
+    )
+    command = shlex.join(["samebits", "verify", facts.url, "--head", found.head])
+    keep = _tag("p", "Keep the log's head hash. With it, any later edit or cut can be detected:")
+    return _tag(
+        "section",
+        _tag("h2", "Verified" if found.ok else f"Damaged: {text.count(len(found.problems), 'problem')}"),
+        _tag("p", checked) if found.ok else "",
+        _tag("ul", *(_tag("li", line) for line in found.problems + found.notes)),
+        *((keep, _tag("pre", command)) if found.ok else ()),
+        kind="verdict good" if found.ok else "verdict bad",
+    )
+
+
+def _figures(facts: Report) -> _Html:
+    steps = facts.steps
+    tokens, seconds = sum(r.tokens for r in steps), sum(r.seconds for r in steps)
+    loss = next((r.loss for r in reversed(steps) if r.loss is not None), None)
+    total = facts.spec.get("train", {}).get("steps")
+    figures = {
+        f"of {total:,} steps" if total else "steps": f"{facts.verification.step:,}",
+        "last loss": "-" if loss is None else f"{loss:.4f}",
+        "parameters": f"{facts.parameters:,}",
+        "tokens": f"{tokens:,}",
+        "tokens/s while stepping": f"{tokens / seconds:,.0f}" if seconds > 0 else "-",
+        "faults": f"{sum(event.kind == 'fault' for event in facts.events):,}",
+    }
+    cells = (_tag("div", _tag("b", value), _tag("span", label)) for label, value in figures.items())
+    return _tag("div", *cells, kind="figures")
+
+
+def _curves(facts: Report) -> _Html:
+    losses = [(r.step, r.loss) for r in facts.steps if r.loss is not None]
+    held_out = [(r.step, r.eval_loss) for r in facts.steps if r.eval_loss is not None]
+    speeds = [(r.step, r.tokens / r.seconds) for r in facts.steps if r.seconds > 0]
+    title = "Loss by step, with held-out loss as dots" if held_out else "Loss by step"
+    return _tag(
+        "div",
+        _section(title, _Html(charts.curve(title, losses, held_out))),
+        _section("Tokens a second, by step", _Html(charts.curve("Speed", speeds, from_zero=True))),
+        kind="pair",
+    )
+
+
+def _timeline(facts: Report) -> _Html:
+    return _section(
+        "Timeline: the step reached, against time",
+        _tag("p", *(_badge(kind) for kind in _KINDS), kind="legend"),
+        _Html(charts.timeline(facts.events)),
+        _table(_event_rows(facts.events), ("Time", "Step", "Event", "What happened"), "events"),
+    )
+
+
+def _event_rows(events: Sequence[Event]) -> Iterator[Sequence[object]]:
+    """One row for each event, but one for all the checkpoints between two other events."""
+    for saves, group in groupby(events, lambda event: event.kind == "checkpoint"):
+        run = list(group)
+        if saves and len(run) > 1:
+            words = f"{len(run):,} checkpoints, of steps {run[0].step:,} to {run[-1].step:,}."
+            run = [msgspec.structs.replace(run[-1], text=words)]
+        for event in run:
+            yield text.moment(event.time), f"{event.step:,}", _badge(event.kind), event.text
+
+
+def _spec(facts: Report) -> _Html:
+    sections = {key: facts.spec.get(key) for key in ("model", "train", "optimizer", "schedule")}
+    if facts.spec and not sections["model"]:
+        sections["model"] = "the user's own, stored as its traced operations"
+    return _section("Spec", _table(_flatten(sections)))
+
+
+def _fingerprints(facts: Report) -> _Html:
+    rows = {
+        "log head": facts.verification.head,
+        "last digest": facts.steps[-1].digest if facts.steps else None,
+        "spec": facts.spec_hash,
+        "data": facts.spec.get("data"),
+        "starting weights": facts.spec.get("weights"),
+        "parent's head": facts.parent.head if facts.parent else None,
+        "parent's spec": facts.parent.spec if facts.parent else None,
+    }
+    hashes = ((label, _tag("code", value)) for label, value in rows.items() if value)
+    kept = [("kept checkpoints", ", ".join(map(str, facts.verification.checkpoints)) or "none")]
+    sources = _flatten({"data": facts.sources.get("data")})
+    return _section("Fingerprints and data", _table([*hashes, *sources, *kept]))
+
+
+def _machines(facts: Report) -> _Html:
+    seen: dict[str, dict[str, None]] = {}
+    for period in facts.generations:
+        machines = (("machines", host.machine) for host in period.hosts if host.machine)
+        for label, value in (*period.versions.items(), *machines):
+            seen.setdefault(label, {})[value] = None
+    rows = {
+        "arithmetic": facts.spec.get("arithmetic", "unknown"),
+        "store format": facts.store_format,
+        **{label: "\n".join(values) for label, values in seen.items()},
+    }
+    return _section("Versions and machines", _table(rows.items()))
+
+
+def _flatten(tables: dict[str, Any]) -> Iterator[tuple[str, str]]:
+    for name, table in tables.items():
+        items = table.items() if isinstance(table, dict) else [("", table)]
+        for key, value in items:
+            if value not in (None, [], ()):
+                shown = value if isinstance(value, str) else msgspec.json.encode(value).decode()
+                yield f"{name}.{key}".rstrip("."), shown
+
+
+def _badge(kind: str) -> _Html:
+    return _tag("span", kind, kind=f"badge {kind}")
+
+
+def _section(title: str, *children: object) -> _Html:
+    return _tag("section", _tag("h2", title), *children)
+
+
+def _table(rows: Iterable[Iterable[object]], heads: Sequence[str] = (), kind: str = "keys") -> _Html:
+    head = _tag("tr", *(_tag("th", head) for head in heads)) if heads else ""
+    body = (_tag("tr", *(_tag("td", cell) for cell in row)) for row in rows)
+    return _tag("table", head, *body, kind=kind)

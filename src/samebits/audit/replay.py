@@ -1,0 +1,202 @@
+"""Computes a run's steps again, in any layout, and compares each with the log."""
+
+from collections.abc import Callable, Iterator, Sequence
+from os import PathLike
+from typing import Any, NamedTuple
+
+from msgspec import Struct
+
+from samebits import config
+from samebits import data as datasets
+from samebits import job as jobs
+from samebits.audit.inputs import Inputs, Kind, Mismatch, compare_specs
+from samebits.audit.status import Run
+from samebits.errors import Damaged, Refused
+from samebits.parallel.choose import choose_layout
+from samebits.parallel.layout import HostShape
+from samebits.parallel.run import run_steps
+from samebits.spec import Spec
+from samebits.state.record import StepRecord
+from samebits.store import Parent, Record, RunLog, read_manifest
+from samebits.store.log import committed
+from samebits.transport import machine
+
+
+class Difference(Struct, frozen=True):
+    """What differs, and the first step that shows it, unless it was found before any step."""
+
+    kind: Kind
+    step: int | None
+    detail: str
+
+
+class Replay(Struct, frozen=True):
+    """`equal` counts the steps that matched, those between a checkpoint and `first` included."""
+
+    first: int
+    last: int
+    equal: int
+    difference: Difference | None
+
+    @property
+    def ok(self) -> bool:
+        return self.difference is None
+
+
+class _Stretch(NamedTuple):
+    """The part of a replay that lies in one run of a line of forks."""
+
+    log: RunLog
+    steps: dict[int, StepRecord]
+    first: int
+    last: int
+
+
+def replay(
+    run: Run,
+    first: int | None = None,
+    last: int | None = None,
+    *,
+    ranks: int = 1,
+    tp: int | None = None,
+    threads: int | None = None,
+    job: jobs.Job | str | PathLike[str] | None = None,
+    data: Any = None,
+    overrides: config.Overrides = (),
+    parents: Sequence[Run] = (),
+    on_step: Callable[[StepRecord], None] | None = None,
+) -> Replay:
+    """Recomputes steps `first` to `last`, by default all of the run's own, up to any difference.
+
+    It never writes to the run, and runs no code from it: the model is the spec's graph. Data is
+    read from where the run recorded it, with `overrides` such as `data.files=...`, unless `data` or
+    a `job` brings it. A job's spec is compared with the run's, which checks its model code.
+    Steps before a fork are replayed in its parent; `parents` are their places if they have moved,
+    nearest first. `on_step` gets each step that matched.
+    """
+    log = RunLog.open(run)
+    first = log.state.first_step + 1 if first is None else first
+    last = log.state.step if last is None else last
+    if not 1 <= first <= last <= log.state.step:
+        raise Refused(f"Can't replay steps {first} to {last}: the run is at step {log.state.step}.")
+    stretches = list(_stretches(log, list(log.history()), first, last, parents))
+    given = None if job is None else jobs.resolve(job, overrides)[0]
+    if given is not None:
+        inputs = Inputs(given.data, given.weights)
+    else:
+        inputs = Inputs(None if data is None else datasets.as_dataset(data), None, overrides)
+    wishes = config.convert({"tp": tp, "threads": threads}, config.LayoutWishes, "layout")
+    equal = 0
+
+    def matched(record: StepRecord) -> None:
+        nonlocal equal
+        equal += 1
+        if on_step:
+            on_step(record)
+
+    try:
+        if given is not None:
+            compare_specs(Spec.decode(log.spec()), given.spec)
+        for stretch in stretches:
+            _recompute(stretch, inputs, stretch.log is not log, ranks, wishes, matched)
+    except Mismatch as found:
+        return Replay(first, last, equal, Difference(found.kind, found.step, found.detail))
+    return Replay(first, last, equal, None)
+
+
+def _stretches(
+    log: RunLog, records: list[Record], first: int, last: int, parents: Sequence[Run]
+) -> Iterator[_Stretch]:
+    start, origin = log.state.start, log.state.origin
+    if start and start.parent and origin and first <= origin.step:
+        parent, history = _open_parent(start.parent, origin.digest, parents)
+        yield from _stretches(parent, history, first, min(last, origin.step), parents[1:])
+    if last > log.state.first_step:
+        steps = {record.step: record for record in committed(records)}
+        yield _Stretch(log, steps, max(first, log.state.first_step + 1), last)
+
+
+def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:
+    """A fork's parent, and its history as it was then, whatever was rewound since."""
+    try:
+        log = RunLog.open(moved[0] if moved else parent.url)
+    except Refused:
+        raise Refused(
+            f"Steps up to {parent.step} are in the parent run, and there is none in "
+            f"{moved[0] if moved else parent.url}. Give its place with --parent."
+        ) from None
+    history = []
+    for record in log.history():
+        history.append(record)
+        if record.hash == parent.head:
+            break
+    else:
+        raise Refused(f"{log.store.url} is not the parent run, or its log has been changed.")
+    digests = {record.step: record.digest for record in committed(history)}
+    if log.state.origin:
+        digests[log.state.origin.step] = log.state.origin.digest
+    if digests.get(parent.step) != digest:
+        raise Damaged(f"The fork doesn't start from step {parent.step} of {log.store.url}.")
+    return log, history
+
+
+def _recompute(
+    stretch: _Stretch,
+    inputs: Inputs,
+    ancestor: bool,
+    ranks: int,
+    wishes: config.LayoutWishes,
+    matched: Callable[[StepRecord], None],
+) -> None:
+    log, steps, first, last = stretch
+    state = log.state
+    usable = [
+        checkpoint
+        for checkpoint in state.voided + state.checkpoints
+        if checkpoint.step < first
+        and (checkpoint == state.origin or checkpoint.digest == _digest(steps, checkpoint.step))
+    ]
+    checkpoint = max(reversed(usable), key=lambda c: (c.step), default=None)
+    if checkpoint is None and state.origin:
+        raise Damaged(f"The fork in {log.store.url} has no checkpoint left before step {first}.")
+    spec = Spec.decode(log.spec())
+    job = inputs.job(spec, state.start.sources if state.start else {}, not checkpoint, ancestor)
+    host = HostShape(ranks, machine.core_count(), machine.available_memory())
+    layout = choose_layout(spec, [host], wishes)
+
+    def compare(found: StepRecord) -> None:
+        # A step whose entry was lost has nothing to be compared with, but the next one covers it.
+        if logged := steps.get(found.step):
+            _compare(logged, found)
+            matched(found)
+
+    if last not in steps:
+        raise Refused(f"The record of step {last} was lost. Replay up to a later step.")
+    try:
+        start = checkpoint and (log.store.url, read_manifest(log.store, checkpoint))
+        run_steps(job, layout, last, start, compare)
+    except Damaged as error:
+        raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None
+
+
+def _digest(steps: dict[int, StepRecord], step: int) -> str | None:
+    return steps[step].digest if step in steps else None
+
+
+def _compare(logged: StepRecord, found: StepRecord) -> None:
+    """Data and model are known to be the run's by now, so only the computed state can differ."""
+    for field, stage in (
+        ("tokens", "the batch"),
+        ("loss", "the forward pass"),
+        ("grad_norm", "the backward pass"),
+        ("digest", "the update, or by less than the loss and the norm show"),
+    ):
+        if (ours := getattr(found, field)) != (theirs := getattr(logged, field)):
+            raise Mismatch(
+                "state",
+                f"Its {field} is {ours} here, and {theirs} in the log, so they part in {stage}. "
+                "The data and the model's operations are the run's own, so either this machine or "
+                "the run's computed wrongly, or the log was edited. A replay on a third machine "
+                "shows which.",
+                found.step,
+            )

@@ -1,0 +1,43 @@
+"""samebits diff"""
+
+import sys
+from collections.abc import Iterator
+
+import click
+import msgspec
+
+from samebits.audit.diff import Diff, diff
+from samebits.audit.text import count, printable
+
+
+@click.command()
+@click.argument("a")
+@click.argument("b")
+@click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
+def command(a: str, b: str, as_json: bool) -> None:
+    """Show where runs A and B differ. The exit code is 1 if they do."""
+    found = diff(a, b)
+    click.echo(msgspec.json.encode(found) if as_json else printable("\n".join(_lines(found))))
+    sys.exit(0 if found.equal else 1)
+
+
+def _lines(found: Diff) -> Iterator[str]:
+    yield "The specs differ:" if found.spec else "The specs are equal."
+    yield from (f"  {line}" for line in found.spec)
+    if found.first is None:
+        shared = f"The {count(found.common, 'step')} that both runs have: equal."
+        yield shared if found.common else "The runs have no step in common."
+        if len(set(found.steps)) > 1:
+            yield f"They are at steps {found.steps[0]} and {found.steps[1]}."
+        return
+    yield f"The first step that differs is {found.first[0].step}:"
+    for side, record in zip("AB", found.first, strict=True):
+        yield f"  {side}: loss {record.loss}, grad norm {record.grad_norm}, digest {record.digest[:16]}"
+    if found.checkpoint is None:
+        yield "From there on they have no checkpoint of the same step, so no tensors are compared."
+        return
+    yield f"Tensors that differ after step {found.checkpoint}: {len(found.tensors)}"
+    width = max((len(tensor.name) for tensor in found.tensors), default=0)
+    for t in found.tensors:
+        counts = f"{t.weights:,} of {t.size:,} weights, by up to {t.largest:.3g}; {t.moments:,} moments"
+        yield f"  {t.name:<{width}}  {t.problem or counts}"
