@@ -1,13 +1,13 @@
 """The two ways to leave a run's history: rewind it, or fork it into a new run."""
 
 from collections.abc import Iterator
+from contextlib import contextmanager
 from os import PathLike
 
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
-from contextlib import contextmanager
 from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats, slots
 from samebits.store import (

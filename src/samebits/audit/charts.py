@@ -69,7 +69,7 @@ def timeline(events: Sequence[Event]) -> str:
         return ""
     width, began = 2 * WIDTH + 40, min(event.time for event in events)
     span = max(max(event.time for event in events) - began, 0.1)
-    unit, name = next(u for u in ((86400, "d"), (3600, "h"), (60, "min"), (1, "s")) if span >= 3 * u[0] or u[0] == 1)
+    unit, name = text.time_unit(span)
     steps = [event.step for event in events]
     x = _Axis(0, span / unit, LEFT, width - RIGHT)
     y = _Axis(min(steps), max(steps) + 1 + 0.04 * (max(steps) - min(steps)), HEIGHT - BOTTOM, TOP)
@@ -88,7 +88,13 @@ def timeline(events: Sequence[Event]) -> str:
 
 
 def _frame(
-    title: str, width: int, x: _Axis, labels: Sequence[tuple[float, str]], y: _Axis, marks: Sequence[str], least: float = 0
+    title: str,
+    width: int,
+    x: _Axis,
+    labels: Sequence[tuple[float, str]],
+    y: _Axis,
+    marks: Sequence[str],
+    least: float = 0,
 ) -> str:
     grid = "".join(
         f'<line class="grid" x1="{x.start}" x2="{x.stop}" y1="{y.at(tick)}" y2="{y.at(tick)}"/>'

@@ -15,7 +15,18 @@ from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
-from samebits.store import Ended, Generation, Parent, Record, Retired, Rewound, Saved, Start, Steps, open_store
+from samebits.store import (
+    Ended,
+    Generation,
+    Parent,
+    Record,
+    Retired,
+    Rewound,
+    Saved,
+    Start,
+    Steps,
+    open_store,
+)
 from samebits.store.log import committed, last_good_state, read_spec, survey
 from samebits.store.sealed import FORMAT
 
@@ -103,17 +114,28 @@ def _describe(record: Record, live: bool) -> Iterator[tuple[EventKind, str]]:
             if live:
                 yield "fault", entry.cause or "The generation stopped without a word."
             redone = record.state.step - record.state.position if record.state else 0
-            yield "generation", "".join((
-                f"Generation {entry.number}: {text.layout(entry.layout, entry.hosts)}.",
-                f" It has {text.count(redone, 'step')} to redo." if redone else "",
-                f" Cause: {entry.cause}" if entry.cause and not live else "",
-            ))
+            yield (
+                "generation",
+                "".join(
+                    (
+                        f"Generation {entry.number}: {text.layout(entry.layout, entry.hosts)}.",
+                        f" It has {text.count(redone, 'step')} to redo." if redone else "",
+                        f" Cause: {entry.cause}" if entry.cause and not live else "",
+                    )
+                ),
+            )
         case Saved():
             yield "checkpoint", f"Saved, with digest {entry.checkpoint.digest[:16]}."
         case Retired(damage=damage) if damage:
             yield "fault", f"A damaged checkpoint was retired: {damage}"
         case Ended():
             words = f"Generation {entry.generation} {entry.outcome}"
-            yield "fault" if entry.outcome == "failed" else "end", f"{words}: {entry.cause}" if entry.cause else f"{words}."
+            yield (
+                "fault" if entry.outcome == "failed" else "end",
+                f"{words}: {entry.cause}" if entry.cause else f"{words}.",
+            )
         case Rewound():
-            yield "rewind", f"Rewound to step {entry.step}{': ' + entry.reason if entry.reason else '.'}"
+            yield (
+                "rewind",
+                f"Rewound to step {entry.step}{': ' + entry.reason if entry.reason else '.'}",
+            )

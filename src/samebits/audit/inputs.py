@@ -67,7 +67,9 @@ class Inputs:
             return Job.stored(spec, data)
         weights = find("model", self.weights, spec.weights, _pretrained)
         if (found := weights.seal()) != spec.weights:
-            detail = f"The starting weights' fingerprint is {found}, and the run's is {spec.weights}."
+            detail = (
+                f"The starting weights' fingerprint is {found}, and the run's is {spec.weights}."
+            )
             raise Mismatch("state", detail)
         return Job.stored(spec, data, weights)
 
@@ -85,7 +87,7 @@ def compare_specs(stored: Spec, given: Spec) -> None:
 
 
 def from_script(path: str | PathLike[str]) -> dict[str, Any]:
-    """Runs a file that the user named, as a module, and returns the `job` or `data` that it sets."""
+    """Runs a file that the user named, and returns the `job` or `data` that it sets."""
     if not Path(path).is_file():
         raise Refused(f"There is no script {path}.")
     sys.path.insert(0, str(Path(path).absolute().parent))  # As `python FILE` would.

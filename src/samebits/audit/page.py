@@ -21,7 +21,9 @@ class _Html(str):
 
 
 def _tag(name: str, *children: object, kind: str = "") -> _Html:
-    inside = "".join(c if isinstance(c, _Html) else escape(text.printable(str(c))) for c in children)
+    inside = "".join(
+        c if isinstance(c, _Html) else escape(text.printable(str(c))) for c in children
+    )
     attributes = f' class="{escape(kind)}"' if kind else ""
     return _Html(f"<{name}{attributes}>{inside}</{name}>")
 
@@ -31,7 +33,12 @@ def render(facts: Report) -> str:
     style = files("samebits.audit").joinpath("report.css").read_text("utf-8")
     body = _tag(
         "main",
-        _tag("header", _tag("p", "samebits run report", kind="over"), _tag("h1", name), _tag("p", f"{facts.url} · written {text.moment(facts.written)}", kind="quiet")),
+        _tag(
+            "header",
+            _tag("p", "samebits run report", kind="over"),
+            _tag("h1", name),
+            _tag("p", f"{facts.url} · written {text.moment(facts.written)}", kind="quiet"),
+        ),
         _verdict(facts),
         _figures(facts),
         _curves(facts),
@@ -42,7 +49,8 @@ def render(facts: Report) -> str:
         '<!doctype html>\n<html lang="en"><head><meta charset="utf-8">'
         f'<meta http-equiv="Content-Security-Policy" content="{_POLICY}">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'
-        f"{_tag('title', name, ' · samebits')}<style>{style}</style></head><body>{body}</body></html>\n"
+        f"{_tag('title', name, ' · samebits')}<style>{style}</style></head>"
+        f"<body>{body}</body></html>\n"
     )
 
 
@@ -57,7 +65,10 @@ def _verdict(facts: Report) -> _Html:
     keep = _tag("p", "Keep the log's head hash. With it, any later edit or cut can be detected:")
     return _tag(
         "section",
-        _tag("h2", "Verified" if found.ok else f"Damaged: {text.count(len(found.problems), 'problem')}"),
+        _tag(
+            "h2",
+            "Verified" if found.ok else f"Damaged: {text.count(len(found.problems), 'problem')}",
+        ),
         _tag("p", checked) if found.ok else "",
         _tag("ul", *(_tag("li", line) for line in found.problems + found.notes)),
         *((keep, _tag("pre", command)) if found.ok else ()),
@@ -169,7 +180,9 @@ def _section(title: str, *children: object) -> _Html:
     return _tag("section", _tag("h2", title), *children)
 
 
-def _table(rows: Iterable[Iterable[object]], heads: Sequence[str] = (), kind: str = "keys") -> _Html:
+def _table(
+    rows: Iterable[Iterable[object]], heads: Sequence[str] = (), kind: str = "keys"
+) -> _Html:
     head = _tag("tr", *(_tag("th", head) for head in heads)) if heads else ""
     body = (_tag("tr", *(_tag("td", cell) for cell in row)) for row in rows)
     return _tag("table", head, *body, kind=kind)

@@ -156,7 +156,7 @@ def _recompute(
         if checkpoint.step < first
         and (checkpoint == state.origin or checkpoint.digest == _digest(steps, checkpoint.step))
     ]
-    checkpoint = max(reversed(usable), key=lambda c: (c.step), default=None)
+    checkpoint = max(reversed(usable), key=lambda c: c.step, default=None)
     if checkpoint is None and state.origin:
         raise Damaged(f"The fork in {log.store.url} has no checkpoint left before step {first}.")
     spec = Spec.decode(log.spec())
@@ -173,7 +173,7 @@ def _recompute(
     if last not in steps:
         raise Refused(f"The record of step {last} was lost. Replay up to a later step.")
     try:
-        start = checkpoint and (log.store.url, read_manifest(log.store, checkpoint))
+        start = (log.store.url, read_manifest(log.store, checkpoint)) if checkpoint else None
         run_steps(job, layout, last, start, compare)
     except Damaged as error:
         raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None

@@ -12,7 +12,7 @@ from samebits.errors import Refused
 
 
 def report(run: Run, out: str | PathLike[str] | None = None, *, head: str | None = None) -> Report:
-    """Verifies a run and returns its facts. With `out`, writes the page there and JSON beside it."""
+    """Verifies a run and returns its facts. The page goes to `out`, and the JSON beside it."""
     page = None if out is None else Path(out)
     if page and page.suffix not in (".html", ".htm"):
         raise Refused(f"The report's name must end in .html, unlike {page}.")

@@ -84,4 +84,14 @@ def period_of(record: Record) -> Period | None:
     if not isinstance(entry, Generation) or state is None:
         return None
     step, redone = state.position, state.step - state.position
-    return Period(entry.number, record.time, step, redone, entry.cause, entry.leader, entry.hosts, entry.layout, entry.versions)
+    return Period(
+        entry.number,
+        record.time,
+        step,
+        redone,
+        entry.cause,
+        entry.leader,
+        entry.hosts,
+        entry.layout,
+        entry.versions,
+    )

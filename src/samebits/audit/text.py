@@ -23,11 +23,15 @@ def moment(time: float) -> str:
     return datetime.fromtimestamp(time, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
 
 
+def time_unit(seconds: float) -> tuple[int, str]:
+    """The unit that suits a span of time: its length in seconds, and its name."""
+    units = (86400, "days"), (3600, "h"), (60, "min")
+    return next((unit for unit in units if seconds >= 3 * unit[0]), (1, "s"))
+
+
 def duration(seconds: float) -> str:
-    for unit, name in ((86400, "days"), (3600, "h"), (60, "min")):
-        if seconds >= 2 * unit:
-            return f"{seconds / unit:.1f} {name}"
-    return f"{seconds:.1f} s"
+    unit, name = time_unit(seconds)
+    return f"{seconds / unit:.1f} {name}"
 
 
 def layout(stored: dict[str, Any], hosts: Sequence[Host]) -> str:

@@ -52,7 +52,12 @@ def verify(
     return check_run(store, survey(store), head, on_checkpoint)
 
 
-def check_run(store: Store, found: Sequence[Record | Flaw], head: str | None, on_checkpoint: Callable[[int], None] | None = None) -> Verification:
+def check_run(
+    store: Store,
+    found: Sequence[Record | Flaw],
+    head: str | None,
+    on_checkpoint: Callable[[int], None] | None = None,
+) -> Verification:
     """`verify`, for a log that has been surveyed."""
     if head is not None and not re.fullmatch(r"[0-9a-f]{64}", head := head.strip().lower()):
         raise Refused(f"A head hash has 64 hexadecimal digits, unlike {head!r}.")

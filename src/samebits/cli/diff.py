@@ -31,13 +31,15 @@ def _lines(found: Diff) -> Iterator[str]:
             yield f"They are at steps {found.steps[0]} and {found.steps[1]}."
         return
     yield f"The first step that differs is {found.first[0].step}:"
-    for side, record in zip("AB", found.first, strict=True):
-        yield f"  {side}: loss {record.loss}, grad norm {record.grad_norm}, digest {record.digest[:16]}"
+    for side, r in zip("AB", found.first, strict=True):
+        yield f"  {side}: loss {r.loss}, grad norm {r.grad_norm}, digest {r.digest[:16]}"
     if found.checkpoint is None:
         yield "From there on they have no checkpoint of the same step, so no tensors are compared."
         return
     yield f"Tensors that differ after step {found.checkpoint}: {len(found.tensors)}"
     width = max((len(tensor.name) for tensor in found.tensors), default=0)
     for t in found.tensors:
-        counts = f"{t.weights:,} of {t.size:,} weights, by up to {t.largest:.3g}; {t.moments:,} moments"
+        counts = (
+            f"{t.weights:,} of {t.size:,} weights, by up to {t.largest:.3g}; {t.moments:,} moments"
+        )
         yield f"  {t.name:<{width}}  {t.problem or counts}"

@@ -18,22 +18,37 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 
 @click.command()
 @click.argument("run")
-@click.option("--from", "first", type=options.COUNT, metavar="STEP", help="[default: the run's first]")
+@click.option(
+    "--from", "first", type=options.COUNT, metavar="STEP", help="[default: the run's first]"
+)
 @click.option("--to", "last", type=options.COUNT, metavar="STEP", help="[default: its last]")
 @click.option("--ranks", type=options.COUNT, default=1, show_default=True, help="Processes to use.")
 @options.tp
 @options.threads
-@click.option("--data", multiple=True, metavar="PATH", help="Where the data files are now; a glob will do.")
+@click.option(
+    "--data", multiple=True, metavar="PATH", help="Where the data files are now; a glob will do."
+)
 @click.option("--config", type=_FILE, help="Take the data from a config, and check its spec.")
-@click.option("--script", type=_FILE, help="Run this Python file, and use the `job` or `data` it sets.")
+@click.option(
+    "--script", type=_FILE, help="Run this Python file, and use the `job` or `data` it sets."
+)
 @options.overrides
-@click.option("--parent", "parents", multiple=True, metavar="STORE", help="Where a fork's parent is now.")
+@click.option(
+    "--parent", "parents", multiple=True, metavar="STORE", help="Where a fork's parent is now."
+)
 def command(
-    run: str, data: tuple[str, ...], config: Path | None, script: Path | None, overrides: tuple[str, ...], **rest: Any
+    run: str,
+    data: tuple[str, ...],
+    config: Path | None,
+    script: Path | None,
+    overrides: tuple[str, ...],
+    **rest: Any,
 ) -> None:
     """Compute steps of RUN again, and compare each digest with its log."""
     if script and (config or data or overrides):
-        raise click.UsageError("--script brings everything, so leave out --config, --data and --set.")
+        raise click.UsageError(
+            "--script brings everything, so leave out --config, --data and --set."
+        )
     if data:
         files = json.dumps([str(Path(path).absolute()) for path in data], ensure_ascii=False)
         overrides = (*overrides, f"data.files={files}")
@@ -42,7 +57,8 @@ def command(
     if found := result.difference:
         where = "" if found.step is None else f" at step {found.step}"
         raise Diverged(printable(f"The {found.kind} differs{where}. {found.detail}"))
-    click.echo(f"ok: steps {result.first} to {result.last} are equal ({count(result.equal, 'step')} recomputed)")
+    done = count(result.equal, "step")
+    click.echo(f"ok: steps {result.first} to {result.last} are equal ({done} recomputed)")
 
 
 def _show(record: StepRecord) -> None:

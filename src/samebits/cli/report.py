@@ -11,7 +11,14 @@ from samebits.errors import Damaged
 
 @click.command()
 @click.argument("run")
-@click.option("--out", "-o", type=click.Path(dir_okay=False, path_type=Path), default="report.html", show_default=True, help="The page. The JSON goes beside it.")
+@click.option(
+    "--out",
+    "-o",
+    type=click.Path(dir_okay=False, path_type=Path),
+    default="report.html",
+    show_default=True,
+    help="The page. The JSON goes beside it.",
+)
 @click.option("--head", metavar="HASH", help="A head hash kept earlier, which the log must hold.")
 def command(run: str, out: Path, head: str | None) -> None:
     """Verify RUN, and write one self-contained HTML page and the same facts as JSON."""

@@ -1,0 +1,92 @@
+"""A real MinIO on loopback. Import `minio` and `s3_url` into a test module to use them."""
+
+import os
+import socket
+import subprocess
+import time
+import uuid
+
+import pytest
+
+from tests import needs
+
+BUCKET = "runs"
+USER, PASSWORD = "dummy-user", "dummy-password"
+
+
+class Minio:
+    def __init__(self, folder):
+        self.folder = folder
+        self.program = needs.program("minio")
+        needs.module("obstore")
+        (folder / "data" / BUCKET).mkdir(parents=True)
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            self.port = free.getsockname()[1]
+        self.process = None
+
+    @property
+    def environment(self):
+        return {
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.port}",
+            "AWS_ACCESS_KEY_ID": USER,
+            "AWS_SECRET_ACCESS_KEY": PASSWORD,
+            "AWS_REGION": "us-east-1",
+            "NO_PROXY": "127.0.0.1",
+        }
+
+    def start(self):
+        environment = {
+            "HOME": str(self.folder),
+            "MINIO_ROOT_USER": USER,
+            "MINIO_ROOT_PASSWORD": PASSWORD,
+        }
+        environment |= dict.fromkeys(
+            ("MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"), "off"
+        )
+        address = f"127.0.0.1:{self.port}"
+        with (self.folder / "minio.log").open("ab") as output:
+            self.process = subprocess.Popen(
+                [self.program, "server", "--quiet", "--address", address, self.folder / "data"],
+                env=environment,
+                stdout=output,
+                stderr=output,
+            )
+        deadline = time.monotonic() + 120
+        while not self._ready():
+            if self.process.poll() is not None or time.monotonic() > deadline:
+                self.stop()
+                pytest.fail(f"MinIO didn't start: {(self.folder / 'minio.log').read_text()}")
+            time.sleep(0.05)
+        return self
+
+    def stop(self):
+        self.process.kill()
+        self.process.wait()
+
+    def use(self, monkeypatch):
+        """Points this process and its children at the server, and returns a fresh address."""
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in self.environment.items():
+            monkeypatch.setenv(name, value)
+        return f"s3://{BUCKET}/{uuid.uuid4().hex}/run"
+
+    def _ready(self):
+        try:
+            with socket.create_connection(("127.0.0.1", self.port), timeout=5) as link:
+                link.sendall(b"GET /minio/health/cluster HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n")
+                return b" 200 " in link.recv(64)
+        except OSError:
+            return False
+
+
+@pytest.fixture(scope="session")
+def minio(tmp_path_factory):
+    server = Minio(tmp_path_factory.mktemp("minio")).start()
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def s3_url(minio, monkeypatch):
+    return minio.use(monkeypatch)
