@@ -100,8 +100,9 @@ class Host:
         self._slowest_step = 0.0
         self._stopping = False
 
-        ip = launch.address.ip
-        self._ports = [listen(Address(ip, 0)) for _ in range(launch.ranks_per_host[index])]
+        ip, first = launch.address
+        slots = range(1, launch.ranks_per_host[index] + 1)
+        self._ports = [listen(Address(ip, first and first + slot)) for slot in slots]
         fds = [port.fileno() for port in self._ports]
         serve = partial(forkserver.serve, launch.job, launch.store, launch.settings.cluster, fds)
         self._respawn = partial(processes.spawn, "sb-forks", serve, fds)

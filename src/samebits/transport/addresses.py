@@ -72,8 +72,8 @@ def own_ip() -> str:
 def listen(address: Address) -> socket.socket:
     try:
         return socket.create_server(address, family=address.family, backlog=4096)
-    except OSError as error:
-        reason = str(error.strerror).partition(" (")[0]
+    except (OSError, OverflowError) as error:
+        reason = str(error.args[-1]).partition(" (")[0].rstrip(".")
         raise Refused(
             f"Can't listen on {address}: {reason}. "
             "Give --address an address of this host, and a port that is free."

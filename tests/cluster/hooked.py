@@ -1,0 +1,67 @@
+"""The command line, with places where a test can hold a process or make it fail.
+
+Run as `python -m tests.cluster.hooked TRAPS ARGUMENTS...`. The first process to reach a place
+whose name is a file in the folder TRAPS takes that file, and does what it says.
+"""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the hooks
+
+from samebits.cli import main
+from samebits.job import Job
+from samebits.state import optimizer
+from samebits.store.directory import Directory
+
+PAUSE = 0.01  # in each batch: steps then take time, but hardly any CPU
+
+
+def reach(traps, place):
+    trap, sprung = traps / place, traps / f"{place}.sprung"
+    try:
+        trap.rename(sprung)
+    except FileNotFoundError:
+        return
+    action = sprung.read_text()
+    (traps / f"{place}.pid").symlink_to(str(os.getpid()))
+    if action == "raise":
+        raise ZeroDivisionError(f"planted in {place}")
+    while sprung.exists():
+        time.sleep(0.01)
+
+
+def install(traps):
+    def hook(owner, method, place_of):
+        original = getattr(owner, method)
+
+        def hooked(*arguments, **keywords):
+            if place := place_of(*arguments, **keywords):
+                reach(traps, place)
+            return original(*arguments, **keywords)
+
+        setattr(owner, method, hooked)
+
+    def batch(job, step, leaves):
+        time.sleep(PAUSE)
+        if (traps / "crash").exists() and leaves.lo == 0:
+            os._exit(9)
+        return "batch"
+
+    def create(directory, name, *_, **__):
+        if name.startswith("checkpoints/"):
+            return "shard" if name.endswith(".shard") else "manifest"
+        return "log" if name.startswith("log/") else None
+
+    hook(Job, "batch", batch)
+    hook(optimizer, "decide", lambda *_, **__: "vote")
+    hook(Directory, "create", create)
+    hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
+    hook(Directory, "read_into", lambda _, name, *__: name.endswith(".shard") and "load")
+
+
+if __name__ == "__main__":
+    install(Path(sys.argv[1]))
+    main(sys.argv[2:])

@@ -1,0 +1,164 @@
+"""A run on real processes, that a test can watch and disturb."""
+
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+from samebits import job as jobs
+from samebits.reference import Reference
+from samebits.store import Generation, RunLog, Steps, open_store
+from tests.processes import alive, descendants, wait_for
+
+CONFIG = Path(__file__).with_name("job.toml")
+ROOT = Path(__file__).parents[2]
+
+
+@cache
+def _reference():
+    return Reference(jobs.load(CONFIG)[0]), []
+
+
+def reference_digest(step):
+    reference, digests = _reference()
+    while len(digests) < step:
+        digests.append(reference.step().digest)
+    return digests[step - 1]
+
+
+def kill(*pids, number=signal.SIGKILL):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def agent_of(host):
+    """A host's name holds the process id of its agent."""
+    return int(host.split("-")[-2])
+
+
+def ranks_of(pid):
+    return sorted(child for child, name in descendants(pid).items() if name.startswith("sb-rank"))
+
+
+class Launcher(subprocess.Popen):
+    def __init__(self, command, output):
+        self._output = output
+        with output.open("w") as file:
+            super().__init__(
+                command, stdout=file, stderr=subprocess.STDOUT, cwd=ROOT, start_new_session=True
+            )
+
+    @property
+    def output(self):
+        return self._output.read_text()
+
+    def ends_with(self, code):
+        """Its output, once it has ended with `code` and left no process behind."""
+        wait_for(lambda: self.poll() is not None, "the launcher to end")
+        assert self.returncode == code, self.output
+        wait_for(lambda: not session(self.pid), "its processes to end", 5)
+        return self.output
+
+
+class Run:
+    def __init__(self, folder, url=None):
+        self.url = url or str(folder / "run")
+        self.launchers = []
+        self._traps = folder / "traps"
+        self._traps.mkdir()
+
+    def start(self, command, *arguments, prefix=(), **settings):
+        """`settings` are config keys, with `__` for the dot."""
+        sets = [f"--set={key.replace('__', '.')}={value}" for key, value in settings.items()]
+        line = [*prefix, sys.executable, "-m", "tests.cluster.hooked", self._traps, command, CONFIG]
+        line += ["--run", self.url, *arguments, *sets]
+        return self.adopt([str(word) for word in line])
+
+    def adopt(self, command):
+        self.launchers.append(Launcher(command, self._traps / f"output-{len(self.launchers)}"))
+        return self.launchers[-1]
+
+    def train(self, hosts, ranks, *arguments, **settings):
+        return self.start("train", "--hosts", hosts, "--ranks", ranks, *arguments, **settings)
+
+    def join(self, ranks, *arguments, **settings):
+        return self.start("join", "--ranks", ranks, "--address=127.0.0.1", *arguments, **settings)
+
+    def arm(self, place, action="hold"):
+        (self._traps / "next").write_text(action)
+        (self._traps / "next").rename(self._traps / place)
+
+    def caught(self, place):
+        """The process that has reached an armed place."""
+        link = self._traps / f"{place}.pid"
+        self.wait(link.is_symlink, f"a process to reach {place}")
+        return int(os.readlink(link))
+
+    def release(self, place):
+        (self._traps / f"{place}.sprung").unlink()
+        (self._traps / f"{place}.pid").unlink()
+
+    @property
+    def state(self):
+        return RunLog(open_store(self.url)).state
+
+    def entries(self, kind):
+        history = RunLog(open_store(self.url)).history()
+        return [record.entry for record in history if isinstance(record.entry, kind)]
+
+    @property
+    def causes(self):
+        return [generation.cause for generation in self.entries(Generation)]
+
+    def wait(self, condition, what):
+        def met():
+            running = any(launcher.poll() is None for launcher in self.launchers)
+            value = condition()
+            assert value or running, f"all ended before {what}"
+            return value
+
+        return wait_for(met, what)
+
+    def goes_on(self, hosts=None, after=0):
+        """The state, once a generation later than `after`, on so many hosts, has saved new steps."""
+        start = self.state.step
+
+        def state_if_so():
+            state = self.state
+            ours = state.latest and state.latest.generation == state.generation > after
+            fits = ours and hosts in (None, len(state.current.hosts))
+            return state if fits and state.latest.step > start else None
+
+        return self.wait(state_if_so, f"new steps on {hosts} hosts")
+
+    def stop(self):
+        """End the run well, and check every step that was ever logged, the redone ones too."""
+        running = [launcher for launcher in self.launchers if launcher.poll() is None]
+        for launcher in running:
+            launcher.terminate()
+        for launcher in running:
+            assert "Traceback" not in launcher.ends_with(75)
+        self.check()
+
+    def check(self):
+        records = [record for entry in self.entries(Steps) for record in entry.records]
+        assert {record.step for record in records} == set(range(1, self.state.step + 1)) != set()
+        assert [r.step for r in records if r.digest != reference_digest(r.step)] == []
+
+    def redid_nothing(self):
+        steps = [record.step for entry in self.entries(Steps) for record in entry.records]
+        return len(steps) == len(set(steps))
+
+
+def session(leader):
+    """The living processes that a launcher started, even if their parents have died."""
+    found = []
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(ProcessLookupError):
+            if os.getsid(pid) == leader and alive(pid):
+                found.append(pid)
+    return found

@@ -1,0 +1,190 @@
+"""Hosts that start, join, leave and disagree, and strangers at their ports."""
+
+import os
+import signal
+import socket
+import stat
+import sys
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from samebits.store import Generation
+from samebits.transport import frames
+from samebits.transport.addresses import Address
+from tests import needs
+from tests.cluster.real import CONFIG, agent_of, reference_digest, session
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("whom", ["launcher", "every process"])
+def test_a_signal_stops_at_a_steps_end_and_loses_nothing(run, number, whom):
+    launcher = run.train(2, 4, checkpoint__every=100000)
+    run.wait(lambda: run.state.step, "a step")
+    (os.kill if whom == "launcher" else os.killpg)(launcher.pid, number)
+    output, state = launcher.ends_with(75), run.state
+    assert f"Stopped at step {state.step}. Step {state.step} is saved." in output
+    assert "Traceback" not in output
+    run.train(1, 3, "--until", state.step + 3).ends_with(0)
+    run.check()
+    assert run.redid_nothing()
+
+
+def test_hosts_of_any_size_come_and_go_and_lose_no_step(run):
+    first = run.join(2)
+    run.goes_on(1)
+    second, _ = run.join(1), run.join(4)
+    run.goes_on(3)
+    for leaving, left in ((second, 2), (first, 1)):  # the leader last
+        leaving.terminate()
+        leaving.ends_with(75)
+        run.goes_on(left)
+    run.join(3)
+    run.goes_on(2)
+    run.stop()
+    assert run.redid_nothing()
+
+
+def test_hosts_wait_for_min_hosts_and_can_be_stopped_meanwhile(run):
+    alone = run.join(1, "--min-hosts=2")
+    run.wait(lambda: "Waiting for more hosts" in alone.output, "the notice")
+    alone.send_signal(signal.SIGINT)
+    alone.ends_with(75)
+    for host in [run.join(1, "--min-hosts=2", "--until=7") for _ in range(2)]:
+        host.ends_with(0)
+    assert [len(generation.hosts) for generation in run.entries(Generation)] == [2]
+    run.check()
+
+
+def test_the_same_job_started_twice_leaves_one_history(run):
+    twins = [run.train(2, 2, "--until=150") for _ in range(2)]
+    for twin in twins:
+        assert "Step 150 is saved" in twin.ends_with(0)
+    run.check()
+
+
+def test_a_host_with_another_spec_is_refused_alone(run):
+    run.join(2)
+    run.goes_on()
+    output = run.join(2, train__seed=5).ends_with(2)
+    assert "train.seed" in output and "Traceback" not in output
+    assert run.goes_on().generation == 1
+    run.stop()
+
+
+def test_hosts_that_start_with_different_specs_are_all_refused(run):
+    hosts = [run.join(2, "--min-hosts=3", train__seed=seed) for seed in (0, 0, 5)]
+    for host in hosts:
+        output = host.ends_with(2)
+        assert "train.seed" in output and "Traceback" not in output
+    assert run.state.step == 0
+
+
+def listening(pids):
+    """The addresses that these processes listen on."""
+    inodes = set()
+    for path in (path for pid in pids for path in Path(f"/proc/{pid}/fd").iterdir()):
+        with suppress(OSError):
+            inodes.add(os.readlink(path))
+    tables = [Path(f"/proc/net/{name}") for name in ("tcp", "tcp6")]
+    rows = [line.split() for t in tables if t.exists() for line in t.read_text().splitlines()]
+    pairs = [row[1].split(":") for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in inodes]
+    return [
+        Address(".".join(map(str, bytes.fromhex(ip)[::-1])), int(port, 16)) for ip, port in pairs
+    ]
+
+
+def test_train_listens_on_loopback_and_strangers_there_get_and_disturb_nothing(run):
+    launcher = run.train(2, 4)
+    run.goes_on()
+    addresses = listening(session(launcher.pid))
+    assert [address.ip for address in addresses] == ["127.0.0.1"] * 6
+    huge = frames.pack_header(frames.Tag(), [memoryview(bytes(1))]).replace(
+        b"\1\0\0\0", b"\xff" * 4
+    )
+    with ExitStack() as stack:
+        for address in addresses:
+            for _ in range(20):
+                stack.enter_context(socket.create_connection(address))
+            for noise in (os.urandom(1 << 20), huge * 2, b"GET / HTTP/1.1\r\n\r\n" * 4):
+                with socket.create_connection(address, 60) as sock, suppress(ConnectionError):
+                    sock.sendall(noise)
+                    assert sock.recv(1) == b""
+        assert run.goes_on().generation == 1
+    run.stop()
+
+
+def test_a_secret_file_stays_out_of_the_store_and_keeps_other_hosts_out(run, tmp_path):
+    secret = "correct horse battery staple"
+    files = {
+        "unix": f"{secret}\n",
+        "windows": f"\ufeff{secret}\r\n",
+        "wrong": secret * 2,
+        "short": "x",
+    }
+    for name, text in files.items():
+        (tmp_path / name).write_bytes(text.encode())
+    run.join(1, "--secret-file", tmp_path / "unix")
+    run.join(1, "--secret-file", tmp_path / "windows")
+    generation = run.goes_on(2).generation
+    assert "another secret file" in run.join(1, "--secret-file", tmp_path / "wrong").ends_with(2)
+    assert "must hold 16 to" in run.join(1, "--secret-file", tmp_path / "short").ends_with(2)
+    assert "give it with --secret-file" in run.join(1).ends_with(2)
+    assert run.goes_on(2).generation == generation
+    run.stop()
+    stored = [path for path in Path(run.url).rglob("*") if path.is_file()]
+    assert not any(secret.encode() in path.read_bytes() for path in stored)
+
+
+def test_a_secret_made_in_the_store_is_for_its_owner_alone(run):
+    run.train(1, 1, "--until=1").ends_with(0)
+    assert stat.S_IMODE(Path(run.url, "cluster/secret").stat().st_mode) == 0o600
+
+
+def test_a_damaged_checkpoint_is_named_and_all_fall_back_together(run):
+    run.train(1, 3, "--until=10").ends_with(0)
+    shard = max(Path(run.url, run.state.latest.folder).glob("*.shard"))
+    shard.write_bytes(shard.read_bytes()[:-1])
+    assert shard.name in run.train(2, 4, "--until=15").ends_with(0)
+    assert run.entries(Generation)[-1].checkpoint.step == 5
+    run.check()
+
+
+def test_hosts_find_each_other_and_recover_through_a_bucket(run, s3_url):
+    run.url = s3_url
+    run.train(3, 3)
+    os.kill(agent_of(run.goes_on(3).current.leader), signal.SIGKILL)
+    run.goes_on(2)
+    run.stop()
+
+
+SCRIPT = """
+import os, sys
+{preamble}
+import samebits
+
+print("the script runs once")
+caller = os.getpid()
+
+def on_step(record):
+    print("step", record.step, record.digest, os.getpid() == caller)
+
+for until, hosts in ((3, 1), (6, 2)):
+    outcome = samebits.train(sys.argv[1], sys.argv[2], ranks=2, hosts=hosts, until=until, on_step=on_step)
+    print(outcome.saved, outcome.reason)
+"""
+
+
+@pytest.mark.parametrize("library", ["torch", "obstore"])
+def test_a_script_needs_no_main_guard_whatever_it_has_used(run, tmp_path, library):
+    needs.module(library)
+    use = {
+        "torch": "import torch; torch.set_flush_denormal(True); torch.ones(512, 512) @ torch.ones(512, 512)",
+        "obstore": "import obstore.store; obstore.store.MemoryStore().put('a', b'')",
+    }
+    script = tmp_path / "script.py"
+    script.write_text(SCRIPT.format(preamble=use[library]))
+    lines = run.adopt([sys.executable, script, CONFIG, run.url]).ends_with(0).splitlines()
+    steps = [f"step {step} {reference_digest(step)} True" for step in range(1, 7)]
+    assert lines == ["the script runs once", *steps[:3], "3 until", *steps[3:], "6 until"]

@@ -1,0 +1,75 @@
+"""SIGKILL, in each phase of a step, a save, a prune and a recovery."""
+
+import signal
+
+import pytest
+
+from tests.cluster.real import agent_of, kill, ranks_of, session
+from tests.processes import descendants, wait_for
+
+PLACES = ["batch", "vote", "shard", "manifest", "log", "prune", "load"]
+
+
+@pytest.mark.parametrize("place", PLACES)
+@pytest.mark.parametrize("victim", ["rank", "host", "leader", "everything"])
+def test_a_kill_costs_no_bit(run, victim, place):
+    launcher = run.train(3, 6)
+    state = run.goes_on(3)
+    leader = agent_of(state.current.leader)
+    other = next(agent for host in state.current.hosts if (agent := agent_of(host.name)) != leader)
+    run.arm(place)
+    if place == "load":
+        kill(ranks_of(other)[0])
+    caught = run.caught(place)
+    generation, ranks = run.state.generation, ranks_of(launcher.pid)
+    if victim == "everything":
+        kill(*session(launcher.pid))
+        launcher.ends_with(-signal.SIGKILL)
+        run.train(2, 5)
+    else:
+        kill(
+            {"rank": caught if caught in ranks else ranks[0], "host": other, "leader": leader}[
+                victim
+            ]
+        )
+    run.release(place)
+    run.goes_on(3 if victim == "rank" else 2, after=generation)
+    run.stop()
+
+
+def test_a_killed_rank_is_named_as_the_cause(run):
+    launcher = run.train(2, 4)
+    run.goes_on()
+    kill(*(pid for pid, name in descendants(launcher.pid).items() if name == "sb-rank-3"))
+    run.goes_on(2, after=1)
+    assert "rank 3 was killed by SIGKILL" in run.causes[1]
+    run.stop()
+
+
+def test_a_killed_fork_server_is_replaced(run):
+    launcher = run.train(1, 2)
+    for generation in (1, 2):
+        run.goes_on(after=generation - 1)
+        kill(*(pid for pid, name in descendants(launcher.pid).items() if name == "sb-forks"))
+    run.goes_on(after=2)
+    assert all("the fork server was killed by SIGKILL" in cause for cause in run.causes[1:])
+    run.stop()
+
+
+def test_losing_the_only_agent_says_to_try_again(run):
+    launcher = run.train(1, 2)
+    kill(agent_of(run.goes_on().current.leader))
+    assert "was killed by SIGKILL. Run the same command again" in launcher.ends_with(75)
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+@pytest.mark.parametrize("stopped", ["sb-rank", "sb-"])
+def test_no_descendant_outlives_the_launcher_even_if_stopped(run, number, stopped):
+    launcher = run.train(2, 4)
+    run.goes_on()
+    family = descendants(launcher.pid)
+    assert len(family) == 8
+    kill(*(pid for pid, name in family.items() if name.startswith(stopped)), number=signal.SIGSTOP)
+    launcher.send_signal(number)
+    wait_for(lambda: not session(launcher.pid), "every process to end", 5)
+    run.check()
