@@ -50,12 +50,12 @@ class Buckets:
         self.ring_offsets = []
         taken: list[tuple[int, int]] = []
         for bucket in self.buckets:
-            size = sum(dense[use] for use in bucket.uses)
+            size = sum(dense[index] for index in bucket.uses)
             at = _first_fit(size, taken[-OPEN_USES:])
             taken.append((at, at + size))
-            for use in bucket.uses:
+            for index in bucket.uses:
                 self.ring_offsets.append(at)
-                at += dense[use]
+                at += dense[index]
         # Between hosts a bucket would stay in the ring for as long as the network takes.
         one_host = max(layout.ranks) == layout.size
         self.ring_size = max((stop for _, stop in taken), default=0) if one_host else 0

@@ -48,7 +48,7 @@ def choose_layout(
     attempts = [wishes, LayoutWishes(threads=wishes.threads, isa=wishes.isa)][: 1 + resizing]
     smallest: tuple[int, int, int, Layout] | None = None
     for attempt in attempts:
-        for layout in _candidates(spec, hosts, attempt):
+        for layout in _candidates(spec, hosts, attempt, resizing):
             estimates = Estimates(spec, layout)
             used = [host for host, ranks in enumerate(layout.ranks) if ranks]
             room = {host: hosts[host].memory - estimates.memory(host).total for host in used}
@@ -68,13 +68,19 @@ def choose_layout(
     )
 
 
-def _candidates(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> Iterator[Layout]:
-    """Layouts that grant the wishes, fastest first."""
+def _candidates(
+    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizing: bool
+) -> Iterator[Layout]:
+    """Layouts that grant the wishes, fastest first.
+
+    Those that leave out a host come last, and so at the start do those that leave out any rank.
+    """
     graph = spec.graph
     ranked = []
     for tp in graph.degrees if wishes.tp is None else (wishes.tp,):
         for ranks in _placements(hosts, tp, wished=wishes.tp is not None):
             shape = Layout(ranks, tp, (1,) * len(hosts), 1, isa=wishes.isa)
+            leaves_out = 0 in ranks if resizing else sum(ranks) < sum(host.ranks for host in hosts)
             busiest = max(Shares(shape, graph.leaves).subtrees, key=_leaves)
             for micro_batch in _micro_batches(graph, tp, busiest, wishes):
                 threads = tuple(
@@ -85,7 +91,7 @@ def _candidates(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) ->
                     layout = replace(
                         shape, threads=threads, micro_batch=micro_batch, recompute=recompute
                     )
-                    ranked.append((_seconds(graph, layout, hosts, busiest), layout))
+                    ranked.append(((leaves_out, _seconds(graph, layout, hosts, busiest)), layout))
     ranked.sort(key=lambda each: each[0])
     return (layout for _, layout in ranked)
 
@@ -133,7 +139,6 @@ def _seconds(
     seconds *= 1 + COST_OF_A_TP_RANK * (tp - 1)
     seconds *= COST_OF_RECOMPUTING if layout.recompute else 1
     seconds *= COST_OF_SPANNING_HOSTS if any(ranks % tp for ranks in layout.ranks) else 1
-    # The cores of ranks left idle aren't counted: who asks for some ranks expects them to be used.
     return seconds / min(
         min(threads, max(1, host.cores // host.ranks))
         for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)

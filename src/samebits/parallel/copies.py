@@ -40,16 +40,13 @@ class Parcel:
 
     def __init__(self, pieces: list[Piece], memory: HostMemory) -> None:
         self.seals: list[Seal] = []
-        self._buffers: dict[str, list[Array]] = {}
+        self.buffers: dict[str, list[Array]] = {}
         for piece in pieces:
             stretches = piece.stretches()
             checksums = np.zeros((len(stretches), 1), "<u8")
             self.seals += map(Seal, stretches, [memory] * len(stretches), checksums)
             name = piece.info.name
-            self._buffers[name] = [memory.weights[name][piece.rows], checksums]
-
-    def buffers(self, pieces: list[Piece]) -> list[Array]:
-        return [buffer for piece in pieces for buffer in self._buffers[piece.info.name]]
+            self.buffers[name] = [memory.weights[name][piece.rows], checksums]
 
 
 class Copies:
@@ -62,6 +59,7 @@ class Copies:
         ownership = memory.ownership
         self.own: list[Parcel] = []
         self._sends: list[list[tuple[int, list[Array]]]] = []
+        self._outboxes: list[dict[str, list[Array]]] = []
         self._receives: list[tuple[int, int, list[Array]]] = []
         self._received: list[Seal] = []
         others = [host for host, ranks in enumerate(layout.ranks) if ranks and host != memory.host]
@@ -70,9 +68,15 @@ class Copies:
         for bucket, runs in enumerate(ownership.runs):
             parcel = Parcel(list(runs.get(rank, {}).values()), memory)
             self.own.append(parcel)
+            outbox = {
+                name: [np.empty_like(buffer) for buffer in buffers]
+                for name, buffers in parcel.buffers.items()
+                if relays
+            }
+            self._outboxes.append(outbox)
             self._sends.append(
                 [
-                    (relay, parcel.buffers(pieces))
+                    (relay, _message(outbox, pieces))
                     for host, relay in relays.items()
                     if (pieces := ownership.needed_on(host, bucket, rank))
                 ]
@@ -80,7 +84,7 @@ class Copies:
             for owner in memory.relayed[rank]:
                 if pieces := ownership.needed_on(memory.host, bucket, owner):
                     parcel = Parcel(pieces, memory)
-                    self._receives.append((bucket, owner, parcel.buffers(pieces)))
+                    self._receives.append((bucket, owner, _message(parcel.buffers, pieces)))
                     self._received += parcel.seals
 
     def expect(self, step: int) -> list[int]:
@@ -101,6 +105,10 @@ class Copies:
 
     def publish(self, bucket: int, step: int) -> None:
         """Hand this rank's rows of a bucket, now written and sealed, to every host."""
+        # Sent from a copy, so that a later flip here is blamed on this host, and not on a link.
+        for name, buffers in self._outboxes[bucket].items():
+            for buffer, source in zip(buffers, self.own[bucket].buffers[name], strict=True):
+                buffer[:] = source
         if self.own[bucket].seals:
             self._memory.weights_arrived.arrive(bucket)
         for relay, buffers in self._sends[bucket]:
@@ -126,3 +134,7 @@ class Copies:
             self._memory.weights_used.wait(0, steps, self._mesh.spin)
         for seal in self._received:
             seal.check()
+
+
+def _message(buffers: dict[str, list[Array]], pieces: list[Piece]) -> list[Array]:
+    return [buffer for piece in pieces for buffer in buffers[piece.info.name]]

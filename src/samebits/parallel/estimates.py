@@ -22,7 +22,7 @@ class Memory(NamedTuple):
     state: int  # owned master weights, moments and summed gradients
     snapshot: int  # held only while a checkpoint is written
     gradients: int  # the replicas' stacks and rings
-    exchange: int  # gradients merged for, and received from, other hosts
+    exchange: int  # on the way to or from other hosts
     activations: int
     processes: int
 
@@ -55,10 +55,7 @@ class Estimates:
             for host, columns in enumerate(self._columns)
         ]
         self._subtrees = sum(len(nodes) for shipped in self._shipped for nodes in shipped)
-        rows = layout.micro_batch * spec.graph.leaf_rows
-        self._activations = nn.activation_bytes(spec.graph, rows, layout.tp, layout.recompute)
-        if layout.tp > 1:
-            self._activations += 2 * nn.group_bytes(spec.graph, rows, layout.tp)
+        self._activations = {0: 0}
         infos = {info.name: info for info in spec.graph.parameters}
         self._dense = sum(_size(infos[use.parameter]) for use in spec.graph.uses if not use.sparse)
 
@@ -70,24 +67,27 @@ class Estimates:
             _size(info) * (optimizer.slots(spec, info) - (not info.rounded) + info.trainable)
             for info in spec.graph.parameters
         )
-        gradients = busy = 0
+        gradients = activations = 0
         for rank in ranks:
             passes = self.shares.passes(rank // layout.tp)
             in_ring = bool(passes and passes[-1].alone_at_end and buckets.ring_size)
             levels = {each.level for each in passes[: len(passes) - in_ring]}
             gradients += len(levels) * buckets.dense_size + in_ring * buckets.ring_size
-            busy += bool(passes)
+            activations += self._pass_bytes(max((each.leaves.size for each in passes), default=0))
         merged = 0
         for column, nodes in zip(self._columns[host], self._shipped[host], strict=True):
             merged += len(set(nodes) - {part.leaves for part in self.shares.parts_on(host, column)})
         received = self._subtrees - sum(map(len, self._shipped[host]))
+        exchange = 4 * self._dense / layout.tp * (merged * (1 - share) + received * share)
+        if share < 1:
+            exchange += share * sum(map(_copy_bytes, spec.graph.parameters))
         return Memory(
             weights=self._copy_bytes(host, trainable_only=False),
             state=int(4 * state * share),
             snapshot=int(checkpoint_bytes(spec) * share),
             gradients=4 * gradients,
-            exchange=int(4 * self._dense / layout.tp * (merged * (1 - share) + received * share)),
-            activations=busy * self._activations,
+            exchange=int(exchange),
+            activations=activations,
             processes=HOST_BYTES + RANK_BYTES * len(ranks),
         )
 
@@ -109,6 +109,15 @@ class Estimates:
         replicas = self.layout.replicas
         most = max(map(self.shares.leaves_of, range(replicas)))
         return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
+
+    def _pass_bytes(self, leaves: int) -> int:
+        """One rank's arena, and its part of its group's memory, for a pass of so many leaves."""
+        if leaves not in self._activations:
+            graph, tp = self.spec.graph, self.layout.tp
+            rows = leaves * graph.leaf_rows
+            arena = nn.activation_bytes(graph, rows, tp, self.layout.recompute)
+            self._activations[leaves] = arena + (2 * nn.group_bytes(graph, rows, tp) * (tp > 1))
+        return self._activations[leaves]
 
     def _copy_bytes(self, host: int, trainable_only: bool) -> int:
         columns = len(self._columns[host])

@@ -121,7 +121,7 @@ class HostMemory:
         self.ballots_in = Gates([len(ranks)])
         self.result_out = Gates([1])
 
-        rows = layout.micro_batch * graph.leaf_rows
+        rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
         self.arena_bytes = nn.activation_bytes(graph, rows, layout.tp, layout.recompute)
         self.groups = {}
         if layout.tp > 1:

@@ -105,21 +105,30 @@ class Worker:
         squared = None if squares is None else str(squares)
         total = self._poll.vote(msgspec.structs.replace(computed, squares=squared, flags=flags))
         squares = None if total.squares is None else int(total.squares)
-        if squares is None or not math.isfinite(total.loss):
-            # A corrupted weight is the likelier cause, and the one to report.
-            self.owned.check()
+        if squares is not None and math.isfinite(total.loss):
+            decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
+            lanes = self._update(step, buckets, decision)
+        else:
+            # Every rank checks its weights first: a corrupted one would be the cause to report.
+            lanes = self._update(step, buckets, None)
             self._poll.vote(Ballot(f"the check after step {step}", self.rank))
-        decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
+            decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
 
-        lanes = [self.owned.frozen_lanes]
-        for bucket in buckets:
-            lanes.append(self.owned.update(bucket, decision if decision.finite else None))
-            self._copies.publish(bucket, step)
         self._pacer.observe(total.paces)
         if self._pacer.shares is not self.shares:
             self._adopt(self._pacer.shares)
         loss, norm, finite = decision.loss, decision.grad_norm, decision.finite
-        return StepPart(loss, norm, total.count, finite, digest.add(lanes), total.flags)
+        return StepPart(loss, norm, total.count, finite, lanes, total.flags)
+
+    def _update(
+        self, step: int, buckets: list[int], decision: optimizer.Decision | None
+    ) -> digest.Lanes:
+        """Each bucket's weights leave as soon as they are written, the first layers' first."""
+        lanes = [self.owned.frozen_lanes]
+        for bucket in buckets:
+            lanes.append(self.owned.update(bucket, decision))
+            self._copies.publish(bucket, step)
+        return digest.add(lanes)
 
     def _compute(self, step: int) -> Ballot:
         """Forward and backward for this replica's leaves."""

@@ -1,0 +1,64 @@
+"""The estimates against real processes and sockets."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from samebits.parallel.estimates import Estimates, least_traffic
+from tests.parallel.harness import job_of, layout_of, llama, on_workers
+
+SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
+
+
+@pytest.mark.parametrize(
+    ("precision", "layout"),
+    [("fp32", layout_of([2, 2, 2, 2], tp=2)), ("bf16", layout_of([4, 4], micro_batch=1))],
+)
+def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout):
+    job = job_of(*llama(**SHAPE), batch=16, precision=precision)
+
+    def work(worker):
+        before = worker.mesh.sent_bytes
+        worker.step(1)
+        return worker.mesh.sent_bytes - before, worker.mesh.connections
+
+    sent, connections = zip(*on_workers(job, layout, work, small_buckets=False), strict=True)
+    hosts = len(layout.ranks)
+    assert max(connections) == hosts - 1
+    for host in range(hosts):
+        total = sum(sent[rank] for rank in layout.ranks_on(host))
+        assert total == pytest.approx(least_traffic(job.spec, hosts), rel=0.05)
+        assert total == pytest.approx(Estimates(job.spec, layout).traffic(host), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("precision", "layout"),
+    [
+        ("fp32", layout_of([4])),
+        ("bf16", layout_of([4], tp=2, micro_batch=1)),
+        ("bf16", layout_of([2, 2])),
+    ],
+)
+def test_memory_is_within_15_percent_of_the_estimate(precision, layout):
+    job = job_of(*llama(seq=32, layers=6, **SHAPE), batch=8, precision=precision)
+
+    def work(worker):
+        worker.step(1)
+        snapshot = worker.snapshot()
+        worker.step(2)
+        text = Path("/proc/self/smaps_rollup").read_text()
+        worker.step(3)  # no rank frees anything until all have looked
+        return 1024 * int(re.search(r"Pss:\s+(\d+)", text)[1]) if snapshot else 0
+
+    measured = sum(on_workers(job, layout, work, small_buckets=False))
+    estimates = Estimates(job.spec, layout)
+    estimated = sum(estimates.memory(host).total for host in range(len(layout.ranks)))
+    assert estimated == pytest.approx(measured, rel=0.15)
+
+
+def test_balance_shows_what_losing_a_host_costs():
+    spec = job_of(*llama(), batch=192).spec
+    whole, short = (Estimates(spec, layout_of([8] * n, tp=8)).balance() for n in (64, 63))
+    assert (whole.most, whole.efficiency, whole.subtrees) == (3, 1.0, 64)
+    assert (short.most, round(short.efficiency, 2)) == (4, 0.76)

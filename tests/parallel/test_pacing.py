@@ -1,0 +1,66 @@
+import time
+
+from samebits.parallel.pacing import RETRY_WINDOWS, WINDOW, Pacer
+from samebits.parallel.shares import Shares
+from tests.parallel.harness import (
+    gather,
+    job_of,
+    layout_of,
+    llama,
+    on_workers,
+    reference,
+    take_steps,
+)
+
+EVEN = Shares(layout_of([1, 1, 1, 1]), 32)
+
+
+def loads_after(pacer, steps, paces):
+    for _ in range(steps):
+        pacer.observe({h: pace for h, pace in enumerate(paces) if pacer.shares.busiest(h)})
+    return [pacer.shares.busiest(host) for host in range(4)]
+
+
+def test_a_slow_host_gets_less_and_then_its_share_back():
+    pacer = Pacer(EVEN, levels=8)
+    loads = loads_after(pacer, WINDOW, [1, 1, 2, 1])
+    assert loads[2] <= 5 and max(loads) <= 10
+    assert loads_after(pacer, WINDOW, [1, 1, 1.1, 1]) == [8] * 4
+
+
+def test_a_few_late_steps_change_nothing():
+    pacer = Pacer(EVEN, levels=8)
+    loads_after(pacer, WINDOW - 1, [1, 1, 9, 1])
+    assert loads_after(pacer, 1, [1, 1, 1, 1]) == [8] * 4
+
+
+def test_a_host_left_with_no_work_is_tried_again():
+    pacer = Pacer(EVEN, levels=8)
+    assert loads_after(pacer, WINDOW, [1, 1, 100, 1])[2] == 0
+    assert loads_after(pacer, WINDOW * RETRY_WINDOWS, [1, 1, 1, 1]) == [8] * 4
+
+
+def test_shares_that_need_more_memory_than_was_planned_are_not_taken():
+    assert loads_after(Pacer(EVEN, EVEN.depth()), WINDOW, [1, 1, 2, 1]) == [8] * 4
+
+
+def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
+    job, steps = job_of(*llama(), batch=12), range(1, 2 * WINDOW + 3)
+
+    def work(worker):
+        batch, loads = worker.job.batch, []
+
+        def slowly(step, leaves):
+            time.sleep(0.2 * leaves.size)
+            return batch(step, leaves)
+
+        if worker.rank == 2:
+            worker.job.batch = slowly
+        result = take_steps(worker, steps, lambda w, _: loads.append(w.shares.busiest(2)))
+        return result, tuple(loads)
+
+    layout = layout_of([1, 1, 1], spare_levels=3)
+    results, loads = zip(*on_workers(job, layout, work), strict=True)
+    assert gather(results) == reference(job, len(steps))
+    ((first, *_, last),) = set(loads)
+    assert first == 4 and last < 4
