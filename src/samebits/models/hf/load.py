@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from samebits.config import Table
 from samebits.data import Memo, hub
-from samebits.data.chunks import CheckedFiles, digest
+from samebits.data.chunks import CheckedFiles, digest, opened
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
@@ -22,6 +22,7 @@ from samebits.models.llama import Llama
 
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
+_HEAD = "lm_head.weight"
 
 
 class Folder:
@@ -116,10 +117,24 @@ class Published:
                 )
         unused = self._tensors.keys() - {place.tensor for place in self._places.values()}
         # A tied model may have been saved with a second copy of its embedding.
-        if unused := unused - {"lm_head.weight"}:
+        if _HEAD in unused and not self._is_copy(_HEAD, self._places["embed.weight"].tensor):
+            raise Refused(
+                f"{_HEAD} in {folder} differs from the embedding, but tie_word_embeddings says "
+                "that they are one. Set model.tied = false to keep both."
+            )
+        if unused := unused - {_HEAD}:
             raise Refused(
                 f"The weights in {folder} have {min(unused)}, which the model has no place for."
             )
+
+    def _is_copy(self, *tensors: str) -> bool:
+        """Whether the tensors start alike. Two that were trained apart differ in every row."""
+        starts = set()
+        for index, entry in map(self._tensors.__getitem__, tensors):
+            with opened(self._files.extents[index].path) as file:
+                file.seek(entry.data_offsets[0])
+                starts.add(file.read(min(1 << 16, entry.data_offsets[1] - entry.data_offsets[0])))
+        return len(starts) == 1
 
 
 def published_shape(place: Place, shape: tuple[int, ...]) -> tuple[int, ...]:

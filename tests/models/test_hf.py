@@ -1,0 +1,150 @@
+import json
+import pickle
+import shutil
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from samebits import models
+from samebits.data import chunks
+from samebits.errors import Refused
+from samebits.models.hf import tensors
+from tests import needs
+from tests.data.test_chunks import Memo
+from tests.data.writers import patch
+from tests.models.folders import edit_config, loaded, saved
+
+
+@pytest.fixture(scope="module")
+def originals(tmp_path_factory):
+    return {name: saved(tmp_path_factory.mktemp(name), name) for name in ("llama3", "gpt2")}
+
+
+@pytest.fixture
+def llama(originals, tmp_path):
+    return shutil.copytree(originals["llama3"], tmp_path / "llama")
+
+
+@pytest.fixture
+def gpt2(originals, tmp_path):
+    return shutil.copytree(originals["gpt2"], tmp_path / "gpt2")
+
+
+def resave(folder, change):
+    library, path = needs.module("safetensors.numpy"), folder / "model.safetensors"
+    library.save_file(change(library.load_file(path)), path)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16", "float16"])
+def test_any_rows_of_sharded_weights_are_exactly_those_of_transformers(tmp_path, dtype):
+    saved(tmp_path, "gpt2", dtype, shard="40KB")
+    assert len(list(tmp_path.glob("*.safetensors"))) > 2
+    theirs = {name: value.numpy() for name, value in loaded(tmp_path).state_dict().items()}
+    weights = pickle.loads(pickle.dumps(models.pretrained(tmp_path)[1]))
+    expected = {
+        "embed.weight": theirs["transformer.wte.weight"],
+        "blocks.1.attention.key.weight": theirs["transformer.h.1.attn.c_attn.weight"].T[48:],
+        "blocks.0.attention.value.bias": theirs["transformer.h.0.attn.c_attn.bias"][96:],
+        "blocks.1.mlp.down.weight": theirs["transformer.h.1.mlp.c_proj.weight"],
+    }
+    for name, rows in expected.items():
+        assert weights.read(name, 7, 31).tobytes() == rows[7:31].tobytes()
+
+
+@pytest.mark.parametrize(
+    ("keys", "named"),
+    [
+        ({"model_type": "mixtral"}, "model_type = 'mixtral'"),
+        ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
+        ({"mlp_bias": True}, "mlp_bias = True"),
+        ({"attention_bias": True}, "attention_bias = True"),
+        ({"sliding_window": 64}, "sliding_window = 64"),
+        ({"layer_types": ["sliding_attention"]}, "layer_types = 'sliding_attention'"),
+        ({"rope_scaling": {"type": "yarn", "factor": 4}}, "type = 'yarn'"),
+        ({"rope_parameters": {"rope_type": "default", "factor": 2}}, "factor = 2"),
+        ({"quantization_config": {"bits": 4}}, "quantization_config = "),
+        ({"logit_cap": 30}, r"logit_cap = 30.*model\.ignore"),
+        ({"hidden_size": None}, "has no hidden_size"),
+        ({"intermediate_size": 36}, r"gate_proj\.weight .* shape \(72, 48\), .* \(36, 48\)"),
+        ({"num_hidden_layers": 3}, r"have no model\.layers\.2\."),
+        ({"num_hidden_layers": 1}, r"have model\.layers\.1\..* no place"),
+        ({"tie_word_embeddings": True}, "lm_head.weight .* differs"),
+    ],
+)
+def test_a_setting_that_is_not_supported_is_refused_by_name(llama, keys, named):
+    edit_config(llama, **keys)
+    with pytest.raises(Refused, match=named):
+        models.pretrained(llama)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [{"scale_attn_by_inverse_layer_idx": True}, {"activation_function": "relu"}, {"embd_pdrop": 0}],
+)
+def test_so_is_one_of_gpt2(gpt2, keys):
+    edit_config(gpt2, **keys)
+    with pytest.raises(Refused, match=f"sets {next(iter(keys))} = "):
+        models.pretrained(gpt2)
+
+
+def test_a_table_finds_a_folder_beside_the_config_and_may_change_settings(gpt2, tmp_path):
+    edit_config(gpt2, lab_note="ours")
+    table = {"pretrained": "gpt2", "ignore": ["lab_note"], "dropout": 0.0}
+    model, weights = models.from_table(table, tmp_path)
+    assert (model.config.dropout, model.config.attention_dropout) == (0.0, 0.1)
+    assert weights.origin == table | {"pretrained": str(gpt2)}
+    assert models.from_table(models.to_table(model), tmp_path)[0].config == model.config
+
+
+def test_the_rotary_settings_of_transformers_4_mean_the_same(llama):
+    expected = models.pretrained(llama)[0].config
+    rope = json.loads((llama / "config.json").read_text())["rope_parameters"]
+    edit_config(llama, rope_parameters=None, rope_theta=rope.pop("rope_theta"), rope_scaling=rope)
+    assert models.pretrained(llama)[0].config == expected
+
+
+def test_names_without_their_prefix_and_saved_masks_are_understood(gpt2):
+    expected = models.pretrained(gpt2)[1].read("norm.bias", 0, 48)
+    extra = {"h.0.attn.bias": np.ones((4, 4), bool)}
+    resave(gpt2, lambda old: extra | {k.removeprefix("transformer."): v for k, v in old.items()})
+    assert models.pretrained(gpt2)[1].read("norm.bias", 0, 48).tolist() == expected.tolist()
+
+
+def test_a_resume_hashes_nothing_and_a_changed_weight_is_still_caught(llama, monkeypatch):
+    monkeypatch.setattr(chunks, "ALWAYS_READ", 0)
+    memo, path = Memo(), llama / "model.safetensors"
+    first = models.pretrained(llama)[1].seal(memo)
+    patch(path, tensors.read_header(path)[1]["lm_head.weight"].data_offsets[0] + 40_000, b"\1\2")
+    assert models.pretrained(llama)[1].seal() != first
+    weights = models.pretrained(llama)[1]
+    assert weights.seal(memo) == first
+    assert weights.read("embed.weight", 0, 409).any()
+    with pytest.raises(Refused, match="has changed"):
+        weights.read("head.weight", 0, 409)
+
+
+def test_what_is_missing_from_a_folder_is_named(llama, tmp_path):
+    with pytest.raises(Refused, match="no folder"):
+        models.pretrained(tmp_path / "absent")
+    (llama / "model.safetensors").write_text("version https://git-lfs.github.com/spec/v1")
+    with pytest.raises(Refused, match="git lfs pull"):
+        models.pretrained(llama)
+    (llama / "model.safetensors").rename(llama / "pytorch_model.bin")
+    with pytest.raises(Refused, match="Pickled weights"):
+        models.pretrained(llama)
+
+
+@given(at=st.integers(0, 150), data=st.binary(max_size=6), keep=st.none() | st.integers(0, 200))
+def test_a_damaged_header_is_refused_or_stays_inside_the_file(tmp_path, at, data, keep):
+    path = tmp_path / "model.safetensors"
+    path.write_bytes(tensors.header({"a": (2, 3), "b": (4,)}, "float32") + bytes(40))
+    patch(path, at, data)
+    path.write_bytes(path.read_bytes()[:keep])
+    try:
+        extent, entries = tensors.read_header(path)
+    except Refused as error:
+        assert path.name in str(error)
+    else:
+        assert all(entry.data_offsets[1] <= extent.size for entry in entries.values())
