@@ -23,7 +23,7 @@ ALWAYS_READ = 256 << 20  # up to here, hashing everything costs less than 0.1 s
 _PIECE = 64 * CHUNK  # what one thread hashes at a time
 _SAMPLE = 4096
 _MOST_MAPS = 64  # each map holds a file descriptor
-_THREADS = 8
+_THREADS = 4  # enough to keep a disk busy; more only queue for the interpreter lock
 
 Inspect = Callable[[int, int, memoryview], None]
 

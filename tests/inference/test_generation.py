@@ -1,0 +1,119 @@
+import json
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+import samebits
+from samebits import generate
+from samebits.cli import main
+from samebits.data.tokenizer import Bytes
+from samebits.errors import Refused
+from samebits.inference import generation
+from tests import needs
+from tests.inference.runs import SEQ, classifier_run, training_logits
+from tests.models.folders import SMOL, downloaded, loaded
+
+PROMPTS = ["The ", "x", "An assignment", "caf\u00e9"]
+SAMPLED = {"max_tokens": 10, "temperature": 1.0, "top_k": 40, "top_p": 0.95, "seed": 3}
+
+
+@pytest.mark.parametrize(
+    "layout", [{"threads": 1}, {"ranks": 3, "tp": 3}, {"ranks": 4, "tp": 2, "threads": 2}]
+)
+def test_logits_are_those_of_the_training_forward_pass(run, layout):
+    for done in generate(run, PROMPTS, logits=True, **SAMPLED, **layout):
+        expected = training_logits(run, [*done.prompt, *done.tokens[:-1]])
+        assert done.logits.tobytes() == expected[len(done.prompt) - 1 :].tobytes()
+
+
+def test_a_completion_depends_on_its_prompt_and_seed_alone(run):
+    crowd = [f"word {index}" for index in range(2 * generation._SLOTS)]
+    (alone,) = generate(run, "The ", ranks=1, **SAMPLED)
+    *_, first, repeat = generate(run, [*crowd, "The ", "The "], ranks=1, stop=[], **SAMPLED)
+    assert first == alone == generate(run, ["x", "The "], ranks=5, **SAMPLED)[1]
+    assert repeat != alone != generate(run, "The ", **SAMPLED | {"seed": 4})[0]
+
+
+def test_a_stop_token_ends_a_completion_and_frees_its_slot(run):
+    prompts = [f"word {index}" for index in range(generation._SLOTS + 5)]
+    free, ended = (generate(run, prompts, ranks=1, stop=s, **SAMPLED) for s in ([], [32]))
+    assert sum(done.stopped for done in ended) > 0
+    for whole, cut in zip(free, ended, strict=True):
+        assert cut.stopped == (32 in whole.tokens)
+        assert cut.tokens == whole.tokens[: [*whole.tokens, 32].index(32)]
+
+
+def test_streamed_text_waits_for_whole_characters():
+    text = generation._Text(Bytes(), list("\u00e9\u00e9\u00e9\u00e9a".encode()))
+    assert [text.add(byte) for byte in "n\u00e9\u4e16".encode()] == [
+        *("n", "", "\u00e9"),
+        *("", "", "\u4e16"),
+    ]
+
+
+@pytest.mark.parametrize("real", [False, True])
+def test_greedy_text_from_published_weights_is_that_of_transformers(published, real):
+    source = downloaded(SMOL) if real else published
+    (done,) = generate(source, "The capital of France is", max_tokens=8, stop=[], threads=2)
+    torch, peer = needs.module("torch"), loaded(source)
+    logits = peer(torch.tensor([done.prompt + done.tokens[:-1]])).logits[0]
+    assert done.tokens == tuple(logits.argmax(-1)[-8:].tolist())
+    assert done.text.startswith(" Paris") == real
+
+
+def test_the_command_prints_text_numbers_or_json(run):
+    def output(*arguments):
+        result = CliRunner().invoke(main, ["generate", str(run), "--max-tokens=6", *arguments])
+        assert result.exit_code == 0, result.output
+        return result.stdout
+
+    (done,) = generate(run, "The ", max_tokens=6)
+    assert output("The ") == f"The {done.text}\n"
+    assert json.loads(output("The ", "--json", "--ranks=2"))["tokens"] == list(done.tokens)
+    assert output("--ids", "84 104 101 32").split() == list(map(str, done.tokens))
+
+
+@pytest.mark.parametrize(
+    ("prompts", "options", "cause"),
+    [
+        ([], {}, "no prompt"),
+        (["a", ""], {}, "Prompt 2 is empty"),
+        ([[1, 257]], {}, "token 257, outside"),
+        ([1, 2], {}, "text or a list of tokens"),
+        ("a", {"temperature": -1}, "temperature"),
+        ("a", {"top_p": 0}, "top_p"),
+        ("a", {"max_tokens": 0}, "at least 1"),
+        ("a", {"max_tokens": 2**21}, "limit of"),
+        ("a", {"tp": 4}, "Degrees that work: 1, 2, 3, 6"),
+        ("a", {"ranks": 3, "tp": 2}, "whole groups"),
+        ("a", {"step": 7}, "no checkpoint of step 7"),
+    ],
+)
+def test_bad_requests_are_refused(run, prompts, options, cause):
+    with pytest.raises(Refused, match=cause):
+        generate(run, prompts, **{"max_tokens": SEQ // 2} | options)
+
+
+def test_a_model_that_is_no_language_model_is_refused(tmp_path):
+    with pytest.raises(Refused, match="not a language model"):
+        generate(classifier_run(tmp_path), [[1]])
+
+
+def test_a_users_own_language_model_generates_from_its_stored_graph(tmp_path):
+    class Bigram(samebits.nn.Module):
+        def __init__(self):
+            self.embed = samebits.nn.Embedding(7, 8)
+            self.head = samebits.nn.Linear(8, 7)
+
+        def forward(self, batch):
+            logits = self.head(self.embed(batch["inputs"]))
+            return samebits.nn.cross_entropy(logits, batch["targets"])
+
+    inputs = np.arange(28).reshape(7, 4) % 7
+    rows = {"inputs": inputs, "targets": (inputs + 1) % 7}
+    job = samebits.Job(Bigram(), rows, samebits.Train(40, 7), samebits.Optimizer(lr=0.1))
+    samebits.train_reference(job, tmp_path)
+    assert generate(tmp_path, [[5]], max_tokens=4)[0].tokens == (6, 0, 1, 2)
+    with pytest.raises(Refused, match="--tokenizer"):
+        generate(tmp_path, "text")

@@ -1,0 +1,86 @@
+import os
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+import samebits
+from samebits import export
+from samebits.cli import main
+from samebits.errors import Damaged, Refused
+from tests import needs
+from tests.data.tokenizers import byte_level
+from tests.data.writers import patch
+from tests.inference.runs import classifier_run, config, points, training_logits
+from tests.models.folders import FAMILIES, loaded, saved
+
+
+def contents(folder):
+    return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+
+@pytest.mark.parametrize("kind", ["llama", "gpt2"])
+def test_transformers_loads_an_export_and_its_bytes_come_from_any_layout(tmp_path, kind):
+    path = config(tmp_path, kind)
+    samebits.train_reference(path, tmp_path / "one")
+    samebits.train(path, tmp_path / "many", ranks=6, tp=3)
+    export(tmp_path / "one", tmp_path / "a")
+    result = CliRunner().invoke(main, ["export", str(tmp_path / "many"), str(tmp_path / "b")])
+    assert result.exit_code == 0, result.output
+    assert contents(tmp_path / "a") == contents(tmp_path / "b")
+
+    tokenizer = needs.module("transformers").AutoTokenizer.from_pretrained(tmp_path / "a")
+    tokens = tokenizer(text := "a caf\u00e9\n", return_tensors="pt").input_ids
+    assert tokens[0].tolist() == list(text.encode()) and tokenizer.decode(tokens[0]) == text
+    theirs = loaded(tmp_path / "a")(tokens).logits[0].detach().numpy()
+    assert training_logits(tmp_path / "one", tokens[0].tolist()) == pytest.approx(theirs, abs=1e-4)
+    assert samebits.generate(tmp_path / "a", text, max_tokens=9) == samebits.generate(
+        tmp_path / "one", text, max_tokens=9
+    )
+
+
+@pytest.mark.parametrize(
+    ("family", "dtype"), [*((family, "float32") for family in FAMILIES), ("qwen2", "bfloat16")]
+)
+def test_weights_that_were_not_moved_come_back_as_they_were_published(tmp_path, family, dtype):
+    source = saved(tmp_path / "source", family, dtype)
+    byte_level(source)
+    model, weights = samebits.pretrained(source)
+    rows = {name: np.ones((2, 8), int) for name in ("inputs", "targets")}
+    rows["mask"] = np.ones((2, 8), bool)
+    still = samebits.Optimizer(lr=0)
+    job = samebits.Job(model, rows, samebits.Train(1, 2), still, weights=weights)
+    samebits.train_reference(job, tmp_path / "run")
+    assert export(tmp_path / "run", tmp_path / "out", dtype=dtype).notes == ()
+
+    torch, read = needs.module("torch"), needs.module("safetensors.torch").load_file
+    before, after = (read(tmp_path / name / "model.safetensors") for name in ("source", "out"))
+    torch.testing.assert_close(after, before, rtol=0, atol=0)
+    first, second = loaded(source), loaded(tmp_path / "out")
+    tokens = torch.arange(30)[None]
+    assert torch.equal(first(tokens).logits, second(tokens).logits)
+    assert first.config.eos_token_id == second.config.eos_token_id
+    assert first.config.max_position_embeddings == second.config.max_position_embeddings
+    assert contents(source)["tokenizer.json"] == contents(tmp_path / "out")["tokenizer.json"]
+
+
+def test_a_users_own_model_becomes_plain_safetensors(tmp_path):
+    done = export(classifier_run(tmp_path), tmp_path / "out")
+    assert os.listdir(tmp_path / "out") == ["model.safetensors"]
+    w, data = needs.module("safetensors.numpy").load_file(done.files[0]), points(100, 1)
+    hidden = np.maximum(data["x"] @ w["hidden.weight"].T + w["hidden.bias"], 0)
+    assert ((hidden @ w["out.weight"] + w["out.bias"]).argmax(1) == data["label"]).mean() > 0.8
+
+
+def test_nothing_is_overwritten_unasked_and_damage_leaves_the_old_export(tmp_path):
+    run, out = tmp_path / "run", tmp_path / "out"
+    samebits.train_reference(config(tmp_path), run)
+    assert export(run, out, step=10).step == 10
+    old = contents(out)
+    with pytest.raises(Refused, match="--overwrite"):
+        export(run, out)
+    shard = max(run.glob("checkpoints/*/*.shard"))
+    patch(shard, shard.stat().st_size // 2, b"damage")
+    with pytest.raises(Damaged, match=shard.name):
+        export(run, out, overwrite=True)
+    assert contents(out) == old
