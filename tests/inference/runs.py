@@ -9,7 +9,7 @@ from samebits.trained import Trained
 
 SEQ = 24
 _MODELS = {
-    "llama": "kv_heads = 2\nffn = 72",
+    "llama": "kv_heads = 3\nffn = 72",
     "gpt2": f"positions = {SEQ}\ndropout = 0.1",
 }
 

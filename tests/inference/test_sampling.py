@@ -29,7 +29,7 @@ def test_tokens_are_drawn_with_the_right_chances(sampling, weights):
 def test_draws_are_the_same_on_every_machine():
     logits = (np.arange(1000) * 37 % 101 / 16).astype(np.float32)
     drawn = [choose(logits, Sampling(0.8, 300, 0.9, 7), "s", at) for at in range(8)]
-    assert drawn == DRAWN
+    assert drawn == [30, 756, 229, 786, 636, 491, 270, 925]
 
 
 def test_logits_that_are_not_finite_are_reported():

@@ -4,7 +4,7 @@ import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Literal, Protocol
 
 import numpy as np
 from blake3 import blake3
@@ -17,7 +17,12 @@ from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.errors import Refused
 
-_TYPES = {"f": "float32", "i": "int32", "u": "int32", "b": "bool"}
+_TYPES: Mapping[str, Literal["float32", "int32", "bool"]] = {
+    "f": "float32",
+    "i": "int32",
+    "u": "int32",
+    "b": "bool",
+}
 
 
 class Indexable(Protocol):
@@ -86,7 +91,7 @@ class _Held:
         self._array = _narrowed(array, f"The array {name}")
         if not self._array.ndim:
             raise Refused(f"The array {name} is one number. It needs a row for each sample.")
-        self.shape, self.dtype = self._array.shape, self._array.dtype.name
+        self.shape, self.dtype = self._array.shape, _TYPES[self._array.dtype.kind]
 
     def read(self, indices: Indices) -> NDArray[Any]:
         return self._array[indices]
@@ -169,7 +174,7 @@ class _Items(Dataset):
 
 
 def _fields_of(row: Batch) -> dict[str, nn.Field]:
-    return {name: nn.Field(array.shape, array.dtype.name) for name, array in row.items()}
+    return {name: nn.Field(array.shape, _TYPES[array.dtype.kind]) for name, array in row.items()}
 
 
 def _describe(fields: Mapping[str, nn.Field]) -> str:

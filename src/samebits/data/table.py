@@ -84,7 +84,8 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
                 return train, Tokens(data.held_out, mask=data.held_out_mask, **common)
             if data.held_out_mask is not None:
                 raise Refused("data.held_out_mask needs data.held_out to name token files.")
-    return split_off(train, data.held_out) if data.held_out else (train, None)
+    rows = data.held_out
+    return split_off(train, rows) if rows and isinstance(rows, int) else (train, None)
 
 
 def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:

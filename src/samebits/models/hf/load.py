@@ -38,7 +38,7 @@ class Folder:
         model_type = settings.take("model_type")
         if model_type not in ("llama", "qwen2", "gpt2"):
             raise settings.refusal("model_type", model_type, "Supported: llama, qwen2, gpt2.")
-        table = (gpt2 if model_type == "gpt2" else llama).read(settings, model_type)
+        table: Table = (gpt2 if model_type == "gpt2" else llama).read(settings, model_type)
         settings.finish()
         return table
 

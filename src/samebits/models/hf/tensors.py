@@ -18,7 +18,11 @@ from samebits.data.chunks import Extent, opened
 from samebits.errors import Refused
 
 MAX_HEADER = 100_000_000  # the format's own limit
-TYPES = {"F32": np.dtype("<f4"), "F16": np.dtype("<f2"), "BF16": np.dtype("<u2")}
+TYPES: Mapping[str, np.dtype[Any]] = {
+    "F32": np.dtype("<f4"),
+    "F16": np.dtype("<f2"),
+    "BF16": np.dtype("<u2"),
+}
 _STRIP = 64
 FloatName = Literal["float32", "bfloat16"]
 _Size = Annotated[int, msgspec.Meta(ge=0)]
