@@ -35,7 +35,7 @@ def test_a_completion_depends_on_its_prompt_and_seed_alone(run):
     assert repeat != alone != generate(run, "The ", **SAMPLED | {"seed": 4})[0]
 
 
-def test_a_stop_token_ends_a_completion_and_frees_its_slot(run):
+def test_a_stop_token_ends_only_its_own_completion(run):
     prompts = [f"word {index}" for index in range(generation._SLOTS + 5)]
     free, ended = (generate(run, prompts, ranks=1, stop=s, **SAMPLED) for s in ([], [32]))
     assert sum(done.stopped for done in ended) > 0

@@ -16,9 +16,9 @@ from tests.models.folders import DISTIL, FAMILIES, SMOL, downloaded, loaded, sav
 torch = needs.module("torch")
 
 
-def assert_close(ours, theirs, name, floor=0.0):
+def assert_close(ours, theirs, name, share, floor=0.0):
     theirs = theirs.detach().numpy()
-    assert np.abs(ours - theirs).max() <= 2e-4 * np.abs(theirs).max() + floor, name
+    assert np.abs(ours - theirs).max() <= share * np.abs(theirs).max() + floor, name
 
 
 @pytest.mark.parametrize("name", [*FAMILIES, SMOL, DISTIL])
@@ -41,8 +41,10 @@ def test_logits_loss_and_every_gradient_agree(tmp_path, name):
     their_loss = torch.nn.functional.cross_entropy(their_logits[mask], targets[mask])
     their_loss.backward()
 
-    assert_close(logits, their_logits, "logits")
+    assert_close(logits, their_logits, "logits", 1e-4)
     assert loss / count == pytest.approx(their_loss.item(), rel=1e-5)
+    # Every gradient starts from a float32 sum over the vocabulary, which is long in a real model.
+    share = 5e-5 if name in FAMILIES else 1e-3
     theirs = dict(peer.named_parameters())
     assert {family.place(name).tensor for name in gradients} == theirs.keys()
     for info in job.spec.graph.parameters:
@@ -50,4 +52,4 @@ def test_logits_loss_and_every_gradient_agree(tmp_path, name):
         expected = theirs[place.tensor].grad.chunk(place.parts, -1)[place.part]
         expected = expected.t() if place.transposed else expected
         # A key's bias has no effect without rotary positions, so its gradient is rounding noise.
-        assert_close(gradients[info.name][: info.rows] / count, expected, info.name, 1e-7)
+        assert_close(gradients[info.name][: info.rows] / count, expected, info.name, share, 1e-7)

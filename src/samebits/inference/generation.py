@@ -24,6 +24,7 @@ MAX_POSITIONS = 1 << 20
 _SLOTS = 32  # prompts that one replica decodes together
 
 Prompt = str | Sequence[int]
+_News = list[tuple[int, int]]  # prompts' numbers, each with its new token
 
 
 class Completion(msgspec.Struct, frozen=True):
@@ -96,7 +97,7 @@ def generate(
     plan = _Plan(graph, sampling, max_tokens, stops, logits, slots, shares)
     texts = [_Text(coder, task.prompt) for task in tasks]
 
-    def on_message(news: list[tuple[int, int]]) -> None:
+    def on_message(news: _News) -> None:
         if on_token:
             for number, token in news:
                 on_token(number, token, texts[number].add(token))
@@ -111,36 +112,43 @@ def generate(
 
 
 def _work(plan: _Plan, member: local.Member) -> dict[int, Completion]:
-    """Decodes a replica's prompts. When one ends, the next takes its slot in the cache."""
-    waiting = list(reversed(plan.tasks[member.replica]))
-    if not waiting:
-        return {}
-    capacity = max(len(task.prompt) for task in waiting) + plan.max_tokens - 1
-    decoder = nn.Decoder(plan.graph, member.group, member.weights, plan.slots, capacity)
-    busy: dict[int, tuple[_Task, list[int], list[NDArray[np.float32]]]] = {}
-    done = {}
-    while waiting or busy:
-        for slot in range(plan.slots):
-            if slot not in busy and waiting:
-                decoder.reset(slot)
-                busy[slot] = waiting.pop(), [], []
-        inputs: list[Sequence[int]] = [()] * plan.slots
-        for slot, (task, tokens, _) in busy.items():
-            inputs[slot] = tokens[-1:] or task.prompt
-        logits, news = decoder.extend(inputs), []
-        for slot, (task, tokens, rows) in list(busy.items()):
-            token = choose(logits[slot], plan.sampling, task.stream, len(tokens))
-            if plan.keep_logits:
-                rows.append(logits[slot].copy())
-            if not (stopped := token in plan.stops):
-                tokens.append(token)
-                news.append((task.number, token))
-            if stopped or len(tokens) == plan.max_tokens:
-                kept = np.array(rows) if rows else None
-                done[task.number] = Completion(task.prompt, tuple(tokens), None, stopped, kept)
-                del busy[slot]
-        member.tell(news)
+    # A batch's prompts are padded to one length, so those of like length go together.
+    tasks = sorted(plan.tasks[member.replica], key=lambda task: len(task.prompt))
+    done: dict[int, Completion] = {}
+    if tasks:
+        capacity = len(tasks[-1].prompt) + plan.max_tokens - 1
+        decoder = nn.Decoder(plan.graph, member.group, member.weights, plan.slots, capacity)
+        for first in range(0, len(tasks), plan.slots):
+            done |= _decode(plan, decoder, tasks[first : first + plan.slots], member.tell)
     return done if member.group.index == 0 else {}
+
+
+def _decode(
+    plan: _Plan, decoder: nn.Decoder, tasks: Sequence[_Task], tell: Callable[[_News], None]
+) -> dict[int, Completion]:
+    inputs: list[Sequence[int]] = [()] * plan.slots
+    for slot, task in enumerate(tasks):
+        decoder.reset(slot)
+        inputs[slot] = task.prompt
+    tokens: list[list[int]] = [[] for _ in tasks]
+    kept: list[list[NDArray[np.float32]]] = [[] for _ in tasks]
+    for position in range(plan.max_tokens):
+        if not (going := [slot for slot, new in enumerate(inputs) if new]):
+            break
+        logits = decoder.extend(inputs)
+        for slot in going:
+            token = choose(logits[slot], plan.sampling, tasks[slot].stream, position)
+            inputs[slot] = () if token in plan.stops else (token,)
+            tokens[slot] += inputs[slot]
+            if plan.keep_logits:
+                kept[slot].append(logits[slot].copy())
+        tell([(tasks[slot].number, token) for slot in going for token in inputs[slot]])
+    return {
+        task.number: Completion(
+            task.prompt, tuple(new), None, not going_on, np.array(rows) if rows else None
+        )
+        for task, new, rows, going_on in zip(tasks, tokens, kept, inputs, strict=False)
+    }
 
 
 class _Text:

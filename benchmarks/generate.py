@@ -1,0 +1,134 @@
+"""Greedy generation against transformers: alternate runs on the same cores, in fresh processes.
+
+    python -m benchmarks.generate --cores 8 --precision bf16
+
+The rate counts from the first new token to the last. "Launch" is the time to that first token.
+"""
+
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import click
+
+from benchmarks.peer.setup import Setup
+from samebits.transport import machine
+
+SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+
+
+def prompts(count: int, length: int) -> list[list[int]]:
+    """Tokens with skewed numbers, as a text's are."""
+    return [
+        [100 + 20_000 // (1 + (7 * i + 13 * j) % 97) for j in range(length)] for i in range(count)
+    ]
+
+
+def ours(order: dict) -> tuple[list[float], list[list[int]]]:
+    from samebits import generate
+
+    times = []
+    done = generate(
+        order["model"],
+        order["prompts"],
+        max_tokens=order["tokens"],
+        stop=[],
+        precision=order["precision"],
+        on_token=lambda number, token, text: times.append(time.time()) if number == 0 else None,
+        **order["layout"],
+    )
+    return times, [list(completion.tokens) for completion in done]
+
+
+def peer(order: dict) -> tuple[list[float], list[list[int]]]:
+    import torch
+    from transformers import AutoModelForCausalLM
+
+    class Clock(list):
+        def put(self, tokens: object) -> None:
+            self.append(time.time())
+
+        def end(self) -> None:
+            pass
+
+    dtype = torch.bfloat16 if order["precision"] == "bf16" else torch.float32
+    model = AutoModelForCausalLM.from_pretrained(order["model"], dtype=dtype)
+    inputs = torch.tensor(order["prompts"])
+    options = {"attention_mask": torch.ones_like(inputs), "do_sample": False}
+    options |= {"min_new_tokens": order["tokens"], "max_new_tokens": order["tokens"]}
+    with torch.inference_mode():
+        if order["compile"]:
+            options["cache_implementation"] = "static"
+            model.forward = torch.compile(model.forward, dynamic=False)
+            model.generate(inputs, **options)
+        tokens = model.generate(inputs, streamer=(clock := Clock()), **options)
+    return clock[1:], tokens[:, inputs.shape[1] :].tolist()  # the streamer gets the prompt first
+
+
+def run(order: dict, cores: list[int], environment: dict[str, str]) -> dict:
+    launched = time.time()
+    done = subprocess.run(
+        [sys.executable, "-m", "benchmarks.generate", "--child"],
+        input=json.dumps(order),
+        env=environment,
+        preexec_fn=lambda: os.sched_setaffinity(0, cores),
+        capture_output=True,
+        text=True,
+    )
+    if done.returncode:
+        raise click.ClickException(done.stderr)
+    times, tokens = json.loads(done.stdout.splitlines()[-1])
+    rate = len(tokens) * (len(times) - 1) / (times[-1] - times[0])
+    return {"rate": rate, "launch": times[0] - launched, "tokens": tokens}
+
+
+@click.command(help=__doc__)
+@click.option("--model", default=SMOL, show_default=True)
+@click.option("--precision", type=click.Choice(["fp32", "bf16"]), default="fp32")
+@click.option("--cores", default=8, show_default=True)
+@click.option("--batch", default=1, show_default=True)
+@click.option("--prompt", default=32, show_default=True, help="Tokens in each prompt.")
+@click.option("--tokens", default=64, show_default=True, help="New tokens for each prompt.")
+@click.option("--repeats", default=3, show_default=True)
+@click.option("--compile", is_flag=True, help="Add transformers compiled, with a static cache.")
+@click.option("--child", is_flag=True, hidden=True)
+def main(model, precision, cores, batch, prompt, tokens, repeats, compile, child) -> None:
+    if child:
+        order = json.load(sys.stdin)
+        print(json.dumps(peer(order) if "compile" in order else ours(order)))
+        return
+    cpus = machine.cores()[:cores]
+    order = {"model": model, "precision": precision, "tokens": tokens}
+    order["prompts"] = prompts(batch, prompt)
+    with tempfile.TemporaryDirectory() as scratch:
+        tuned = Setup(threads=len(cpus)).environment(Path(scratch))
+        sides = {"samebits": ({"layout": {}}, dict(os.environ))}
+        sides["transformers"] = {"compile": False}, tuned
+        if compile:
+            sides["transformers, compiled"] = {"compile": True}, tuned
+        runs: dict[str, list[dict]] = {name: [] for name in sides}
+        for _ in range(repeats):
+            for name, (extra, environment) in sides.items():
+                runs[name].append(run(order | extra, cpus, environment))
+    plain = run(order | {"layout": {"ranks": 1, "threads": 1}}, cpus, dict(os.environ))["tokens"]
+    if any(one["tokens"] != plain for one in runs["samebits"]):
+        raise click.ClickException("Our tokens differ from those of one rank with one thread.")
+    print(f"{precision}, {len(cpus)} cores, {batch} x ({prompt} + {tokens}) tokens")
+    our_rate = statistics.median(one["rate"] for one in runs["samebits"])
+    for name, results in runs.items():
+        rates = sorted(one["rate"] for one in results)
+        launch = statistics.median(one["launch"] for one in results)
+        print(
+            f"{name:23} {statistics.median(rates):7.1f} tokens/s ({rates[0]:.1f}-{rates[-1]:.1f}), "
+            f"we are {our_rate / statistics.median(rates):.2f}x; launch {launch:.1f} s; "
+            f"{'same' if results[0]['tokens'] == plain else 'other'} tokens"
+        )
+
+
+if __name__ == "__main__":
+    main()
