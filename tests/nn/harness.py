@@ -35,9 +35,12 @@ class ThreadGroup:
             mine[span] = np.full_like(out, np.nan)
             fill(span, mine[span])
         parts = {span: value for each in self.exchange(op, mine) for span, value in each.items()}
-        out[...] = tree.fold(root, parts, np.add)
+        out[...] = self.total(root, parts)
         for addend in addends:
             out += addend
+
+    def total(self, root, parts):
+        return tree.fold(root, parts, np.add)
 
     def gather(self, op, part, out):
         out[...] = self.exchange(op, part.copy())
