@@ -6,7 +6,7 @@
 #include "functions.h"
 #include "tile.h"
 
-enum { BLOCK = TILE_COLUMNS };
+enum { BLOCK = TILE_COLUMNS, KEYS_TOGETHER = TOGETHER / TILE_VECTORS };
 enum { OUT, QUERY, KEY, VALUE, SEEDS, OFFSETS, D_KEY = OFFSETS, D_VALUE, D_OUT }; // the arrays
 
 typedef struct { Floats at[TILE_VECTORS]; } Line; // a value for each query of a block
@@ -46,16 +46,23 @@ static void score(const Head *head, Line *out, const float *keys, Operand querie
     multiply(out, head->keys, keys, head->left_stride, 1, TILE_ROWS, head->block, head->feature_words, 0, head->mode);
     for (long key = head->position + 1; head->causal && key < head->keys; key++)
         QUERIES(j) out[key].at[j] = first_lanes(key - head->position - j * LANES, all(masked), out[key].at[j]);
+    CELLS(i, j, KEYS_TOGETHER) out[head->keys + i].at[j] = all(masked);
 }
 
-// Turns scores into exp((score - max) * scale), and returns 1 / their sum in key order.
-INLINE Line softmax_lanes(Line *scores, long keys, float scale) {
-    Line top, sum;
-    QUERIES(j) top.at[j] = all(-FLT_MAX), sum.at[j] = all(0);
+// Turns scores into exp((score - max) * scale), and returns 1 / their sum in key order. If there
+// are `slopes`, `dots` gets the chain of exponentials times slopes.
+INLINE Line softmax_lanes(Line *scores, const Line *slopes, Line *dots, long keys, float scale) {
+    Line top, sum = {0};
+    QUERIES(j) top.at[j] = all(-FLT_MAX);
     for (long key = 0; key < keys; key++) QUERIES(j) top.at[j] = larger(scores[key].at[j], top.at[j]);
-    for (long key = 0; key < keys; key++) QUERIES(j) {
-        scores[key].at[j] = bounded_exp((scores[key].at[j] - top.at[j]) * scale, SOFTMAX_FLOOR);
-        sum.at[j] += scores[key].at[j];
+    for (long key = 0; key < keys; key += KEYS_TOGETHER) {
+        Floats e[TOGETHER];
+        CELLS(i, j, KEYS_TOGETHER) e[i * TILE_VECTORS + j] = (scores[key + i].at[j] - top.at[j]) * scale;
+        exp_together(e, TOGETHER, SOFTMAX_FLOOR);
+        CELLS(i, j, KEYS_TOGETHER) {
+            sum.at[j] += scores[key + i].at[j] = e[i * TILE_VECTORS + j];
+            if (slopes) dots->at[j] = fused(e[i * TILE_VECTORS + j], slopes[key + i].at[j], dots->at[j]);
+        }
     }
     QUERIES(j) sum.at[j] = 1 / sum.at[j];
     return sum;
@@ -115,10 +122,9 @@ static void sum_over_queries(const Head *head, Line *sums, long lines, Line *wei
         multiply(sums + panel * lines, head->keys, (float *)weights, TILE, BLOCK, 1, head->block + panel * head->query_stride, words_for(head->queries, mode), 1, mode);
 }
 
-// From exponentials and dP, makes P in `scores` and dS = P * (dP - sum(P * dP)) * scale in `slopes`.
-INLINE void softmax_backward(Line *scores, Line *slopes, long keys, Line inverse, float scale) {
-    Line mean = {0};
-    for (long key = 0; key < keys; key++) QUERIES(j) mean.at[j] = fused(scores[key].at[j], slopes[key].at[j], mean.at[j]);
+// From scores and dP, makes P in `scores` and dS = P * (dP - sum(P * dP)) * scale in `slopes`.
+INLINE void softmax_backward(Line *scores, Line *slopes, long keys, float scale) {
+    Line mean = {0}, inverse = softmax_lanes(scores, slopes, &mean, keys, scale);
     for (long key = 0; key < keys; key++) QUERIES(j) {
         Floats p = scores[key].at[j] *= inverse.at[j];
         slopes[key].at[j] = p * (slopes[key].at[j] - mean.at[j] * inverse.at[j]) * scale;
@@ -175,8 +181,8 @@ INLINE int attend(const Job *job, int backward) {
             Operand q = positions(&x[QUERY], b, h, first, head.queries);
             Operand out = positions(&x[OUT], b, h, first, head.queries);
             score(&head, head.scores, head.left_keys, q, -INFINITY);
-            Line inverse = softmax_lanes(head.scores, head.keys, scale);
             if (!backward) {
+                Line inverse = softmax_lanes(head.scores, NULL, NULL, head.keys, scale);
                 drop(job, &head, head.scores, b, h);
                 sum_over_keys(&head, out, head.scores, (float *)&inverse);
                 continue;
@@ -184,7 +190,7 @@ INLINE int attend(const Job *job, int backward) {
             Operand d_out = positions(&x[D_OUT], b, h, first, head.queries);
             score(&head, head.slopes, head.left_values, d_out, 0);
             drop(job, &head, head.slopes, b, h);
-            softmax_backward(head.scores, head.slopes, head.keys, inverse, scale);
+            softmax_backward(head.scores, head.slopes, head.keys, scale);
             drop(job, &head, head.scores, b, h);
             sum_over_keys(&head, out, head.slopes, NULL);
             sum_over_queries(&head, head.d_keys, lines, head.slopes, q);

@@ -14,13 +14,25 @@ INLINE Floats horner(const float *coefficients, int count, Floats x) {
     return total;
 }
 
-// e^x = 2^n * e^r, for x up to 89, and 0 under `floor`.
-INLINE Floats bounded_exp(Floats x, float floor) {
+enum { TOGETHER = LANES == 16 ? 8 : 4 };
+
+// x = e^x = 2^n * e^r, for x up to 89, and 0 under `floor`. Each step waits for the one before,
+// so it is taken for up to TOGETHER vectors at a time.
+INLINE void exp_together(Floats *x, int count, float floor) {
     static const float series[] = {0.0013814559f, 0.008368735f, 0.04166839f, 0.16666521f,
                                    0.49999994f,   1.0f,         1.0f};
-    Floats shifted = fused(x, all(1.442695f), all(12583039.0f)), n = shifted - 12583039.0f;
-    Floats r = fused(n, all(2.1219444e-4f), fused(n, all(-0.693359375f), x));
-    return if_less(x, all(floor), all(0), horner(series, 7, r) * (Floats)((Words)shifted << 23));
+    Floats shifted[TOGETHER], r[TOGETHER], p[TOGETHER];
+    UNROLLED(i, count) shifted[i] = fused(x[i], all(1.442695f), all(12583039.0f));
+    UNROLLED(i, count) r[i] = fused(shifted[i] - 12583039.0f, all(-0.693359375f), x[i]);
+    UNROLLED(i, count) r[i] = fused(shifted[i] - 12583039.0f, all(2.1219444e-4f), r[i]);
+    UNROLLED(i, count) p[i] = all(series[0]);
+    UNROLLED(k, 6) UNROLLED(i, count) p[i] = fused(p[i], r[i], all(series[k + 1]));
+    UNROLLED(i, count) x[i] = if_less(x[i], all(floor), all(0), p[i] * (Floats)((Words)shifted[i] << 23));
+}
+
+INLINE Floats bounded_exp(Floats x, float floor) {
+    exp_together(&x, 1, floor);
+    return x;
 }
 
 INLINE Floats any_exp(Floats x) { return bounded_exp(if_less(all(89), x, all(89), x), EXP_FLOOR); }

@@ -8,9 +8,10 @@
 
 enum {
     CHUNK_WORDS = 1024,
+    THIN_WORDS = 32,
+    LEFT_WORDS = 524288,
+    RIGHT_WORDS = 98304,
     CHUNK_SLICES = 128,
-    LEFT_WORDS = 1 << 19,
-    RIGHT_WORDS = 96 << 10,
     STACK_COLUMNS = 1024, // with several chunks, every tile of a block keeps its stack between them
 };
 
@@ -27,7 +28,7 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long room, Mode
     long leaves = job->ints - 1, pairs = job->arrays / 3;
     Stretch *open = NULL;
     chunk->slices = chunk->stretches = 0;
-    while (at->leaf < leaves && chunk->slices < CHUNK_SLICES) {
+    while (at->leaf < leaves && most(chunk->slices, chunk->stretches) < CHUNK_SLICES) {
         const Array *a = &job->array[1 + 3 * at->pair];
         long size = a->size[1] / leaves, depth = least(size - at->k, room << paired(mode));
         if (depth == 0 && at->k < size) break;
@@ -35,7 +36,9 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long room, Mode
             open = &chunk->stretch[chunk->stretches++];
             *open = (Stretch){.resumes = at->started, .top = at->top};
         }
-        chunk->slice[chunk->slices++] = (Slice){a, at->leaf * size + at->k, depth};
+        Slice *next = &chunk->slice[chunk->slices];
+        if (chunk->slices && next[-1].a == a && !(next[-1].depth & paired(mode))) next[-1].depth += depth;
+        else if (depth) *next = (Slice){a, at->leaf * size + at->k, depth}, chunk->slices++;
         open->words += words_for(depth, mode), room -= words_for(depth, mode);
         at->k += depth, at->started = 1;
         if (at->k < size) break;
@@ -53,7 +56,6 @@ static void pack_chunk(float *to, long stride, const Chunk *chunk, int right, lo
     for (const Slice *s = chunk->slice; s < chunk->slice + chunk->slices; s++) {
         const Array *x = s->a + right;
         long line_step = x->step[right], k_step = x->step[!right];
-        if (s->depth == 0) continue;
         Operand part = {x->at + from * line_step + s->k * k_step, count, s->depth, line_step, k_step, x->half};
         (right ? pack_right : pack_left)(to, stride, part, mode);
         to += words_for(s->depth, mode) * (right ? TILE_COLUMNS : TILE_ROWS);
@@ -114,11 +116,13 @@ static int matmul(const Job *job) {
 
     Chunk chunk;
     Cursor at = {0};
-    const long room = block_size(most(words, 1), CHUNK_WORDS, LANES);
+    // With few rows, the time goes into reading B, so it is read in the order that it is stored.
+    const int thin = m <= 2 * TILE_ROWS, by_column = job->array[2].step[0] < job->array[2].step[1];
+    const long room = block_size(most(words, 1), thin && !by_column ? THIN_WORDS : CHUNK_WORDS, LANES);
     next_chunk(job, &at, &chunk, room, mode);
     const int whole = at.leaf == leaves;
     const long wide = whole ? n : block_size(n, STACK_COLUMNS, TILE_COLUMNS);
-    const long narrow = block_size(wide, m <= 2 * TILE_ROWS ? 0 : RIGHT_WORDS / room, TILE_COLUMNS);
+    const long narrow = block_size(wide, thin && by_column ? 0 : RIGHT_WORDS / room, TILE_COLUMNS);
     const int one_right = whole && narrow >= n; // then B is packed once, and A a little at a time
     const long tall = block_size(m, one_right ? 96 : least(LEFT_WORDS / room, 1024), 2 * TILE_ROWS);
 

@@ -7,6 +7,9 @@
 
 enum { TILE_COLUMNS = TILE_VECTORS * LANES, TILE = TILE_ROWS * TILE_COLUMNS };
 
+// Packing reads ACROSS words of a line at a time, and asks for memory this far ahead.
+enum { ACROSS = 8, AHEAD_LINES = 16, AHEAD_BYTES = 8192 };
+
 // What a packed 32-bit word holds: a float32, one rounded to bfloat16, or two bfloat16 for `dot`.
 typedef enum { EXACT, ROUNDED, PAIRED } Mode;
 
@@ -29,14 +32,15 @@ INLINE Floats words_along(Row line, long k, Mode mode) {
     return (Floats)(x << 16 | x >> 16);
 }
 
-// Value k of the lines from `line` on.
-INLINE Floats values_across(Operand x, long line, long k) {
+// Value k of each of the first lines.
+INLINE Floats values_across(Operand x, long k, long ahead) {
     long item = x.half ? 2 : 4;
     Row row = {x.at + k * x.k_step, k < x.depth ? x.width : 0, x.half};
-    if (__builtin_expect(x.line_step == item, 1)) return load(row, line);
+    __builtin_prefetch(row.at + ahead, 0, 2);
+    if (__builtin_expect(x.line_step == item, 1)) return load(row, 0);
     Floats gathered = {0};
-    for (long i = 0; i < least(LANES, row.size - line); i++)
-        memcpy((char *)&gathered + i * item, row.at + (line + i) * x.line_step, item);
+    for (long i = 0; i < least(LANES, row.size); i++)
+        memcpy((char *)&gathered + i * item, row.at + i * x.line_step, item);
     return load((Row){(char *)&gathered, LANES, x.half}, 0);
 }
 
@@ -47,30 +51,53 @@ INLINE void put_words(float *to, long stride, int panel, long k, Floats words) {
         memcpy(to + i * stride + k * panel, (float *)&words + i * panel, 4 * panel);
 }
 
-INLINE void pack_as(float *to, long stride, int panel, Operand x, int half, Mode mode) {
-    const long per = 1 + paired(mode), group = panel < LANES ? LANES / panel * panel : LANES;
-    const long width = round_up(x.width, panel), words = words_for(x.depth, mode);
-    x.half = half;
-    if (x.k_step == (half ? 2 : 4)) {
-        for (long line = 0; line < width; line += group) VECTORS(k, words) {
-            Floats block[LANES];
-            UNROLLED(i, LANES) {
-                long depth = i < group && line + i < x.width ? x.depth : 0;
-                block[i] = words_along((Row){x.at + (line + i) * x.line_step, depth, half}, k * per, mode);
-            }
-            transpose(block);
-            float *at = to + line / panel * stride + line % panel;
-            UNROLLED(i, LANES) put_words(at, stride, panel, k + i, block[i]);
-        }
-        return;
+// Up to LANES words of up to `group` lines whose values are contiguous. `ahead` is the distance to
+// values that will be packed soon.
+INLINE void pack_along(float *to, long stride, int panel, Operand x, long ahead, Mode mode) {
+    Floats block[LANES];
+    UNROLLED(i, LANES) {
+        char *at = x.at + i * x.line_step;
+        block[i] = words_along((Row){at, i < x.width ? x.depth : 0, x.half}, 0, mode);
+        __builtin_prefetch(at + ahead, 0, 2);
+        if (paired(mode) && !x.half) __builtin_prefetch(at + ahead + 64, 0, 2);
     }
-    for (long k = 0; k < words; k++) for (long line = 0; line < width; line += group) {
-        Floats first = values_across(x, line, k * per), both = as_word(first, half, mode);
+    transpose(block);
+    UNROLLED(k, LANES) put_words(to, stride, panel, k, block[k]);
+}
+
+// The same for any other layout.
+INLINE void pack_across(float *to, long stride, int panel, Operand x, long ahead, Mode mode) {
+    _Pragma("GCC unroll 4") for (long k = 0; k < x.depth; k += 1 + paired(mode)) {
+        Floats first = values_across(x, k, ahead), both = as_word(first, x.half, mode);
         if (paired(mode)) {
-            Floats second = values_across(x, line, k * per + 1);
-            both = half ? (Floats)((Words)first | (Words)second >> 16) : pair_across(first, second);
+            Floats second = values_across(x, k + 1, ahead);
+            both = x.half ? (Floats)((Words)first | (Words)second >> 16) : pair_across(first, second);
         }
-        put_words(to + line / panel * stride + line % panel, stride, panel, k, both);
+        put_words(to, stride, panel, k >> paired(mode), both);
+    }
+}
+
+// Both cut `x` into small blocks. Whole blocks get their own code, with no test for an edge.
+INLINE void pack_as(float *to, long stride, int panel, Operand x, int half, Mode mode) {
+    const long item = half ? 2 : 4, group = panel < LANES ? LANES / panel * panel : LANES;
+    const long width = round_up(x.width, panel);
+#define BLOCK_AT(function, values, whole, whole_line_step, ahead)                                  \
+    float *at = to + line / panel * stride + line % panel + (k >> paired(mode)) * panel;           \
+    char *from = x.at + line * x.line_step + k * x.k_step;                                         \
+    Operand rest = {from, x.width - line, least(x.depth - k, values), x.line_step, x.k_step, half};\
+    if (__builtin_expect(rest.width >= LANES && rest.depth == values && (whole), 1))               \
+        function(at, stride, panel, (Operand){from, LANES, values, whole_line_step, x.k_step, half}, ahead, mode); \
+    else function(at, stride, panel, rest, ahead, mode)
+    if (x.k_step == item) {
+        const long values = LANES << paired(mode);
+        for (long line = 0; line < width; line += group) for (long k = 0; k < x.depth; k += values) {
+            BLOCK_AT(pack_along, values, 1, x.line_step, AHEAD_LINES * x.line_step);
+        }
+    } else {
+        const long values = ACROSS << paired(mode), ahead = most(values, AHEAD_BYTES / (width * item)) * x.k_step;
+        for (long k = 0; k < x.depth; k += values) for (long line = 0; line < width; line += group) {
+            BLOCK_AT(pack_across, values, x.line_step == item, item, ahead);
+        }
     }
 }
 
