@@ -124,7 +124,7 @@ class Run:
         return wait_for(met, what)
 
     def goes_on(self, hosts=None, after=0):
-        """The state, once a generation later than `after`, on so many hosts, has saved new steps."""
+        """The state, once a generation past `after`, on so many hosts, has saved new steps."""
         start = self.state.step
 
         def state_if_so():

@@ -171,7 +171,7 @@ def on_step(record):
     print("step", record.step, record.digest, os.getpid() == caller)
 
 for until, hosts in ((3, 1), (6, 2)):
-    outcome = samebits.train(sys.argv[1], sys.argv[2], ranks=2, hosts=hosts, until=until, on_step=on_step)
+    outcome = samebits.train(*sys.argv[1:], ranks=2, hosts=hosts, until=until, on_step=on_step)
     print(outcome.saved, outcome.reason)
 """
 
@@ -180,7 +180,7 @@ for until, hosts in ((3, 1), (6, 2)):
 def test_a_script_needs_no_main_guard_whatever_it_has_used(run, tmp_path, library):
     needs.module(library)
     use = {
-        "torch": "import torch; torch.set_flush_denormal(True); torch.ones(512, 512) @ torch.ones(512, 512)",
+        "torch": "import torch; torch.set_flush_denormal(True); torch.eye(999).exp()",
         "obstore": "import obstore.store; obstore.store.MemoryStore().put('a', b'')",
     }
     script = tmp_path / "script.py"

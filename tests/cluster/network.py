@@ -1,0 +1,65 @@
+"""Hosts in network namespaces of their own, on one bridge. Nothing outside them is touched."""
+
+import subprocess
+from contextlib import ExitStack
+
+from tests import needs
+
+# In each host's own mount and UTS namespaces, its name resolves to loopback, as on stock Debian.
+HOLDER = """
+hostname "$1"
+echo "127.0.1.1 $1" > "$2"
+mount --bind "$2" /etc/hosts
+echo ready
+exec cat
+"""
+
+
+class Network(ExitStack):
+    def __init__(self, folder, hosts):
+        super().__init__()
+        for program in ("unshare", "nsenter", "ip", "nft"):
+            needs.program(program)
+        if subprocess.run(
+            ["unshare", "--net", "--uts", "--mount", "true"], capture_output=True
+        ).returncode:
+            needs.missing("making namespaces needs root")
+        self._holders = {name: self._hold(name, folder) for name in ["hub", *range(hosts)]}
+        self._run("hub", "ip link add name hub type bridge && ip link set dev hub up")
+        for host in range(hosts):
+            peer = f"peer name eth0 netns {self._holders[host]}"
+            self._run("hub", f"ip link add name port{host} master hub up type veth {peer}")
+            self._run(
+                host,
+                f"ip address add {self.ip(host)}/24 dev eth0 && ip link set dev lo up && "
+                "ip link set dev eth0 up && nft add table ip cut && "
+                "nft add chain ip cut input '{ type filter hook input priority 0; }' && "
+                "until ip link show dev eth0 | grep -q 'state UP'; do sleep 0.05; done",
+            )
+
+    @staticmethod
+    def ip(host):
+        return f"10.77.0.{host + 1}"
+
+    def inside(self, host):
+        """What to put before a command to run it on `host`."""
+        target = f"--target={self._holders[host]}"
+        return ["nsenter", target, "--net", "--uts", "--mount", "--wd=."]
+
+    def cut(self, sender, receiver):
+        """Lose what `sender` sends to `receiver`, in silence."""
+        self._run(receiver, f"nft add rule ip cut input ip saddr {self.ip(sender)} drop")
+
+    def heal(self):
+        for host in self._holders.keys() - {"hub"}:
+            self._run(host, "nft flush chain ip cut input")
+
+    def _hold(self, name, folder):
+        command = ["unshare", "--net", "--uts", "--mount", "sh", "-ec", HOLDER, "sh"]
+        command += [f"host{name}", folder / f"hosts-{name}"]
+        holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self.enter_context(holder).stdout.readline() == b"ready\n"
+        return holder.pid
+
+    def _run(self, host, script):
+        subprocess.run([*self.inside(host), "sh", "-c", script], check=True)

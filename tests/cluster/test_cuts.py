@@ -1,0 +1,43 @@
+"""Network cuts between hosts whose names resolve to loopback, and that are given no --address."""
+
+import pytest
+
+from samebits.transport.addresses import Address
+from tests.cluster.network import Network
+
+# The packets that are lost, as (sender, receiver), and the hosts that may go on. Host 0 leads.
+CUTS = {
+    "a member": ([(2, 0), (0, 2), (2, 1), (1, 2)], [{0, 1}]),
+    "the leader": ([(0, 1), (1, 0), (0, 2), (2, 0)], [{1, 2}]),
+    "all that a member sends": ([(2, 0), (2, 1)], [{0, 1}]),
+    "all that the leader hears": ([(1, 0), (2, 0)], [{1, 2}]),
+    "between two members": ([(1, 2), (2, 1)], [{0, 1}, {0, 2}]),
+    "from one member to another": ([(1, 2)], [{0, 1}, {0, 2}]),
+}
+
+
+@pytest.mark.parametrize("cut", CUTS)
+def test_the_larger_side_trains_through_a_cut_and_all_do_once_it_heals(run, tmp_path, cut):
+    lost, sides = CUTS[cut]
+
+    def join(host):
+        run.start("join", "--ranks=2", prefix=network.inside(host), cluster__timeout=2)
+
+    def ips(state):
+        return {Address.parse(host.address).ip for host in state.current.hosts}
+
+    with Network(tmp_path, 3) as network:
+        join(0)
+        run.goes_on(1)
+        join(1)
+        join(2)
+        state = run.goes_on(3)
+        assert ips(state) == set(map(network.ip, range(3)))
+        assert state.current.leader.startswith("host0-")
+        for sender, receiver in lost:
+            network.cut(sender, receiver)
+        state = run.goes_on(2, after=state.generation)
+        assert ips(state) in [set(map(network.ip, side)) for side in sides]
+        network.heal()
+        run.goes_on(3, after=state.generation)
+        run.stop()
