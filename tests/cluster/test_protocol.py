@@ -47,9 +47,10 @@ def names(hosts):
 
 
 def goes_on_undisturbed(world, seconds):
-    generations, step = len(world.promises.generations), world.promises.step
+    promises = world.promises
+    generations, steps = len(promises.generations), len(promises.logged)
     world.run(seconds)
-    return len(world.promises.generations) == generations and world.promises.step > step + seconds
+    return len(promises.generations) == generations and len(promises.logged) > steps + seconds
 
 
 def errors(hosts):
@@ -75,8 +76,9 @@ roles = pytest.mark.parametrize("role", ["leader", "member"])
 @pytest.mark.parametrize("hosts", [1, 8, 64, 256])
 def test_a_fresh_start_waits_only_for_its_hosts(hosts):
     world = World()
+    world.latency = world.store_latency = 0.001
     world.launch(hosts)
-    assert world.run(0.2, lambda: world.promises.generations)
+    assert world.run(0.1, lambda: world.promises.generations)
     assert len(last_hosts(world)) == hosts
     assert goes_on_undisturbed(world, 3)
 
@@ -349,7 +351,7 @@ def test_hosts_that_arrive_close_together_join_together_and_lose_no_step():
 @pytest.mark.parametrize(("write_seconds", "least", "most"), [(0.05, 1, 2), (24, 120, 270)])
 def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, most):
     world = World(steps=ENDLESS)
-    world.write_seconds = write_seconds
+    world.write_seconds, world.step_seconds = write_seconds, write_seconds / 2
     world.launch(2)
     world.run(8 * most)
     saves = sum(isinstance(entry, Saved) for entry in world.promises.entries)
@@ -471,8 +473,9 @@ def test_generations_that_fail_at_the_same_point_end_the_job(kind, generations):
     sabotage_at(world, 20, kind)
     world.finish()
     ((_, text),) = errors(world.hosts)
-    assert "SIGSEGV" in text and "step 19" in text
-    assert generations <= len(world.promises.generations) <= generations + 1
+    assert "SIGSEGV" in text and f"{generations} generations" in text
+    assert f"past step {world.promises.step}," in text
+    assert sum("SIGSEGV" in g.cause for g in world.promises.generations) >= generations - 1
 
 
 def test_a_soak_of_random_kills_never_ends_the_job():

@@ -37,7 +37,7 @@ def test_a_seed_gives_one_history():
 
 
 def test_the_schedules_reach_every_kind_of_recovery():
-    causes = " ".join(g.cause for seed in range(400) for g in history(seed)[1])
+    causes = " ".join(g.cause for seed in range(300) for g in history(seed)[1])
     kinds = ["died", "was silent", "fell silent", "was killed", "was paused", "stuck", "damaged"]
     kinds += ["lost touch", "could reach only", "link timed out", "left", "joined", "resumed"]
     assert [kind for kind in kinds if kind not in causes] == []

@@ -78,6 +78,8 @@ class Agent:
             return
         if election.leader:
             election.leader.on_message(envelope)
+        if isinstance(body, m.Probe):
+            election.look_now()
         if sender != self._member.leader:
             return
         match body:

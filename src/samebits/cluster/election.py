@@ -42,6 +42,9 @@ class Election:
         if self._lease.address == address and not self.leader and not self._wary:
             self.vacate(self._lease.holder, m.Resign(f"the leader {self._lease.holder} died"))
 
+    def look_now(self) -> None:
+        self._look_at = self._context.now
+
     def vacate(self, holder: str, resign: m.Resign) -> None:
         """`holder` no longer leads, so there is no need to wait for its lease to lapse."""
         if holder != self._member.leader:
@@ -70,6 +73,8 @@ class Election:
         elif self._log_read_for is None:
             context.ask(ReadLog(), self._on_log)
         elif context.now >= self._look_at:
+            news_due = context.timeout < self._member.silence < 2 * context.timeout
+            self._look_at = context.now + context.beat * (0.9 if news_due else 2)
             context.ask(ReadLease(), self._on_lease)
 
     def _on_log(self, answer: tuple[RunState, bytes | None]) -> None:
@@ -89,7 +94,6 @@ class Election:
         if self._member.silence <= 2 * context.beat:
             return
         lapses_at = self._seen_at + context.timeout
-        self._look_at = context.now + 2 * context.beat
         vacant = lease.released or lease.holder in (self._vacated, context.name)
         if not vacant and context.now < lapses_at:
             self._look_at = min(self._look_at, lapses_at)

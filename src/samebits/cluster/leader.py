@@ -66,6 +66,8 @@ class Leader:
         if not self.resignation:
             self.resignation = m.Resign(cause, hold)
             self.roster.tell_all(self.resignation)
+            for name, address in self.roster.absent.items():  # They may hear, though we don't.
+                self._context.send(name, address, m.Resign(cause))
 
     def advance(self) -> None:
         if self.resignation:

@@ -226,7 +226,7 @@ class Resign(Struct, frozen=True, tag=True):
 
 
 class Probe(Struct, frozen=True, tag=True):
-    """Needs no answer. It is sent to learn whether the connection is refused."""
+    """From a new leader to the last generation's hosts: the live ones call, and the dead refuse."""
 
 
 class Bye(Struct, frozen=True, tag=True):

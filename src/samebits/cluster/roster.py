@@ -28,7 +28,7 @@ class Roster:
         ] = {}  # how each host was lost since the last generation was planned
         self.last_arrival = context.now
         context.pings += 1
-        self._first = context.pings
+        self._fresh = context.pings  # an answer to an earlier ping earns no seat
         self._ping = m.Ping(context.pings, context.setup.spec_hash, *m.HALT)
         self._ping_at = 0.0
         self._roll_call = 0
@@ -48,7 +48,7 @@ class Roster:
             if pong.serial > seat.pong.serial:
                 seat.heard = now
             seat.pong = pong
-        elif pong.serial >= self._first:
+        elif pong.serial >= self._fresh:
             self.seats[name] = Seat(pong, now, now)
             self.absent.pop(name, None)
             self.last_arrival = now
@@ -87,17 +87,18 @@ class Roster:
         return self.seats[name].pong.serial >= self._roll_call
 
     def beat(self, generation: int, orders: m.Orders) -> None:
-        """When a heartbeat is due, drop the silent and ping the rest."""
+        """Drop the silent, and send a heartbeat if one is due."""
         context = self._context
-        if context.now < self._ping_at:
-            return
-        # A pause can begin just before a ping, so it looks up to a beat longer than it is.
+        # A pause can begin just before a ping, so it looks a beat and a tick longer than it is.
         deadline = context.now - context.timeout - 1.5 * context.beat
-        for name in [name for name, seat in self.seats.items() if seat.heard < deadline]:
+        silent = [name for name, seat in self.seats.items() if seat.heard < deadline]
+        for name in silent:
             address = self.seats[name].pong.host.address
             self.remove(name, f"was silent for {context.timeout:g} s")
             self.absent[name] = address
-        self.ping(generation, orders)
+            self._fresh = context.pings + 1
+        if silent or context.now >= self._ping_at:
+            self.ping(generation, orders)
 
 
 def some(names: list[str]) -> str:

@@ -19,7 +19,8 @@ class Watch:
         self.running = True
         self._cause = f"some hosts were to train only until step {books.plan.until}"
         self._stuck: m.Trouble | None = None
-        self._halt_at = float("inf")
+        self._before_halt: dict[str, m.Trouble] = {}
+        self._halt_at: float | None = None
 
     @property
     def heartbeat(self) -> tuple[int, m.Orders]:
@@ -49,10 +50,10 @@ class Watch:
         if books.failure or books.stopped:
             return books.failure or self._cause
         losses = [lost[name] for name in books.workers if name in lost]
-        troubles = self._troubles()
-        if losses:  # These explain any lost link.
-            troubles = {name: t for name, t in troubles.items() if t.kind != "link"}
-        elif self._stuck:
+        # A lost host explains a lost link, and so does our own halt.
+        troubles = {} if losses else self._before_halt
+        troubles |= {name: t for name, t in self._troubles().items() if t.kind != "link"}
+        if self._stuck:
             troubles[""] = self._stuck
         if troubles:
             return self._blame.judge(books.plan, troubles, state, self._context.now)
@@ -81,11 +82,13 @@ class Watch:
 
         A lost link waits for its cause, and an error for the other parts of the steps before it.
         """
-        troubles = self._troubles().values()
-        if troubles:
-            self._halt_at = min(self._halt_at, self._context.now + self._context.beat)
+        self._before_halt = self._troubles()
+        troubles = self._before_halt.values()
+        if not troubles:
+            return False
+        self._halt_at = self._halt_at or self._context.now + self._context.beat
         return self._context.now >= self._halt_at or not all(
-            t.kind == "link" or (t.kind == "error" and t.step > self.books.whole_step)
+            t.kind == "link" or (t.kind in ("error", "crashed") and t.step > self.books.whole_step)
             for t in troubles
         )
 

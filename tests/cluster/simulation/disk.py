@@ -1,6 +1,7 @@
 """The simulated store: files in memory behind the real `Store`, with faults for each host."""
 
 import errno
+from collections import defaultdict
 
 from samebits.store import Store
 
@@ -10,6 +11,7 @@ class Disk:
 
     def __init__(self, watcher):
         self.files = {}
+        self.folders = defaultdict(set)
         self.watcher = watcher
         self.calls = 0
 
@@ -35,6 +37,10 @@ class Mount:
         created = name not in self.disk.files
         if created:
             self.disk.files[name] = b"".join(parts)
+            folder = name
+            while folder:
+                folder, _, child = folder.rpartition("/")
+                self.disk.folders[folder].add(child)
             self.disk.watcher.on_create(name)
         if self.faults("forgetful") and self.rng.random() < 0.4:
             raise OSError(errno.ETIMEDOUT, "The reply was lost")
@@ -58,14 +64,13 @@ class Mount:
 
     def list(self, folder):
         self._reach()
-        prefix = folder + "/"
-        return list(
-            {n[len(prefix) :].split("/")[0] for n in self.disk.files if n.startswith(prefix)}
-        )
+        return list(self.disk.folders[folder])
 
     def delete(self, name):
         self._reach()
         self.disk.watcher.on_delete(name)
-        files, prefix = self.disk.files, name + "/"
-        for doomed in [name] if name in files else [n for n in files if n.startswith(prefix)]:
-            del files[doomed]
+        for child in self.disk.folders.pop(name, ()):
+            del self.disk.files[f"{name}/{child}"]
+        self.disk.files.pop(name, None)
+        folder, _, child = name.rpartition("/")
+        self.disk.folders[folder].discard(child)
