@@ -128,18 +128,6 @@ class Estimates:
         )
 
 
-def host_memory(spec: Spec, layout: Layout, host: int) -> Memory:
-    return Estimates(spec, layout).memory(host)
-
-
-def host_traffic(spec: Spec, layout: Layout, host: int) -> int:
-    return Estimates(spec, layout).traffic(host)
-
-
-def balance(spec: Spec, layout: Layout) -> Balance:
-    return Estimates(spec, layout).balance()
-
-
 def least_traffic(spec: Spec, hosts: int) -> int:
     """ZeRO's minimum for one of `hosts` equal hosts: others' gradients, and its own weights."""
     trained = [info for info in spec.graph.parameters if info.trainable]
