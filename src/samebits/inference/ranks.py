@@ -1,4 +1,4 @@
-"""Loads a model's weights once into shared memory, and runs a function on each rank."""
+"""Loads a model's weights once, and forks ranks that all read that one copy."""
 
 import math
 from collections.abc import Callable, Mapping
@@ -17,7 +17,10 @@ from samebits.trained import Rows
 from samebits.transport import machine, shared
 
 Result = TypeVar("Result")
+_Weights = dict[str, NDArray[Any]]
 _LOAD_ELEMENTS = 1 << 22
+_LOAD_THREADS = 4
+_ALIGN = 64
 
 
 class Ranks(NamedTuple):
@@ -69,25 +72,14 @@ def run(
     """What `work` returns for each replica."""
     count = ranks.replicas * ranks.tp
 
-    def prepare(host: int) -> tuple[dict[str, NDArray[Any]], list[GroupMemory], shared.Barrier]:
-        types = {i.name: np.dtype(np.uint16 if i.rounded else np.float32) for i in graph.parameters}
-        size = sum(math.prod(i.shape) * types[i.name].itemsize for i in graph.parameters)
-        shared.require_memory(size, "the model's weights")
-        weights = {i.name: shared.array(i.shape, types[i.name]) for i in graph.parameters}
+    def prepare(host: int) -> tuple[_Weights, list[GroupMemory]]:
         groups = [GroupMemory(ranks.tp, group_bytes, graph.grain) for _ in range(ranks.replicas)]
-        return weights, groups, shared.Barrier(count)
+        return _load(graph, source, min(count * ranks.threads, _LOAD_THREADS)), groups
 
-    def be_rank(host: int, rank: int, memory: Any, mesh: LocalMesh) -> Result:
-        weights, groups, loaded = memory
-        kernels.configure(threads=1)
-
-        def load(part: tuple[str, int, int]) -> None:
-            name, start, stop = part
-            kernels.convert(_flat(weights[name][start:stop]), _flat(source.read(*part)))
-
-        with ThreadPoolExecutor(ranks.threads) as pool:
-            list(pool.map(load, _parts(graph)[rank::count]))
-        loaded.wait()
+    def be_rank(
+        host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], mesh: LocalMesh
+    ) -> Result:
+        weights, groups = memory
         kernels.configure(threads=ranks.threads)
         replica, index = divmod(rank, ranks.tp)
         group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else nn.Alone()
@@ -103,14 +95,25 @@ def run(
     return results[:: ranks.tp]
 
 
-def _parts(graph: nn.Graph) -> list[tuple[str, int, int]]:
-    """Ranges of rows that cover every parameter, each small enough for one thread to load."""
-    parts = []
+def _load(graph: nn.Graph, source: Rows, threads: int) -> _Weights:
+    """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
+    types = {i.name: np.dtype(np.uint16 if i.rounded else np.float32) for i in graph.parameters}
+    sizes = {i.name: math.prod(i.shape) * types[i.name].itemsize for i in graph.parameters}
+    total = sum(sizes.values()) + _ALIGN * len(sizes)
+    shared.require_memory(total, "the model's weights")
+    memory = nn.Arena(total).memory
+    weights, parts = {}, []
     for info in graph.parameters:
+        size = sizes[info.name]
+        weights[info.name] = memory[:size].view(types[info.name]).reshape(info.shape)
+        memory = memory[size + -size % _ALIGN :]
         most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
         parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]
-    return parts
 
+    def load(part: tuple[str, int, int]) -> None:
+        name, start, stop = part
+        kernels.convert(weights[name][start:stop].reshape(-1), source.read(*part).reshape(-1))
 
-def _flat(array: NDArray[Any]) -> NDArray[Any]:
-    return array.reshape(-1)
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(load, parts))
+    return weights
