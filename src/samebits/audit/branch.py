@@ -64,7 +64,7 @@ def fork(
     fields of the spec that changed.
     """
     source = RunLog.open(parent)
-    checkpoint, old = source.checkpoint(step), Spec.decode(source.spec())
+    (checkpoint, head), old = _branch_point(source, step), Spec.decode(source.spec())
     job, _ = jobs.resolve(job, overrides)
     new = job.spec
     if misfit := next(_misfits(old, new), None):
@@ -80,10 +80,19 @@ def fork(
         raise taken
     probe(target.store)
     origin = _copy(Contents(source.store, old, checkpoint), target.store, new.hash)
-    parentage = Parent(source.store.url, source.head, old.hash, checkpoint.step)
+    parentage = Parent(source.store.url, head, old.hash, checkpoint.step)
     if not target.start(new.encode(), job.sources, parentage, origin):
         raise taken
     return parentage, differences(old, new)
+
+
+def _branch_point(source: RunLog, step: int | None) -> tuple[Checkpoint, str]:
+    """The checkpoint, and a head under which it was valid. Forking a voided one undoes a rewind."""
+    voided = [checkpoint for checkpoint in source.state.voided if checkpoint.step == step]
+    if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
+        return source.checkpoint(step), source.head
+    heads = (r.hash for r in source.history() if r.state and voided[-1] in r.state.checkpoints)
+    return voided[-1], next(heads, source.head)
 
 
 def _misfits(old: Spec, new: Spec) -> Iterator[str]:

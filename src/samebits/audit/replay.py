@@ -195,8 +195,8 @@ def _compare(logged: StepRecord, found: StepRecord) -> None:
             raise Mismatch(
                 "state",
                 f"Its {field} is {ours} here, and {theirs} in the log, so they part in {stage}. "
-                "The data and the model's operations are the run's own, so either this machine or "
-                "the run's computed wrongly, or the log was edited. A replay on a third machine "
-                "shows which.",
+                "The data has the run's fingerprint and the model is the run's own, so this "
+                "machine or the run's computed wrongly, or the log was edited. A replay on a third "
+                "machine shows which.",
                 found.step,
             )

@@ -87,6 +87,11 @@ class Steps(Struct, frozen=True, tag="steps"):
     generation: Number
     records: tuple[StepRecord, ...]
 
+    def __post_init__(self) -> None:
+        for r in self.records:
+            if not (0 <= r.step < 2**48 and 0 <= r.tokens < 2**63 and 0 <= r.seconds < 2**37):
+                raise Illegal(f"step {r.step} has an impossible number of tokens or seconds")
+
 
 class Saved(Struct, frozen=True, tag="saved"):
     """Commits a manifest."""

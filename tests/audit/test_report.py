@@ -1,0 +1,80 @@
+import json
+from html.parser import HTMLParser
+
+import msgspec
+
+import samebits
+from samebits import StepRecord
+from samebits.store import Ended, Generation, Host, RunLog, Steps
+from tests.audit.runs import command, contents
+from tests.store.writer import flip
+
+HOSTILE = "</title></style>\"'><script>alert(1)</script><img src=x>"
+
+
+class Page(HTMLParser):
+    def __init__(self, path):
+        super().__init__()
+        self.names, self.text = set(), ""
+        self.feed(path.read_text("utf-8"))
+
+    def handle_starttag(self, tag, attributes):
+        self.names |= {tag, *dict(attributes)}
+
+    def handle_data(self, data):
+        self.text += data
+
+
+def test_the_page_and_the_json_hold_the_same_facts(run, tmp_path):
+    before = contents(run)
+    assert command("report", run, cwd=tmp_path).returncode == 0
+    facts, page = json.loads((tmp_path / "report.json").read_text()), Page(tmp_path / "report.html")
+    assert facts["verification"]["head"] == RunLog.open(run).head
+    assert facts["steps"] == msgspec.to_builtins(samebits.committed_steps(run))
+    assert facts["parameters"] == 2 * 50 * 16 + 4 * 16 * 16 + 3 * 16 * 32 + 3 * 16
+    for words in (
+        *("Verified", "4,208", "train.batch", facts["verification"]["head"]),
+        *(facts["spec"]["data"], facts["spec_hash"], f"{facts['steps'][-1]['loss']:.4f}"),
+    ):
+        assert words in page.text
+    assert "polyline" in page.names and contents(run) == before
+
+
+def test_a_runs_text_stays_text_and_nothing_is_loaded(run, tmp_path):
+    log, host = RunLog.open(run), Host(HOSTILE, 1, HOSTILE, HOSTILE)
+    for number in 2, 3:
+        versions = {HOSTILE: HOSTILE}
+        log.append(Generation(number, HOSTILE, (host,), log.state.latest, {}, HOSTILE, versions))
+    log.append(Ended(3, "failed", HOSTILE))
+    samebits.rewind(run, 9, HOSTILE)
+    facts = samebits.report(run.rename(tmp_path / "<script>"), tmp_path / "report.html")
+    kinds = [event.kind for event in facts.events][-5:]
+    assert kinds == ["generation", "fault", "generation", "fault", "rewind"]
+    page = Page(tmp_path / "report.html")
+    assert HOSTILE in page.text and not page.names & {"script", "img", "link", "src", "href"}
+
+
+def test_a_damaged_run_gets_a_report_that_says_so(run, tmp_path):
+    harmed = [max(run.glob("log/*/*.json")), *run.glob("specs/*")]
+    for path in harmed:
+        flip(path, 100)
+    assert command("report", run, "-o", tmp_path / "new/page.html").returncode == 3
+    text = Page(tmp_path / "new/page.html").text
+    assert "Damaged: 2 problems" in text and all(str(path) in text for path in harmed)
+    assert command("report", run, "-o", tmp_path / "page.json").returncode == 2
+
+
+def test_the_page_of_a_long_run_stays_small(run, tmp_path):
+    log = RunLog.open(run)
+    log.append(Generation(2, "a", (), log.state.latest))
+    losses = [None, 1e38, *[2.0] * 50_000]
+    log.append(
+        Steps(
+            2,
+            tuple(
+                StepRecord(13 + n, x, x, 1, n % 2, "", eval_loss=x) for n, x in enumerate(losses)
+            ),
+        )
+    )
+    samebits.report(run, tmp_path / "report.html")
+    assert (tmp_path / "report.html").stat().st_size < 150_000

@@ -1,0 +1,31 @@
+import json
+
+import samebits
+from samebits.store import Ended, Generation, Host, RunLog
+from tests.audit.runs import command
+
+
+def test_status_shows_progress_and_each_recovery(run):
+    log = RunLog.open(run)
+    hosts = Host("ada", 2, "10.0.0.1:7"), Host("bo\x1b[2J", 1)
+    layout = {"ranks": [2, 1], "tp": 1, "threads": [1, 1], "micro_batch": 2}
+    log.append(Generation(2, "ada", hosts, log.checkpoint(8), layout, "rank 3 was killed"))
+    found = samebits.status(run)
+    assert (found.condition, found.step, found.steps, found.saved) == ("open", 12, 20, 12)
+    assert [(p.generation, p.step, p.redone) for p in found.generations] == [(1, 0, 0), (2, 8, 4)]
+    assert found.rate == 12 * 48 / sum(record.seconds for record in log.steps())
+    shown = command("status", run).stdout
+    for words in "12 of 20", "kept: 4, 8, 12", "TP 1 x 3", "4 steps to redo: rank 3 was killed":
+        assert words in shown
+    assert "\x1b" not in shown and r"bo\x1b[2J" in shown
+    log.append(Ended(2, "failed", "step 9 is not finite", 5))
+    facts = json.loads(command("status", run, "--json").stdout)
+    assert (facts["condition"], facts["cause"]) == ("failed", "step 9 is not finite")
+
+
+def test_a_run_with_no_step_has_a_status_and_a_report(run, tmp_path):
+    for path in sorted(run.glob("log/*/*.json"))[1:]:
+        path.unlink()
+    assert "nothing yet" in command("status", run).stdout
+    assert samebits.report(run, tmp_path / "report.html").steps == ()
+    assert command("replay", run).returncode == 2
