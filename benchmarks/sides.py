@@ -1,6 +1,7 @@
 """One timed run of either side."""
 
 import json
+import os
 import statistics
 import sys
 import tempfile
@@ -9,8 +10,9 @@ from pathlib import Path
 
 import msgspec
 
+import samebits
 from benchmarks.peer.setup import Setup
-from benchmarks.watch import watch
+from benchmarks.watch import Watched, watch
 from benchmarks.workload import Workload
 
 # Only sizes the runs, before anything is measured.
@@ -23,6 +25,7 @@ class Run(msgspec.Struct, frozen=True):
     memory: int
     seconds: list[float]
     losses: list[float]
+    how: str  # our layout, or the peer's set-up
     digests: list[str] = []
 
 
@@ -40,6 +43,42 @@ def run_peer(workload: Workload, cores: Sequence[int], timed: range, setup: Setu
     with tempfile.TemporaryDirectory() as scratch:
         watched = watch(command, cores, timed, setup.environment(Path(scratch)))
     steps = [json.loads(line) for line in watched.lines if line.startswith('{"step"')]
+    return _summary(workload, timed, watched, steps, str(setup) or "defaults")
+
+
+def run_ours(workload: Workload, cores: Sequence[int], timed: range) -> Run:
+    """`samebits train` as a user starts it: digests, the log and checkpoints are all on."""
+    with tempfile.TemporaryDirectory() as run:
+        command = ["samebits", "train", workload.path, "--run", run, "--until", str(timed[-1])]
+        command += [f"--set={each}" for each in workload.overrides]
+        if workload.shape.kind == "mlp":
+            order = msgspec.json.encode((workload, run, timed[-1])).decode()
+            command = ["benchmarks.classifier", order]
+        watched = watch([sys.executable, "-m", *command], cores, timed, os.environ)
+        steps = msgspec.to_builtins(samebits.committed_steps(run))
+    generations = [line for line in watched.lines if line.startswith("Generation")]
+    if len(generations) != 1:
+        raise RuntimeError(f"The run was disturbed: {generations}")
+    return _summary(workload, timed, watched, steps, generations[0].partition("): ")[2])
+
+
+def _summary(
+    workload: Workload, timed: range, watched: Watched, steps: list[dict], how: str
+) -> Run:
     seconds = [step["seconds"] for step in steps if step["step"] in timed]
-    rate = workload.tokens / statistics.mean(seconds)
-    return Run(rate, watched.first_step, watched.memory, seconds, [step["loss"] for step in steps])
+    return Run(
+        workload.tokens / statistics.mean(seconds),
+        watched.first_step,
+        watched.memory,
+        seconds,
+        [step["loss"] for step in steps],
+        how,
+        [step["digest"] for step in steps if "digest" in step],
+    )
+
+
+def require_equal(runs: Sequence[Sequence[str]], what: str) -> None:
+    """Ends the benchmark unless the digests agree on every step that all of `runs` took."""
+    for step, digests in enumerate(zip(*runs, strict=False), 1):
+        if len(set(digests)) > 1:
+            raise SystemExit(f"Step {step} has different digests in {what}: {digests}")

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-STEP = re.compile(r'\bstep"?:?\s+(\d+)')
+STEP = re.compile(r'^(?:step|\{"step":) (\d+)')
 
 
 class Watched(msgspec.Struct, frozen=True):
@@ -71,7 +71,7 @@ def watch(
         listener.join()
     if process.returncode:
         raise RuntimeError("\n".join([f"{command[:4]} exited {process.returncode}:", *lines[-25:]]))
-    return Watched(lines, min(at for step, at in seen.items() if step), peak)
+    return Watched(lines, min(seen.values()), peak)
 
 
 def first_cores(count: int | None) -> list[int]:

@@ -56,10 +56,13 @@ class Workload(msgspec.Struct, frozen=True):
             str(path),
             tuple(overrides),
             config.convert(tables["model"], Shape, "model"),
-            tables["data"].get("seq", 1),
+            tables.get("data", {}).get("seq", 1),
             config.convert(tables["train"], config.Train, "train"),
             config.convert(tables.get("optimizer", {}), config.Optimizer, "optimizer"),
         )
+
+    def changed(self, *overrides: str) -> "Workload":
+        return self.read(Path(self.path), [*self.overrides, *overrides])
 
     @property
     def name(self) -> str:
