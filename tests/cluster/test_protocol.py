@@ -9,6 +9,7 @@ from samebits.config import Checkpoints, Cluster
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired, Rewound, RunLog, Saved
 from tests.cluster.simulation import schedules
+from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.world import Host, World, place
 
 TIMEOUT = Cluster().timeout
@@ -345,6 +346,23 @@ def test_hosts_that_arrive_close_together_join_together_and_lose_no_step():
     assert world.promises.redone == 0
 
 
+def test_a_joiner_that_cannot_start_its_ranks_is_refused_alone(monkeypatch):
+    world = training(2)
+    world.excuses.add(Refused)
+    joiner, load = Host(world), Ranks.load
+
+    def load_or_refuse(ranks):
+        if ranks.host is joiner:
+            return ranks.trouble("error", "Too little memory.", Refused.exit_code)
+        return load(ranks)
+
+    monkeypatch.setattr(Ranks, "load", load_or_refuse)
+    world.run(5)
+    assert errors([joiner]) == {(Refused, "Too little memory.")}
+    assert "could not join: Too little memory." in world.promises.generations[-1].cause
+    assert goes_on_undisturbed(world, 10) and world.promises.redone == 0
+
+
 # Checkpoints.
 
 
@@ -356,6 +374,16 @@ def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, mo
     world.run(8 * most)
     saves = sum(isinstance(entry, Saved) for entry in world.promises.entries)
     assert least < 8 * most / saves < most
+
+
+def test_one_save_that_was_paused_does_not_stretch_the_interval():
+    world = training(2)
+    world.run(5, lambda: world.leader.ranks.writing)
+    world.leader.pause(10)
+    world.run(11)
+    saves = len(world.promises.saved)
+    world.run(10)
+    assert len(world.promises.saved) >= saves + 5
 
 
 def test_every_saves_exactly_those_steps_and_slow_saves_never_pile_up():

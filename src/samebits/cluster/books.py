@@ -17,15 +17,19 @@ RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 SHORTEST_INTERVAL = 1.0
 WRITES_PER_INTERVAL = 10
 STALLS_PER_INTERVAL = 200
+COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
 
 
 class Books:
     """A step or a checkpoint is whole once every host with ranks has reported its part.
 
     `logged` has the digests of the steps that earlier generations committed and this one redoes.
+    `costs` has the intervals that the last few saves called for, and outlasts the generation.
     """
 
-    def __init__(self, plan: m.Plan, logged: dict[int, str], now: float) -> None:
+    def __init__(
+        self, plan: m.Plan, logged: dict[int, str], costs: list[float], now: float
+    ) -> None:
         self.plan = plan
         self.workers = [h.name for h, ranks in zip(plan.hosts, plan.ranks, strict=True) if ranks]
         self.whole_step = self.committed = self.saved = plan.step
@@ -38,15 +42,16 @@ class Books:
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
+        self._costs = costs
         self._save = 0
         self._reports: Counter[str] = Counter()
-        self._ready: set[str] = set()
+        self.loaded: set[str] = set()
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
         self._written: dict[int, dict[str, m.Written]] = {}
 
     @property
     def ready(self) -> bool:
-        return len(self._ready) == len(self.workers)
+        return len(self.loaded) == len(self.workers)
 
     @property
     def urgent(self) -> bool:
@@ -69,7 +74,7 @@ class Books:
         self._reports[host] += 1
         match report:
             case m.Ready():
-                self._ready.add(host)
+                self.loaded.add(host)
                 self.saved_at = now
             case m.Written():
                 self._written.setdefault(report.step, {})[host] = report
@@ -112,11 +117,10 @@ class Books:
         self._written = {s: written for s, written in self._written.items() if s > self.saved}
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
-        self.interval = self.plan.saving.seconds or max(
-            SHORTEST_INTERVAL,
-            WRITES_PER_INTERVAL * max(part.seconds for part in parts),
-            STALLS_PER_INTERVAL * max(part.stall for part in parts),
-        )
+        write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
+        self._costs.append(max(WRITES_PER_INTERVAL * write, STALLS_PER_INTERVAL * stall))
+        del self._costs[:-COSTS_KEPT]
+        self.interval = self.plan.saving.seconds or max(SHORTEST_INTERVAL, min(self._costs))
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
         lanes = np.frombuffer(b"".join(part.lanes for part in parts.values()), np.uint16)

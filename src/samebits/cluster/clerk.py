@@ -4,6 +4,7 @@ A request may be repeated after a failure, even if it took effect. Requests of o
 overlap. Those of different lanes do, so a slow log can't hold up the lease.
 """
 
+from contextlib import suppress
 from typing import Any, ClassVar
 
 import msgspec
@@ -140,10 +141,10 @@ class Clerk:
             data = self._store.read(_lease_name(numbers[-1]))
             if data is None:  # Deleted since the listing, so there is a later one.
                 continue
-            try:
-                return msgspec.json.decode(data, type=Lease)
-            except msgspec.DecodeError:
-                return Lease(numbers[-1], released=True)
+            with suppress(msgspec.DecodeError, UnicodeDecodeError):
+                if (lease := msgspec.json.decode(data, type=Lease)).number == numbers[-1]:
+                    return lease
+            return Lease(numbers[-1], released=True)  # A damaged one holds nothing of value.
         return Lease(0, released=True)
 
     def _write_lease(self, lease: Lease) -> Lease:

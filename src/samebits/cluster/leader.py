@@ -40,6 +40,7 @@ class Leader:
         self._state = log.RunState()
         self._blame = Blame(context.timeout)
         self._watch: Watch | None = None
+        self._save_costs: list[float] = []
         self._busy = False
         self._unswept = False
         self._fruitless = 0
@@ -193,7 +194,7 @@ class Leader:
         )
 
     def _begin(self, plan: m.Plan, logged: dict[int, str]) -> None:
-        books = Books(plan, logged, self._context.now)
+        books = Books(plan, logged, self._save_costs, self._context.now)
         self._watch = Watch(self._context, self.roster, self._blame, books)
         self._unswept, self._yielded, self._log_at, self._waiting_for = True, False, 0.0, ""
         self.roster.absent.clear()

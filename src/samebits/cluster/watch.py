@@ -19,6 +19,8 @@ class Watch:
         self.running = True
         self._cause = f"some hosts were to train only until step {books.plan.until}"
         self._stuck: m.Trouble | None = None
+        new = {name for name, seat in roster.seats.items() if not seat.pong.veteran}
+        self._joiners = new if set(books.workers) - new else set()
         self._before_halt: dict[str, m.Trouble] = {}
         self._halt_at: float | None = None
 
@@ -55,6 +57,10 @@ class Watch:
         troubles |= {name: t for name, t in self._troubles().items() if t.kind != "link"}
         if self._stuck:
             troubles[""] = self._stuck
+        for name, trouble in troubles.items():
+            if trouble.kind == "error" and name in self._joiners - books.loaded:
+                self._roster.dismiss(name, trouble.failure)  # It is no reason to end the job.
+                return f"host {name} could not join: {trouble.failure.text}"
         if troubles:
             return self._blame.judge(books.plan, troubles, state, self._context.now)
         more = f", and {len(losses) - 3} more hosts were lost" if len(losses) > 3 else ""

@@ -1,5 +1,6 @@
 """Random schedules of faults. To see one: python -m tests.cluster.simulation.schedules SEED"""
 
+import random
 import sys
 
 from samebits.cluster import messages as m
@@ -9,7 +10,6 @@ from tests.cluster.simulation.promises import require
 from tests.cluster.simulation.world import Host, World
 
 TIMEOUT = 3.0
-FAULTY_SECONDS = 8.0
 
 
 def spell(world):
@@ -112,6 +112,11 @@ def join_with_another_spec(world, host):
         Host(world, spec=b"1")
 
 
+def blink(world, host):
+    host.pause(0.4 * world.rng.random(), ranks_too=world.rng.random() < 0.5)
+
+
+GENTLE = (terminate, join, blink)
 FAULTS = (
     *(kill, destroy, kill_all, kill_rank, pause, pause, pause_rank, hang_rank),
     *(partition, partition, cut_pair, reset_links, delay, fail_store, fail_store, damage),
@@ -126,40 +131,43 @@ def strike(world, fault):
 
 
 def make_world(seed):
-    choose = World(seed).rng.choice
+    """One schedule in ten is gentle, and one in a hundred is a long storm on more hosts."""
+    choose = random.Random(seed).choice
     checkpoint = Checkpoints(choose([None, None, 1, 4]), keep=2, keep_every=choose([0, 10]))
-    return World(seed, 20, checkpoint, Cluster(TIMEOUT, 4 * TIMEOUT, choose([1, 1, 2])))
+    cluster = Cluster(TIMEOUT, 4 * TIMEOUT, choose([1, 1, 2]))
+    return World(seed, 60 if seed % 100 == 99 else 20, checkpoint, cluster)
 
 
 def run(world):
     """Raises `Broken` if a promise breaks, or if training doesn't go on once the faults stop."""
-    rng, needed = world.rng, world.settings.cluster.min_hosts
-    world.launch(rng.randint(needed, 4))
-    time = 0.0
-    for _ in range(rng.randint(1, 7)):
+    rng, scale, gentle = world.rng, world.steps // 20, world.seed % 10 == 0
+    world.launch(rng.randint(world.settings.cluster.min_hosts, 4 * scale))
+    time, seconds = 0.0, 8 * scale**1.5
+    for _ in range(faults := rng.randint(1, 7 * scale**2)):
         # Bursts land in the recovery from the fault before.
         time += rng.choice([0.02, 0.2, 1.0, TIMEOUT + 1]) * 2 * rng.random()
-        world.at(time % FAULTY_SECONDS, strike, world, rng.choice(FAULTS))
-    world.run(FAULTY_SECONDS)
+        world.at(time % seconds, strike, world, rng.choice(GENTLE if gentle else FAULTS))
+    world.run(seconds)
+    see_it_through(world)
+    require(len(world.promises.generations) <= 4 + 4 * faults, "generations churned")
+    require(not (gentle and world.promises.redone), "a leave or a join lost a step")
 
-    def over():
-        return not world.listening
 
-    for _ in range(40):
-        staying = [
-            host
-            for host in world.listening.values()
-            if host.spec == world.spec and host.last_step == world.steps and not host.told_to_leave
-        ]
+def see_it_through(world):
+    """Like a scheduler, start hosts while too few are left, until the job ends."""
+    for _ in range(30):
         results = [host.result for host in world.hosts]
         if any(isinstance(r, m.Failure) and r.exit_code == Damaged.exit_code for r in results):
-            return  # Promises has checked that no whole checkpoint was left.
-        finished = any(isinstance(r, m.Outcome) and r.reason == "finished" for r in results)
-        if finished and over():
+            return  # `Promises` has checked that no whole checkpoint was left.
+        if not any(isinstance(r, m.Outcome) and r.reason == "finished" for r in results):
+            staying = sum(
+                host.spec == world.spec and host.last_step == world.steps and not host.told_to_leave
+                for host in world.listening.values()
+            )
+            world.launch(world.settings.cluster.min_hosts - staying)
+        elif not world.listening:
             return
-        if not finished:
-            world.launch(needed - len(staying))  # as a scheduler would
-        world.run(TIMEOUT, over)
+        world.run(TIMEOUT, lambda: not world.listening)
     require(False, "training did not go on to its end")
 
 

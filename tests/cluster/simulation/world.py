@@ -32,7 +32,7 @@ class World:
     spec = b"0"
 
     def __init__(self, seed=0, steps=24, checkpoint=None, cluster=None, place=place):
-        self.rng = random.Random(seed)
+        self.seed, self.rng = seed, random.Random(seed)
         self.steps, self.place = steps, place
         self.settings = Settings(checkpoint or Checkpoints(), cluster=cluster or Cluster())
         self.timeout = self.settings.cluster.timeout
