@@ -1,6 +1,6 @@
 """The store's rejected options, beside the chosen ones. Run it from the repository's root:
 
-    PYTHONPATH=. python journal/experiments/store_options.py FOLDER
+PYTHONPATH=. python journal/experiments/store_options.py FOLDER
 """
 
 import statistics
@@ -28,7 +28,9 @@ def in_files_of(limit, store):
 
 def multipart(store):
     """One object for each rank. It can't be conditional, and this has no checksums."""
-    obstore.put(store.backend._client, "checkpoints/whole", STATE.data.cast("B"), chunk_size=16 << 20)
+    obstore.put(
+        store.backend._client, "checkpoints/whole", STATE.data.cast("B"), chunk_size=16 << 20
+    )
 
 
 def compare(store, options):
@@ -40,7 +42,9 @@ def compare(store, options):
             rates[name].append(STATE.nbytes / 1e6 / (time.perf_counter() - began))
             store.delete("checkpoints")
     for name, found in rates.items():
-        print(f"  {name}: {statistics.median(found):.0f} MB/s ({min(found):.0f} to {max(found):.0f})")
+        print(
+            f"  {name}: {statistics.median(found):.0f} MB/s ({min(found):.0f} to {max(found):.0f})"
+        )
 
 
 def end_by_halving(exists):

@@ -41,7 +41,7 @@ def test_a_reader_fetches_only_its_own_blocks(local):
 
 
 def test_a_large_share_is_cut_into_files(store):
-    state = np.random.default_rng(0).integers(0, 2**32, (40, 1 << 19), np.uint32)
+    state = np.random.default_rng(0).integers(0, 2**32, (40, 1 << 17), np.uint32)
     written = write_shards(store, 1, 1, 0, [(id, [row]) for id, row in enumerate(state)])
     assert [len(shard.blocks) for shard in written] == [32, 8]
     manifest = read_manifest(store, write_manifest(store, "", 1, 1, "", written))

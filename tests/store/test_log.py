@@ -181,6 +181,14 @@ def test_a_log_with_nothing_left_is_not_started_again(local):
         skip_damage(local)
 
 
+def test_a_run_whose_log_is_gone_is_not_started_again(store):
+    latest = Writer(store).save(5).log.state.latest
+    store.delete("log")
+    with pytest.raises(Damaged, match="checkpoints but no log"):
+        Writer(store)
+    load(store, latest)
+
+
 def test_a_changed_spec_file_is_named(local):
     log = Writer(local).log
     next(Path(local.path("specs")).iterdir()).write_bytes(b"[]")

@@ -1,12 +1,11 @@
 """Checkpoints: a manifest that names every shard, reading blocks through it, and deleting."""
 
-import re
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
 from samebits.errors import Damaged, Refused
-from samebits.store.entries import Checkpoint, Number, RunState, checkpoint_folder
+from samebits.store.entries import FOLDER_NAME, Checkpoint, Number, RunState, checkpoint_folder
 from samebits.store.files import MAX_DOCUMENT_BYTES, Buffer, Store, in_threads
 from samebits.store.retention import is_garbage
 from samebits.store.sealed import seal, unseal
@@ -75,7 +74,7 @@ def read_blocks(store: Store, manifest: Manifest, wanted: Mapping[int, Sequence[
 def sweep(store: Store, state: RunState) -> None:
     """Deletes retired checkpoints and the remains of failed saves, and nothing else."""
     for name in store.list("checkpoints"):
-        found = re.fullmatch(r"step-([0-9]{9,15})-gen-([0-9]{6,15})", name)
+        found = FOLDER_NAME.fullmatch(name)
         if found and is_garbage(state, int(found[1]), int(found[2])):
             store.delete(f"checkpoints/{name}")
 

@@ -4,6 +4,7 @@ The fold holds every rule about what may follow what. Writers fold an entry befo
 and readers fold it again, so a history that breaks a rule can neither be written nor believed.
 """
 
+import re
 from collections.abc import Iterable
 from typing import Annotated, Any, Literal
 
@@ -14,6 +15,7 @@ from samebits.state.record import StepRecord
 
 Number = Annotated[int, Meta(ge=0, lt=2**48)]
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+FOLDER_NAME = re.compile(r"step-([0-9]{9,15})-gen-([0-9]{6,15})")
 
 
 class Illegal(ValueError):

@@ -136,7 +136,6 @@ def probe(store: Store) -> None:
     """Refuses a store on which two writers can both create the same file."""
     name = f"probes/{os.urandom(8).hex()}"
     *racers, late = (bytes([writer]) for writer in range(5))
-    store.backend  # noqa: B018 (opened once, not by each thread)
     seen = {*in_threads(lambda data: store.claim(name, data), racers), store.claim(name, late)}
     store.delete(name)
     if len(seen) > 1:

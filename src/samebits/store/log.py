@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from samebits.errors import Damaged, Refused
 from samebits.state.record import StepRecord
 from samebits.store.entries import (
+    FOLDER_NAME,
     Checkpoint,
     Entry,
     Lost,
@@ -101,8 +102,16 @@ class RunLog:
         origin: Checkpoint | None = None,
     ) -> bool:
         """Starts the run. False means that it has a start already, which `state` now shows."""
+        # Listed first: a run that starts meanwhile has a log before it has a checkpoint.
+        orphans = not self.state.entries and not origin and self.store.list("checkpoints")
+        self.refresh()
         if self.state.entries:
             return False
+        if orphans and any(FOLDER_NAME.fullmatch(name) for name in orphans):
+            raise Damaged(
+                f"{self.store.url} has checkpoints but no log, and starting again would delete "
+                "them. Restore its log folder, or use another place."
+            )
         if len(spec) > MAX_SPEC_BYTES:
             raise Refused(f"The spec has {len(spec):,} bytes, and the limit is 1 GiB.")
         hash = blake3(spec).hexdigest()
@@ -114,6 +123,10 @@ class RunLog:
 
     def spec(self) -> bytes:
         return read_spec(self.store, self.state)
+
+    def sources(self) -> dict[str, Any]:
+        """Where the data and starting weights were when the run began: a hint, not a fact."""
+        return self.state.start.sources if self.state.start else {}
 
     def checkpoint(self, step: int | None = None) -> Checkpoint:
         """The kept checkpoint of `step`, or the last one."""

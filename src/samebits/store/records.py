@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from samebits.errors import Damaged
 from samebits.store.entries import Entry, Illegal, Number, RunState, fold
@@ -65,9 +66,7 @@ def parse(store: Store, index: int, data: bytes | None) -> Record:
         raise Damaged(f"{where} holds another entry, number {record.index}.")
     if record.state and not record.state.start:
         raise Damaged(f"{where} holds a state with no start.")
-    return Record(
-        index, record.previous, record.time, record.writer, record.entry, record.state, hash
-    )
+    return replace(record, hash=hash)
 
 
 def read_record(store: Store, index: int) -> Record:
@@ -110,7 +109,8 @@ def scan(store: Store, entries: int, lost: frozenset[int]) -> Iterator[Record | 
             else:
                 state = found.state
             head = found.hash
-            yield found
+            # The folded state shares its parts with the one before, so a long log stays small.
+            yield replace(found, state=state) if found.state else found
         except Damaged as error:
             if (damaged := damaged + 1) > MOST_DAMAGED:
                 raise Damaged(f"{error} Over {MOST_DAMAGED} entries are damaged.") from None

@@ -12,7 +12,7 @@ from samebits.store.entries import Number, checkpoint_folder
 from samebits.store.files import Buffer, Store, as_bytes, in_threads
 from samebits.store.sealed import FORMAT
 
-SHARD_BYTES = 64 << 20
+SHARD_BYTES = 16 << 20
 _READ_BYTES = 8 << 20
 _MAGIC = b"samebits shard\0\0"
 _HEADER = struct.Struct("<16s4Q16s")  # magic, format, step, generation, file size, checksum
@@ -59,7 +59,7 @@ def write_shards(
     rank: int,
     blocks: Sequence[tuple[int, Sequence[Buffer]]],
 ) -> tuple[Shard, ...]:
-    """Makes one rank's blocks durable, in files of at most 64 MiB, or of one larger block.
+    """Makes one rank's blocks durable, in files of at most 16 MiB, or of one larger block.
 
     A block is its id and its arrays, which must not change until this returns.
     """
