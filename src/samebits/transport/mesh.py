@@ -78,7 +78,7 @@ class Mesh:
         on_failure: Callable[[PeerLost], None] | None = None,
     ) -> None:
         self.rank, self.spin = rank, spin
-        self.sent_bytes = self.received_bytes = 0
+        self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret
         self._generation, self._timeout, self._on_failure = generation, timeout, on_failure
         self._lock = threading.Lock()
@@ -95,6 +95,7 @@ class Mesh:
         with self._lock:
             if not self._admit(transfer):
                 return transfer
+            self.sent_frames += 1
             self.sent_bytes += sum(map(len, parts))
             if (link := self._links.get(peer)) is None:
                 link = self._links[peer] = Link(self._loop, self, peer)
