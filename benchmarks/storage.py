@@ -80,9 +80,8 @@ def checkpoints(base, gib, repeats):
                 raise SystemExit("The loaded bytes differ.")
     medians = {label: statistics.median(values) for label, values in rates.items()}
     for label, values in rates.items():
-        print(
-            f"{label:24}{medians[label] / 1e6:6.0f} MB/s ({min(values) / 1e6:.0f} to {max(values) / 1e6:.0f})"
-        )
+        spread = f"{min(values) / 1e6:.0f} to {max(values) / 1e6:.0f}"
+        print(f"{label:24}{medians[label] / 1e6:6.0f} MB/s ({spread})")
     for ours, verb in ("save", "write"), ("load", "read"):
         best = max(rate for label, rate in medians.items() if verb in label)
         print(f"{ours}: {medians[ours] / best:.0%} of the disk's rate")

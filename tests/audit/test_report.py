@@ -54,6 +54,18 @@ def test_a_runs_text_stays_text_and_nothing_is_loaded(run, tmp_path):
     assert HOSTILE in page.text and not page.names & {"script", "img", "link", "src", "href"}
 
 
+def test_a_resize_is_no_fault_but_a_crash_is(run):
+    max(run.glob("log/*/*.json")).unlink()  # the generation's end
+    log = RunLog.open(run)
+    log.append(Generation(2, "a", (), log.state.latest, cause="b joined"))
+    log.append(Steps(2, (StepRecord(13, 1.0, 1.0, 1, 1.0, ""),)))
+    log.append(Generation(3, "a", (), log.state.latest, cause="b died"))
+    resize, fault, recovery = samebits.report(run).events[-3:]
+    assert (resize.kind, resize.step) == ("generation", 12) and "b joined" in resize.text
+    assert (fault.kind, fault.step, fault.text) == ("fault", 13, "b died")
+    assert recovery.step == 12 and "1 step to redo" in recovery.text
+
+
 def test_a_damaged_run_gets_a_report_that_says_so(run, tmp_path):
     harmed = [max(run.glob("log/*/*.json")), *run.glob("specs/*")]
     for path in harmed:

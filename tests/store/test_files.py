@@ -26,6 +26,14 @@ def test_a_file_is_created_once(store):
     assert store.create("empty", []) and store.read("empty") == b""
 
 
+def test_a_large_file_that_exists_is_reported_and_no_error(store):
+    """A server may hang up on an upload that it has already refused."""
+    data = bytes(16 << 20)
+    assert store.create("large", [data])
+    store.patience = 0
+    assert [store.create("large", [data]) for _ in range(10)] == [False] * 10
+
+
 def test_of_racing_writers_one_wins_whole(store):
     store.list("")
     for round in range(10):

@@ -90,52 +90,55 @@ def gather(run: Run, head: str | None = None) -> Report:
 
 
 def _events(records: Sequence[Record]) -> Iterator[Event]:
-    live, position = False, 0
+    position, unsaved = 0, False
     for record in records:
-        for kind, words in _describe(record, live):
-            if isinstance(record.entry, Saved):
-                step = record.entry.checkpoint.step
-            else:  # A fault happened where the run was; anything else puts it somewhere.
-                step = record.state.position if record.state and kind != "fault" else position
+        entry, state = record.entry, record.state
+        # A resize ends its generation with a checkpoint of the last step, and a fault doesn't.
+        if isinstance(entry, Generation) and unsaved:
+            yield Event(
+                record.index, record.time, position, "fault", entry.cause or "No cause is known."
+            )
+        if described := _describe(record, unsaved):
+            kind, words = described
+            step = (
+                entry.checkpoint.step
+                if isinstance(entry, Saved)
+                else state.position
+                if state
+                else position
+            )
             yield Event(record.index, record.time, step, kind, words)
-        if isinstance(record.entry, Steps) and record.entry.records:
-            position = record.entry.records[-1].step
-        elif record.state:
-            live, position = record.state.live, record.state.position
+        if isinstance(entry, Steps) and entry.records:
+            position, unsaved = entry.records[-1].step, True
+        elif state:
+            position, last = state.position, state.latest
+            saved = last and (last.step, last.generation) == (position, state.generation)
+            unsaved = state.live and not saved
 
 
-def _describe(record: Record, live: bool) -> Iterator[tuple[EventKind, str]]:
+def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None:
     match entry := record.entry:
         case Start(parent=None):
-            yield "start", "The run was created."
+            return "start", "The run was created."
         case Start(parent=Parent() as parent):
-            yield "start", f"Forked from {parent.url} at step {parent.step}."
+            return "start", f"Forked from {parent.url} at step {parent.step}."
         case Generation():
-            if live:
-                yield "fault", entry.cause or "The generation stopped without a word."
+            cause = f" ({entry.cause})" if entry.cause and not after_fault else ""
             redone = record.state.step - record.state.position if record.state else 0
-            yield (
-                "generation",
-                "".join(
-                    (
-                        f"Generation {entry.number}: {text.layout(entry.layout, entry.hosts)}.",
-                        f" It has {text.count(redone, 'step')} to redo." if redone else "",
-                        f" Cause: {entry.cause}" if entry.cause and not live else "",
-                    )
-                ),
-            )
+            redo = f"; {text.count(redone, 'step')} to redo" if redone else ""
+            layout = text.layout(entry.layout, entry.hosts)
+            return "generation", f"Generation {entry.number}{cause}: {layout}{redo}."
         case Saved():
-            yield "checkpoint", f"Saved, with digest {entry.checkpoint.digest[:16]}."
+            return "checkpoint", f"Saved, with digest {entry.checkpoint.digest[:16]}."
         case Retired(damage=damage) if damage:
-            yield "fault", f"A damaged checkpoint was retired: {damage}"
+            return "fault", f"A damaged checkpoint was retired: {damage}"
         case Ended():
-            words = f"Generation {entry.generation} {entry.outcome}"
-            yield (
-                "fault" if entry.outcome == "failed" else "end",
-                f"{words}: {entry.cause}" if entry.cause else f"{words}.",
-            )
+            words = f"Generation {entry.generation} {entry.outcome}{_because(entry.cause)}"
+            return "fault" if entry.outcome == "failed" else "end", words
         case Rewound():
-            yield (
-                "rewind",
-                f"Rewound to step {entry.step}{': ' + entry.reason if entry.reason else '.'}",
-            )
+            return "rewind", f"Rewound to step {entry.step}{_because(entry.reason)}"
+    return None
+
+
+def _because(cause: str) -> str:
+    return f": {cause}" if cause else "."

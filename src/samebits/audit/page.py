@@ -87,7 +87,7 @@ def _figures(facts: Report) -> _Html:
         "parameters": f"{facts.parameters:,}",
         "tokens": f"{tokens:,}",
         "tokens/s while stepping": f"{tokens / seconds:,.0f}" if seconds > 0 else "-",
-        "faults": f"{sum(event.kind == 'fault' for event in facts.events):,}",
+        "generations": f"{len(facts.generations):,}",
     }
     cells = (_tag("div", _tag("b", value), _tag("span", label)) for label, value in figures.items())
     return _tag("div", *cells, kind="figures")

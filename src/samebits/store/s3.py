@@ -5,12 +5,22 @@ import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from typing import TYPE_CHECKING
 
 import obstore
 from obstore import exceptions
 from obstore.store import S3Store
 
 from samebits.errors import Refused
+
+if TYPE_CHECKING:
+    from obstore.store import BackoffConfig
+
+_AT_ONCE: "BackoffConfig" = {
+    "init_backoff": timedelta(milliseconds=1),
+    "max_backoff": timedelta(milliseconds=5),
+    "base": 2,
+}
 
 
 class Bucket:
@@ -37,7 +47,8 @@ class Bucket:
                     "read_timeout": timedelta(seconds=60),
                     "timeout": timedelta(seconds=600),
                 },
-                retry_config={"max_retries": 0},  # `Store` retries, the same for every backend.
+                # Only for a kept connection that the server has closed. `Store` waits out the rest.
+                retry_config={"max_retries": 2, "backoff": _AT_ONCE},
             )
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
