@@ -110,7 +110,7 @@ class Fleet(ExitStack):
             time.sleep(0.01)
 
     def recover(self, hosts: int, fault: Callable[[], object]) -> tuple[float, float]:
-        """Seconds from `fault` until a later generation of `hosts` commits any step, and a new one."""
+        """Seconds from `fault` until a new generation of `hosts` commits a step, and a new one."""
         self.refresh()
         began, seen, before = time.monotonic(), len(self.commits), len(self.generations)
         fault()

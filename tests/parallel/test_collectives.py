@@ -35,6 +35,10 @@ def subtree(span, shape):
     return tree.fold(span, {one: leaf(one.lo, shape) for one in tree.split(span, 1)}, np.add)
 
 
+def fill(span, buffer):
+    buffer[...] = subtree(span, buffer.shape)
+
+
 def addends(shape):
     return [leaf(100, shape), np.broadcast_to(leaf(101, shape[-1:]), shape)]
 
@@ -46,7 +50,6 @@ def test_every_member_gets_the_trees_sum(on_members, size, leaves):
         for shape in SHAPES:
             for extra in ([], addends(shape)):
                 out = np.empty(shape, np.float32)
-                fill = lambda span, buffer: np.copyto(buffer, subtree(span, buffer.shape))  # noqa: E731
                 group.reduce("sum", leaves, out, fill, extra)
                 results.append(out.tobytes())
         return results
@@ -58,6 +61,19 @@ def test_every_member_gets_the_trees_sum(on_members, size, leaves):
     assert on_members(size, leaves, reduce_all) == [expected] * size
     in_rank_order = sum(leaf(index, SHAPES[-1]) for index in range(leaves))
     assert in_rank_order.tobytes() != expected[-2]
+
+
+@pytest.mark.parametrize(("size", "leaves"), [(1, 4), (3, 24), (4, 4), (4, 12)])
+@pytest.mark.parametrize("shape", [(24,), (12, 5, 7)])
+def test_scatter_gives_each_member_its_rows_of_the_sum(on_members, size, leaves, shape):
+    def scatter(group):
+        addend = np.split(leaf(100, shape), size)[group.index]
+        out = np.empty_like(addend)
+        group.scatter("sum", leaves, out, fill, [addend])
+        return out.tobytes()
+
+    expected = subtree(Span(0, leaves), shape) + leaf(100, shape)
+    assert b"".join(on_members(size, leaves, scatter)) == expected.tobytes()
 
 
 @pytest.mark.parametrize("size", [1, 2, 3])

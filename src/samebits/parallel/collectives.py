@@ -9,7 +9,7 @@ from functools import cache
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
@@ -18,6 +18,7 @@ from samebits.transport import shared
 from samebits.transport.mesh import Mesh
 
 Array = NDArray[Any]
+Shape = tuple[int, ...]
 Fill = Callable[[Span, Array], None]
 
 LABEL_BYTES = 256
@@ -54,11 +55,7 @@ class SharedGroup:
     def reduce(
         self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
-        values = self._slots(out)
-        mine, first = _own_subtrees(leaves, self.size, self.index)
-        for at, span in enumerate(mine, first):
-            fill(span, values[at])
-        self._meet(_label("reduce", op, out.shape))
+        values = self._share("reduce", op, leaves, out.shape, fill)
         if self.size == 2 or len(values) * out.nbytes <= DIRECT_BYTES:
             _finish(out, leaves, self.size, values, addends)
             return
@@ -70,21 +67,33 @@ class SharedGroup:
         self._memory.barrier.wait(self._spin)
         _rows(out)[...] = values[0]
 
+    def scatter(
+        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
+    ) -> None:
+        values = self._share("scatter", op, leaves, (self.size * len(out), *out.shape[1:]), fill)
+        rows = slice(self.index * len(out), (self.index + 1) * len(out))
+        _finish(out, leaves, self.size, [value[rows] for value in values], addends)
+
     def gather(self, op: str, part: Array, out: Array) -> None:
-        whole = self._slots(out)[0]
+        whole = self._slots(out.shape, out.dtype)[0]
         whole[self.index] = part
         self._meet(_label("gather", op, out.shape))
         out[...] = whole
 
-    def _slots(self, like: Array) -> list[Array]:
-        key = self._turn, like.shape, like.dtype
+    def _share(self, kind: str, op: str, leaves: int, shape: Shape, fill: Fill) -> list[Array]:
+        """The values of all members' subtrees, once each has filled in its own."""
+        values = self._slots(shape, np.float32)[: len(_schedule(leaves, self.size, 0))]
+        mine, first = _own_subtrees(leaves, self.size, self.index)
+        for at, span in enumerate(mine, first):
+            fill(span, values[at])
+        self._meet(_label(kind, op, shape))
+        return values
+
+    def _slots(self, shape: Shape, dtype: DTypeLike) -> list[Array]:
+        key = self._turn, shape, dtype
         if key not in self._views:
             slots = self._memory.slots[self._turn]
-            if like.nbytes > slots.shape[1]:
-                raise ValueError(f"{like.nbytes} bytes don't fit the group's {slots.shape[1]}")
-            self._views[key] = [
-                slot[: like.nbytes].view(like.dtype).reshape(like.shape) for slot in slots
-            ]
+            self._views[key] = [np.ndarray(shape, dtype, slot) for slot in slots]
         return self._views[key]
 
     def _meet(self, label: bytes) -> None:
@@ -107,29 +116,53 @@ class MeshGroup:
     def reduce(
         self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
-        label = _label("reduce", op, out.shape)
-        mine, _ = _own_subtrees(leaves, self.size, self.index)
-        values = [np.empty_like(out) for _ in mine]
-        for span, value in zip(mine, values, strict=True):
-            fill(span, value)
+        label, result = _label("reduce", op, out.shape), _rows(out)
         shares = [_own_rows(out, self.size, member) for member in range(self.size)]
-        rows, result = shares[self.index], _rows(out)
-        received = self._exchange(label, [[_rows(v)[share] for v in values] for share in shares])
-        parts = [
-            part
-            for data, spans in zip(received, _subtrees(leaves, self.size), strict=True)
-            for part in data.view(out.dtype).reshape(len(spans), *result[rows].shape)
-        ]
-        _finish(result[rows], leaves, self.size, parts, [_rows(one)[rows] for one in addends])
+        values = [_rows(value) for value in self._fill(leaves, out.shape, fill)]
+        rows, outgoing = shares[self.index], [[one[share] for one in values] for share in shares]
+        self._add(label, leaves, result[rows], outgoing, [_rows(one)[rows] for one in addends])
         received = self._exchange(label, [[result[rows]]] * self.size)
         for share, data in zip(shares, received, strict=True):
             result[share] = data.view(out.dtype).reshape(result[share].shape)
+
+    def scatter(
+        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
+    ) -> None:
+        shape = (self.size * len(out), *out.shape[1:])
+        pieces = [np.split(value, self.size) for value in self._fill(leaves, shape, fill)]
+        outgoing = list(zip(*pieces, strict=True))
+        self._add(_label("scatter", op, shape), leaves, out, outgoing, addends)
 
     def gather(self, op: str, part: Array, out: Array) -> None:
         label = _label("gather", op, out.shape)
         received = self._exchange(label, [[np.ascontiguousarray(part)]] * self.size)
         for member, data in enumerate(received):
             out[member] = data.view(out.dtype).reshape(part.shape)
+
+    def _fill(self, leaves: int, shape: Shape, fill: Fill) -> list[Array]:
+        values = {
+            span: np.empty(shape, np.float32) for span in _subtrees(leaves, self.size)[self.index]
+        }
+        for span, value in values.items():
+            fill(span, value)
+        return list(values.values())
+
+    def _add(
+        self,
+        label: bytes,
+        leaves: int,
+        out: Array,
+        outgoing: Sequence[Sequence[Array]],
+        addends: Sequence[Array],
+    ) -> None:
+        """Send each member its part of our subtrees, and finish our part of everyone's."""
+        received = zip(self._exchange(label, outgoing), _subtrees(leaves, self.size), strict=True)
+        parts = [
+            part
+            for data, spans in received
+            for part in data.view(np.float32).reshape(len(spans), *out.shape)
+        ]
+        _finish(out, leaves, self.size, parts, addends)
 
     def _exchange(self, label: bytes, outgoing: Sequence[Sequence[Array]]) -> list[Array]:
         """Send `outgoing[i]` to member i, and give the bytes that each member sent to this one."""
@@ -187,7 +220,7 @@ def _own_rows(out: Array, size: int, index: int) -> slice:
 
 
 @cache
-def _label(kind: str, op: str, shape: tuple[int, ...]) -> bytes:
+def _label(kind: str, op: str, shape: Shape) -> bytes:
     return f"{kind} {list(shape)} for {op}".encode()[:LABEL_BYTES].ljust(LABEL_BYTES)
 
 
