@@ -1,0 +1,88 @@
+"""samebits plan"""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from samebits.audit import text
+from samebits.cli import options
+from samebits.planning import Plan, Rates, Situation, plan
+
+_RATES = Rates()
+
+
+@click.command("plan", context_settings={"show_default": True})
+@options.config
+@click.option("--hosts", type=options.COUNT, default=1, help="Equal hosts.")
+@click.option("--ranks", type=options.COUNT, help="Processes in all. [default: one a core]")
+@click.option("--cores", type=options.COUNT, help="Of each host. [default: one a rank]")
+@click.option("--memory", type=float, help="GiB of each host. [default: what is free here]")
+@options.tp
+@click.option("--core-gflops", default=_RATES.core_gflops, help="A core's rate in training.")
+@click.option("--link-gbit", default=_RATES.link_gbit, help="Gbit/s of a host, each way.")
+@click.option("--store-gbytes", default=_RATES.store_gbytes, help="GB/s of the store in all.")
+@options.overrides
+@click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
+def command(config: Path, as_json: bool, **arguments: Any) -> None:
+    """Show the layout, memory, traffic and speed that a job would have. Nothing is started."""
+    rates = {name: arguments.pop(name) for name in Rates.__struct_fields__}
+    found = plan(config, rates=rates, **arguments)
+    if as_json:
+        click.echo(msgspec.json.encode(found))
+        return
+    for label, value in _lines(found):
+        click.echo(f"{label:<14}{value}".rstrip())
+
+
+def _lines(found: Plan) -> Iterator[tuple[str, str]]:
+    hosts, rates = len(found.now.layout.ranks), found.rates
+    yield "job", f"{found.parameters:,} parameters, {text.count(found.batch, 'row')} a step"
+    yield "each host", f"{text.count(found.host.cores, 'core')}, {_size(found.host.memory)}"
+    yield "checkpoint", _size(found.checkpoint_bytes)
+    yield from _needs(found.now)
+    if found.after_loss is not None:
+        yield "slack", f"{text.count(found.spare_hosts, 'host')} can be lost at no cost in balance"
+        if found.batches_with_slack:
+            yield "", f"batches with slack: {', '.join(map(str, found.batches_with_slack))}"
+        yield "\nAfter losing a host", ""
+    if isinstance(found.after_loss, Situation):
+        yield from _needs(found.after_loss)
+    elif found.after_loss:
+        yield "stops", found.after_loss
+
+    link = f", {rates.link_gbit:g} Gbit/s a host" * (hosts > 1)
+    given = f"{rates.core_gflops:g} GFLOP/s a core{link}, {rates.store_gbytes:g} GB/s of storage"
+    yield f"\nProjected from {given}", ""
+    yield "step", _speed(found.now)
+    if isinstance(found.after_loss, Situation):
+        yield "a host fewer", _speed(found.after_loss)
+    yield "saves", f"every {text.duration(found.checkpoint_interval)}"
+    yield "a preemption", f"costs {text.duration(found.seconds_a_preemption)}"
+    yield "time kept", ", ".join(f"{kept:.2%} at {n} a day" for n, kept in found.kept.items())
+
+
+def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
+    yield "layout", situation.layout.describe()
+    yield "memory", f"{_size(sum(situation.memory.values()))} a host"
+    yield "", ", ".join(f"{part} {_size(size)}" for part, size in situation.memory.items() if size)
+    if situation.traffic:
+        least = _size(situation.least_traffic)
+        yield (
+            "traffic",
+            f"{_size(situation.traffic)} from a host each step; ZeRO's least is {least}",
+        )
+    rows = text.count(situation.busiest_rows, "row")
+    yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}"
+
+
+def _speed(situation: Situation) -> str:
+    seconds = situation.step_seconds
+    parts = f" (compute {situation.compute_seconds:.3g} s, link {situation.transfer_seconds:.3g} s)"
+    return f"{seconds:.3g} s{parts * bool(situation.traffic)}, {3600 / seconds:,.0f} steps an hour"
+
+
+def _size(size: int) -> str:
+    return f"{size / 2**30:,.1f} GiB" if size >= 2**30 else f"{size / 2**20:,.1f} MiB"

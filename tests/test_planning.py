@@ -1,0 +1,84 @@
+import json
+
+import pytest
+
+import samebits
+from samebits import Refused
+from samebits.cluster.events import Started
+from tests import jobs
+
+TARGET = jobs.ROOT / "benchmarks" / "target.toml"
+
+
+def plan(batch=24, **arguments):
+    arguments = {"hosts": 8, "ranks": 16, "tp": 2, "memory": 8} | arguments
+    return samebits.plan(jobs.small_job(train__batch=batch), **arguments)
+
+
+def test_the_plan_is_what_training_then_does(tmp_path):
+    job, events = jobs.small_job(), []
+    found = samebits.plan(job, hosts=2, ranks=4, tp=2)
+    samebits.train(job, tmp_path, hosts=2, ranks=4, tp=2, until=1, on_event=events.append)
+    (started,) = (event for event in events if isinstance(event, Started))
+    assert found.now.layout.describe() == started.layout
+    saved = sum(path.stat().st_size for path in (tmp_path / "checkpoints").rglob("*.*"))
+    assert found.checkpoint_bytes <= saved < 1.2 * found.checkpoint_bytes
+
+
+def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_not():
+    tight = plan(batch=24)
+    assert (tight.now.busiest_rows, tight.after_loss.busiest_rows, tight.spare_hosts) == (3, 4, 0)
+    assert tight.batches_with_slack == (14, 21, 28)
+    for batch in tight.batches_with_slack:
+        loose = plan(batch=batch)
+        assert loose.spare_hosts == 1
+        assert loose.after_loss.busiest_rows == loose.now.busiest_rows
+
+
+def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass():
+    fast, slow = (plan(batch=8, rates={"link_gbit": link}).now for link in (1e6, 1e-3))
+    flops = jobs.small_job().graph.flops
+    assert fast.step_seconds == pytest.approx(flops / 2 / 60e9)
+    assert slow.step_seconds == pytest.approx(slow.traffic * 8 / 1e6)
+
+
+def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():
+    often, rarely = (plan(overrides={"checkpoint.seconds": each}) for each in (60, 660))
+    assert rarely.seconds_a_preemption - often.seconds_a_preemption == pytest.approx(300)
+    assert rarely.kept[10] < often.kept[10] < often.kept[1] < 1
+
+
+def test_a_job_that_fits_only_while_all_hosts_last_says_so():
+    shape = {"hosts": 2, "ranks": 2, "overrides": {"train.batch": 2, "data.seq": 16}}
+    needed = sum(samebits.plan(TARGET, memory=1000, tp=2, **shape).now.memory.values()) / 2**30
+    assert "doesn't fit" in samebits.plan(TARGET, memory=needed + 1, **shape).after_loss
+    with pytest.raises(Refused, match="doesn't fit in memory"):
+        samebits.plan(TARGET, memory=needed / 2, **shape)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"ranks": 17}, "can't be shared equally by 8 hosts. Try 24"),
+        ({"hosts": 0}, "hosts"),
+        ({"ranks": 8 << 20}, "up to 16384 ranks"),
+        ({"memory": float("nan")}, "memory"),
+        ({"tp": 3}, "Degrees that work"),
+        ({"rates": {"link_gbit": 0}}, "rates.link_gbit"),
+        ({"rates": {"link": 1}}, "Unknown config key rates.link"),
+    ],
+)
+def test_bad_arguments_are_refused(arguments, message):
+    with pytest.raises(Refused, match=message):
+        plan(**arguments)
+
+
+def test_the_command_plans_the_target_and_starts_nothing(tmp_path):
+    command = "plan", TARGET, "--hosts", 64, "--ranks", 1024, "--memory", 64e9 / 2**30
+    shown, found = (jobs.samebits(*command, *more, cwd=tmp_path) for more in ([], ["--json"]))
+    assert "1024 ranks on 64 hosts" in shown.stdout
+    assert "1008 ranks on 63 hosts" in shown.stdout
+    found = json.loads(found.stdout)
+    assert found["checkpoint_bytes"] == 12 * found["parameters"] > 24e9
+    assert sum(found["after_loss"]["memory"].values()) < 64e9
+    assert not list(tmp_path.iterdir())
