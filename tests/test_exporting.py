@@ -13,6 +13,7 @@ from tests.data.tokenizers import byte_level
 from tests.data.writers import patch
 from tests.inference.runs import classifier_run, config, points, training_logits
 from tests.models.folders import FAMILIES, loaded, saved
+from tests.store.servers import minio, s3_url  # noqa: F401
 
 
 def contents(folder):
@@ -84,3 +85,13 @@ def test_nothing_is_overwritten_unasked_and_damage_leaves_the_old_export(tmp_pat
     with pytest.raises(Damaged, match=shard.name):
         export(run, out, overwrite=True)
     assert contents(out) == old
+
+
+def test_a_run_in_a_bucket_exports_and_generates_as_its_twin_on_disk(tmp_path, s3_url):  # noqa: F811
+    runs = {"a": tmp_path / "run", "b": s3_url}
+    for name, run in runs.items():
+        samebits.train_reference(config(tmp_path), run, until=2)
+        export(run, tmp_path / name)
+    assert contents(tmp_path / "a") == contents(tmp_path / "b")
+    first, second = (samebits.generate(run, "The", max_tokens=5, ranks=2) for run in runs.values())
+    assert first == second

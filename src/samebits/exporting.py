@@ -52,14 +52,15 @@ def export(
         raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
     model = trained.model()
     notes: list[str] = []
-    extras = {} if model is None else _tokenizer_files(trained, tokenizer, notes)
+    extras: dict[str, bytes] = {}
     names = [info.name for info in trained.graph.parameters]
     if model is None:
         places = {name: Place(name) for name in names}
         notes.append("This is a user's own model, so its tensors keep their names and shapes.")
     else:
         places = {name: (gpt2 if isinstance(model, GPT2) else llama).place(name) for name in names}
-        config = _config(model, trained.seq, extras.pop("config.json", b"{}"), dtype)
+        extras, original = _tokenizer_files(trained, tokenizer, notes)
+        config = _config(model, trained.seq, original, dtype)
         # It goes last: transformers takes a folder without it for no model at all.
         extras["config.json"] = msgspec.json.format(msgspec.json.encode(config, order="sorted"))
     _write_weights(out / WEIGHTS, trained, places, dtype, on_progress)
@@ -94,38 +95,39 @@ def _write_weights(
             on_progress(done, len(parts))
 
 
-def _config(model: LanguageModel, seq: int, original: bytes, dtype: str) -> Table:
+def _config(model: LanguageModel, seq: int, theirs: Table, dtype: str) -> Table:
     ours = gpt2.write(model.config) if isinstance(model, GPT2) else llama.write(model.config, seq)
-    theirs = msgspec.json.decode(original.decode("utf-8-sig"))
     # Left out, special tokens would get transformers' defaults, which belong to other tokenizers.
     config = {key: theirs.get(key) for key in SPECIAL_TOKENS} | ours
     if (key := "max_position_embeddings") in ours:
-        config[key] = max(ours[key], theirs.get(key, 0))
+        config[key] = max(ours[key], theirs.get(key) or 0)
     return config | {"dtype": dtype, "torch_dtype": dtype}
 
 
 def _tokenizer_files(
     trained: Trained, chosen: str | os.PathLike[str] | None, notes: list[str]
-) -> dict[str, bytes]:
-    """The tokenizer's files, and the `config.json` beside them, by name."""
+) -> tuple[dict[str, bytes], Table]:
+    """The tokenizer's files by name, and the keys of the `config.json` beside them."""
     source = (chosen, None) if chosen else trained.tokenizer
     if source is None:
         notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
-        return {}
+        return {}, {}
     try:
         if source[0] == BYTES:
-            return _byte_tokenizer()
+            return _byte_tokenizer(), {}
         found = find_tokenizer(*source)
-        paths = {name: found.with_name(name) for name in (*hub.TOKENIZER_FILES, "config.json")}
+        paths = {name: found.with_name(name) for name in hub.TOKENIZER_FILES}
         paths["tokenizer.json"] = found
         if not found.exists():
             notes.append(f"{found.parent} has no tokenizer.json to include.")
-        return {name: _content(path) for name, path in paths.items() if path.exists()}
+        files = {name: _content(path) for name, path in paths.items() if path.exists()}
+        config = found.with_name("config.json")
+        return files, hub.read_json(config) if config.exists() else {}
     except SamebitsError as error:
         if chosen:
             raise
         notes.append(f"The tokenizer is left out. {error}")
-        return {}
+        return {}, {}
 
 
 def _content(path: Path) -> bytes:

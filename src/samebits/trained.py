@@ -63,7 +63,7 @@ class Trained:
         log = RunLog.open(run)
         spec, checkpoint = Spec.decode(log.spec()), log.checkpoint(step)
         weights = _Masters(Contents(log.store, spec, checkpoint), spec.graph)
-        sources = log.state.start.sources if log.state.start else {}
+        sources = log.sources()
         known = checkpoint.step, spec.train, spec.graph, spec.model, sources
         return Trained(os.fspath(run), *known, weights, _KeptHashes(log.store))
 

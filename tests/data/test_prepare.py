@@ -116,3 +116,12 @@ def test_the_command_prints_a_table_that_works(tmp_path):
     table = tomllib.loads(result.stdout[result.stdout.index("[data]") :])["data"]
     train, _ = data.from_table(table, tmp_path, 256)
     assert len(train) == (len(TEXT.encode()) - 1) // table["seq"]
+
+
+def test_naming_a_field_reads_json_lines_from_a_pipe(tmp_path):
+    read, write = os.pipe()
+    os.write(write, LINES.encode())
+    os.close(write)
+    done = prepare(f"/dev/fd/{read}", tmp_path / "o.npy", field="text")
+    os.close(read)
+    assert np.load(done.path).tobytes().endswith(b"one\ntwo\n")

@@ -18,7 +18,7 @@ from samebits.inference import evaluate
 @click.option("--rows", type=options.COUNT, help="Use only the first rows.")
 @click.option("--dtype", type=click.Choice(get_args(TokenType)), help="Type of bare token files.")
 @click.option("--mask", multiple=True, help="A mask file for each token file.")
-@click.option("--field", default="text", show_default=True, help="The JSON field with the text.")
+@click.option("--field", help="Read the files as JSON Lines, and this field. [default: text]")
 @model_options.step
 @model_options.tokenizer
 @model_options.precision

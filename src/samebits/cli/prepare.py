@@ -25,7 +25,7 @@ from samebits.data.prepare import prepare
     show_default=True,
     help="A Hugging Face name, a folder, a tokenizer.json, or bytes.",
 )
-@click.option("--field", default="text", show_default=True, help="The JSON field with the text.")
+@click.option("--field", help="Read the files as JSON Lines, and this field. [default: text]")
 @click.option("--prompt-field", help="A JSON field that goes first and is left out of the loss.")
 @click.option("--seq", type=options.COUNT, help="Make each document one row, padded or cut to fit.")
 @click.option("--overwrite", is_flag=True, help="Replace the output if it exists.")
@@ -33,7 +33,7 @@ def command(
     inputs: tuple[str, ...],
     out: Path,
     tokenizer: str,
-    field: str,
+    field: str | None,
     prompt_field: str | None,
     seq: int | None,
     overwrite: bool,

@@ -51,9 +51,9 @@ class Piece(NamedTuple):
 
 
 def pieces(
-    paths: Iterable[Path], tokenizer: Tokenizer, field: str = "text", prompt: str | None = None
+    paths: Iterable[Path], tokenizer: Tokenizer, field: str | None = None, prompt: str | None = None
 ) -> Iterator[Piece]:
-    """The tokens of every document in the files, in order."""
+    """The tokens of every document, in order. With a field named, every file is JSON Lines."""
     start = np.array(tokenizer.start, np.uint32)
     end = np.array([] if tokenizer.end is None else [tokenizer.end], np.uint32)
     for group in _groups(paths, field, prompt):
@@ -72,7 +72,9 @@ def pieces(
             yield Piece(tokens, sum(map(len, before)), passage.last, passage.bytes_read)
 
 
-def _groups(paths: Iterable[Path], field: str, prompt: str | None) -> Iterator[list[Passage]]:
+def _groups(
+    paths: Iterable[Path], field: str | None, prompt: str | None
+) -> Iterator[list[Passage]]:
     group: list[Passage] = []
     size = before = 0
     for path in paths:
@@ -86,17 +88,17 @@ def _groups(paths: Iterable[Path], field: str, prompt: str | None) -> Iterator[l
     yield group
 
 
-def _passages(path: Path, field: str, prompt_field: str | None, before: int) -> Iterator[Passage]:
+def _passages(
+    path: Path, field: str | None, prompt_field: str | None, before: int
+) -> Iterator[Passage]:
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
     packed = path.suffix.lower() == ".gz"
     with opened(path) as file:
         text = io.TextIOWrapper(gzip.GzipFile(fileobj=file) if packed else file, "utf-8-sig")
-        if _suffix(path) in _JSON_LINES:
-            found = _json_lines(text, path, field, prompt_field)
-        elif prompt_field is None:
-            found = _plain(text, path)
+        if field or prompt_field or _suffix(path) in _JSON_LINES:
+            found = _json_lines(text, path, field or "text", prompt_field)
         else:
-            raise Refused(f"{path} is plain text, which has no fields. Prompts need JSON Lines.")
+            found = _plain(text, path)
         seekable = file.seekable()
         try:
             for parts in found:

@@ -52,7 +52,7 @@ def fetch(
             f"{source} is not a folder, and the Hugging Face hub gives us no such model or "
             "revision. Check the name. A gated or private model needs hf auth login."
         ) from None
-    except OSError as error:
+    except Exception as error:  # which ones depends on the client's HTTP library
         reason = str(error).strip().partition("\n")[0]
         raise Unavailable(f"{source} is not a folder, and can't be downloaded: {reason}") from None
     return Path(found)

@@ -36,7 +36,7 @@ def prepare(
     out: str | os.PathLike[str],
     *,
     tokenizer: str | os.PathLike[str] | Tokenizer = BYTES,
-    field: str = "text",
+    field: str | None = None,
     prompt_field: str | None = None,
     seq: int | None = None,
     overwrite: bool = False,
@@ -44,9 +44,9 @@ def prepare(
 ) -> Prepared:
     """Writes the tokens of `inputs` to `out`, in NumPy's format.
 
-    A text file is one document, and so is the `field` of each line of a `.jsonl` file. With
-    `prompt_field`, that field goes before it and is no target. With `seq`, each document is a row
-    of its own, padded or cut. Either option also writes a mask beside `out`.
+    A text file is one document, and so is each line of a `.jsonl` file: its `field`, by default
+    "text". With `prompt_field`, that field goes first and is no target. With `seq`, each document
+    is a row of its own, padded or cut. Either of those two also writes a mask beside `out`.
     `on_progress` gets the bytes read so far and their total.
     """
     if seq is not None and not 1 <= seq <= MAX_SEQ:

@@ -39,7 +39,7 @@ class TextTable(Section, frozen=True):
     kind: str
     seq: Count
     files: Patterns
-    field: str = "text"
+    field: str | None = None
     held_out: Whole | Patterns = 0
     tokenizer: str = BYTES
 

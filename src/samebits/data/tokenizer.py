@@ -59,7 +59,7 @@ class Published:
 
     def __init__(self, path: Path) -> None:
         if not path.exists():
-            raise Refused(f"{path.parent} has no tokenizer.json. Name a tokenizer that has one.")
+            raise Refused(f"{path.parent} has no tokenizer.json. Name another tokenizer, or bytes.")
         library = hub.extra("tokenizers")
         try:
             self._tokenizer = library.Tokenizer.from_file(str(path))

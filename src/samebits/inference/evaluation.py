@@ -46,7 +46,7 @@ def evaluate(
     seq: int | None = None,
     dtype: str | None = None,
     mask: Paths | None = None,
-    field: str = "text",
+    field: str | None = None,
     rows: int | None = None,
     step: int | None = None,
     tokenizer: str | os.PathLike[str] | None = None,
@@ -69,7 +69,7 @@ def evaluate(
         elif _names_files(data):
             paths = find(data)  # type: ignore[arg-type]
             name = ", ".join(path.name for path in paths[:3]) + ", ..." * (len(paths) > 3)
-            if all(map(is_text, paths)):
+            if field or all(map(is_text, paths)):
                 coder, out = trained.load_tokenizer(tokenizer), Path(scratch, "text.npy")
                 count = prepare(paths, out, tokenizer=coder, field=field).tokens
                 paths, seq = [out], seq or max(1, min(trained.seq, count - 1))

@@ -19,6 +19,7 @@ from samebits.errors import Refused
 from samebits.inference import ranks as local
 from samebits.inference.sampling import Sampling, choose
 from samebits.trained import Trained
+from samebits.transport import shared
 
 MAX_POSITIONS = 1 << 20
 _SLOTS = 32  # prompts that one replica decodes together
@@ -88,12 +89,14 @@ def generate(
     needs_text = tokenizer is not None or any(isinstance(prompt, str) for prompt in prompts)
     coder = trained.load_tokenizer(tokenizer) if needs_text else trained.known_tokenizer()
     tasks = _tasks([_encode(prompt, coder) for prompt in prompts], trained.vocab)
-    _check_length(graph, max(len(task.prompt) for task in tasks), max_tokens)
+    longest = max(len(task.prompt) for task in tasks)
+    _check_length(graph, longest, max_tokens)
 
     shape = local.arrange(graph, ranks, tp, threads, -(-len(tasks) // _SLOTS))
     shares = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
     stops = frozenset(stop if stop is not None else coder.stops if coder else ())
     slots = min(_SLOTS, len(shares[0]))
+    _check_memory(graph, shape.replicas * slots * (longest + max_tokens))
     plan = _Plan(graph, sampling, max_tokens, stops, logits, slots, shares)
     texts = [_Text(coder, task.prompt) for task in tasks]
 
@@ -224,3 +227,11 @@ def _check_length(graph: nn.Graph, prompt: int, max_tokens: int) -> None:
             f"A prompt of {prompt} tokens and {max_tokens} new ones are over the model's limit of "
             f"{limit} positions. Shorten the prompt, or lower --max-tokens."
         )
+
+
+def _check_memory(graph: nn.Graph, positions: int) -> None:
+    keys = [graph.types[node.inputs[1]] for node in graph.nodes if node.op == "attention"]
+    size = (
+        2 * positions * sum(key.shape[-1] for key in keys) * (4 if graph.precision == "fp32" else 2)
+    )
+    shared.require_memory(size, "The cache for so many prompts and tokens")

@@ -100,7 +100,7 @@ def _load(graph: nn.Graph, source: Rows, threads: int) -> _Weights:
     types = {i.name: np.dtype(np.uint16 if i.rounded else np.float32) for i in graph.parameters}
     sizes = {i.name: math.prod(i.shape) * types[i.name].itemsize for i in graph.parameters}
     total = sum(sizes.values()) + _ALIGN * len(sizes)
-    shared.require_memory(total, "the model's weights")
+    shared.require_memory(total, "Loading the model")
     memory = nn.Arena(total).memory
     weights, parts = {}, []
     for info in graph.parameters:
