@@ -6,7 +6,8 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.audit.inputs import from_script
-from tests.audit.runs import command, contents, make_run, rewrite, with_step
+from tests import needs
+from tests.audit.runs import CONFIG, command, contents, make_run, rewrite, with_step
 from tests.store.writer import flip
 
 SCRIPT = """
@@ -113,6 +114,25 @@ def test_a_users_own_model_needs_only_its_data(tmp_path):
         script.write_text(SCRIPT.replace(old, new))
         done = command("replay", run, "--script", script)
         assert done.returncode == code and words in done.stderr
+
+
+def test_starting_weights_are_needed_only_from_the_start(run, config, tmp_path):
+    needs.module("safetensors")
+    samebits.export(run, tmp_path / "published")
+    samebits.export(run, tmp_path / "earlier", step=8)
+    tuning = tmp_path / "tuning.toml"
+    tuning.write_text('[model]\npretrained = "published"\n[data]' + CONFIG.partition("[data]")[2])
+    shutil.copy(config.parent / "tokens.npy", tmp_path)
+    tuned = tmp_path / "tuned"
+    samebits.train_reference(tuning, tuned, until=5)
+    assert samebits.replay(tuned).ok
+    moved = (tmp_path / "published").rename(tmp_path / "moved")
+    assert samebits.replay(tuned, 5).ok
+    with pytest.raises(Refused, match=r"--set model\.pretrained"):
+        samebits.replay(tuned)
+    assert samebits.replay(tuned, overrides={"model.pretrained": str(moved)}).ok
+    found = samebits.replay(tuned, overrides=[f"model.pretrained={tmp_path / 'earlier'}"])
+    assert found.difference.kind == "state" and "starting weights" in found.difference.detail
 
 
 def test_across_a_rewind_and_two_forks_with_other_data(run, config, tmp_path):

@@ -24,7 +24,8 @@ BLOCKS = 7
 
 
 def arrays_of(step, block):
-    return list(np.random.default_rng([step, block]).random((3, 5 + block, 4), np.float32))
+    values = np.arange(12 * (5 + block), dtype=np.float32) / 7 + (1000 * step + 100 * block + 1)
+    return list(values.reshape(3, -1, 4))
 
 
 def record_of(step):

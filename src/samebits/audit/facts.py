@@ -27,7 +27,8 @@ from samebits.store import (
     Steps,
     open_store,
 )
-from samebits.store.log import committed, last_good_state, read_spec, survey
+from samebits.store.description import read_sources, read_spec
+from samebits.store.log import committed, last_good_state, survey
 from samebits.store.sealed import FORMAT
 
 EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "end"]
@@ -67,12 +68,14 @@ def gather(run: Run, head: str | None = None) -> Report:
     state = last_good_state(found)
     start = state.start or Start("")
     fields: dict[str, Any] = {}
+    sources: dict[str, Any] = {}
     parameters = 0
     with suppress(Damaged):  # The verification names it.
         if state.start:
-            spec = Spec.decode(read_spec(store, state))
+            spec = Spec.decode(read_spec(store, start))
             fields = {k: v for k, v in msgspec.to_builtins(spec).items() if k != "graph"}
             parameters = sum(p.rows * math.prod(p.shape[1:]) for p in spec.graph.parameters)
+            sources = read_sources(store, start)
     return Report(
         url=store.url,
         written=round(time.time(), 3),
@@ -80,7 +83,7 @@ def gather(run: Run, head: str | None = None) -> Report:
         spec_hash=start.spec,
         spec=fields,
         parameters=parameters,
-        sources=start.sources,
+        sources=sources,
         parent=start.parent,
         verification=check_run(store, found, head),
         generations=tuple(filter(None, map(period_of, records))),

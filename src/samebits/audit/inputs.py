@@ -5,17 +5,20 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from os import PathLike
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 from samebits import config, models
 from samebits import data as datasets
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.spec import Spec, differences
+from samebits.store import RunLog
 
 Kind = Literal["data", "model code", "spec", "state"]
+Input = TypeVar("Input", datasets.Dataset, models.Weights)
 
 
 class Mismatch(Exception):
@@ -36,42 +39,51 @@ class Inputs:
     weights: models.Weights | None = None
     overrides: config.Overrides = ()
 
-    def job(self, spec: Spec, sources: config.Table, from_start: bool, ancestor: bool) -> Job:
+    def job(self, log: RunLog, spec: Spec, from_start: bool, ancestor: bool) -> Job:
         """A job that computes `spec`. Every byte of its data is hashed anew."""
-        vocab = (spec.model or {}).get("vocab", 0)
-
-        def find(name: str, given: Any, wanted: str, build: Callable[[config.Table], Any]) -> Any:
-            if given is not None and (not ancestor or given.seal() == wanted):
-                return given
-            if not isinstance(sources.get(name), dict):
-                raise Refused(
-                    f"The run's {name} came from a script, so it must be brought: pass --script "
-                    f"FILE, which sets `job`, or call replay(job=...)."
-                )
-            recorded = {key: dict(t) for key, t in sources.items() if isinstance(t, dict)}
-            moved = config.override({key: dict(t) for key, t in recorded.items()}, self.overrides)
-            # A fork may have changed its data, and then the overrides are not for its parent.
-            with suppress(Refused):
-                if ancestor and (found := build(recorded[name])) and found.seal() == wanted:
-                    return found
-            try:
-                return build(moved[name])
-            except Refused as error:
-                key = "--data PATH" if name == "data" else "--set model.pretrained=FOLDER"
-                raise Refused(f"{error} If it has moved, say where with {key}.") from None
-
-        data = find("data", self.data, spec.data, lambda table: _training_set(table, vocab))
+        build = partial(_training_set, (spec.model or {}).get("vocab", 0))
+        data = self._find(log, "data", self.data, build, spec.data if ancestor else None)
         if (found := data.seal()) != spec.data:
             raise Mismatch("data", f"Its fingerprint is {found}, and the run's is {spec.data}.")
         if not from_start or spec.weights is None:
             return Job.stored(spec, data)
-        weights = find("model", self.weights, spec.weights, _pretrained)
+        weights = self._find(
+            log, "model", self.weights, _weights, spec.weights if ancestor else None
+        )
         if (found := weights.seal()) != spec.weights:
-            detail = (
-                f"The starting weights' fingerprint is {found}, and the run's is {spec.weights}."
-            )
+            detail = f"The starting weights have fingerprint {found}, not {spec.weights}."
             raise Mismatch("state", detail)
         return Job.stored(spec, data, weights)
+
+    def _find(
+        self,
+        log: RunLog,
+        section: str,
+        given: Input | None,
+        build: Callable[[config.Table], Input],
+        inherited: str | None,
+    ) -> Input:
+        """The input of a section. `inherited` is the fingerprint that a fork's parent needs.
+
+        A fork may have changed its data, so what was brought for it need not suit its parent.
+        """
+        if given is not None and inherited in (None, given.seal()):
+            return given
+        sources = log.sources()
+        if not isinstance(sources.get(section), dict):
+            raise Refused(
+                f"The {section} of {log.store.url} came from a script, so it must be brought: "
+                "pass --script FILE, which sets `job`, or call replay(job=...)."
+            )
+        with suppress(Refused):
+            if inherited and (recorded := build(sources[section])).seal() == inherited:
+                return recorded
+        table = config.override(sources, self.overrides)[section]
+        try:
+            return build(table)
+        except Refused as error:
+            option = "--data PATH" if section == "data" else "--set model.pretrained=FOLDER"
+            raise Refused(f"{error} If it has moved, say where with {option}.") from None
 
 
 def compare_specs(stored: Spec, given: Spec) -> None:
@@ -99,14 +111,14 @@ def from_script(path: str | PathLike[str]) -> dict[str, Any]:
     raise Refused(f"{path} must set `job` or `data` at its top level, outside any __main__ test.")
 
 
-def _training_set(table: config.Table, vocab: int) -> datasets.Dataset:
+def _training_set(vocab: int, table: config.Table) -> datasets.Dataset:
     if not isinstance(table.get("held_out", 0), int):  # Separate files, which no step reads.
         table = {key: value for key, value in table.items() if not key.startswith("held_out")}
     table = {key: value for key, value in table.items() if key != "tokenizer"}
     return datasets.from_table(table, Path.cwd(), vocab)[0]
 
 
-def _pretrained(table: config.Table) -> models.Weights:
+def _weights(table: config.Table) -> models.Weights:
     weights = models.from_table(table, Path.cwd())[1]
     if weights is None:
         raise Refused("The run started from weights, but doesn't say where they were.")

@@ -160,7 +160,7 @@ def _recompute(
     if checkpoint is None and state.origin:
         raise Damaged(f"The fork in {log.store.url} has no checkpoint left before step {first}.")
     spec = Spec.decode(log.spec())
-    job = inputs.job(spec, log.sources(), not checkpoint, ancestor)
+    job = inputs.job(log, spec, checkpoint is None, ancestor)
     host = HostShape(ranks, machine.core_count(), machine.available_memory())
     layout = choose_layout(spec, [host], wishes)
 

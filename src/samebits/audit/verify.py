@@ -1,7 +1,8 @@
 """Checks everything that a run has stored, and names all that is wrong."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 
 from msgspec import Struct
 
@@ -21,7 +22,8 @@ from samebits.store import (
     open_store,
 )
 from samebits.store.contents import Contents
-from samebits.store.log import last_good_state, read_spec, survey
+from samebits.store.description import read_sources, read_spec
+from samebits.store.log import last_good_state, survey
 from samebits.store.records import Flaw
 
 
@@ -66,12 +68,12 @@ def check_run(
     problems = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]
     problems += _contradictions(records)
     problems += _broken_pins(records, state, head)
-    sound = []
-    try:
-        spec = Spec.decode(read_spec(store, state)) if state.start else None
-    except Damaged as error:
-        spec = None
-        problems.append(str(error))
+    sound, spec = [], None
+    if state.start:
+        with _noted(problems):
+            spec = Spec.decode(read_spec(store, state.start))
+        with _noted(problems):
+            read_sources(store, state.start)
     for checkpoint in state.checkpoints:
         try:
             if spec is None:
@@ -87,6 +89,14 @@ def check_run(
     last = found[-1].hash if isinstance(found[-1], Record) else ""
     notes = _notes(records, state)
     return Verification(tuple(problems), notes, last, found[-1].index + 1, state.step, tuple(sound))
+
+
+@contextmanager
+def _noted(problems: list[str]) -> Iterator[None]:
+    try:
+        yield
+    except Damaged as error:
+        problems.append(str(error))
 
 
 def _just_retired(store: Store, checkpoint: Checkpoint) -> bool:

@@ -63,10 +63,13 @@ class Lost(Struct, frozen=True):
 
 
 class Start(Struct, frozen=True, tag="start"):
-    """The first entry. A fork has a parent, and starts from its own copy of a checkpoint."""
+    """The first entry. A fork has a parent, and starts from its own copy of a checkpoint.
+
+    `spec` and `sources` are the hashes of two files, which can be too large to repeat in states.
+    """
 
     spec: Hash
-    sources: dict[str, Any] = {}
+    sources: Hash | None = None
     parent: Parent | None = None
     origin: Checkpoint | None = None
 

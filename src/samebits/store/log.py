@@ -8,11 +8,11 @@ from contextlib import contextmanager
 from typing import Any
 
 import msgspec
-from blake3 import blake3
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused
 from samebits.state.record import StepRecord
+from samebits.store.description import read_sources, read_spec, write_by_hash
 from samebits.store.entries import (
     FOLDER_NAME,
     Checkpoint,
@@ -40,7 +40,6 @@ from samebits.store.records import (
 from samebits.store.sealed import seal
 
 STATE_EVERY = 64
-MAX_SPEC_BYTES = 1 << 30
 
 
 class RunLog:
@@ -112,21 +111,22 @@ class RunLog:
                 f"{self.store.url} has checkpoints but no log, and starting again would delete "
                 "them. Restore its log folder, or use another place."
             )
-        if len(spec) > MAX_SPEC_BYTES:
-            raise Refused(f"The spec has {len(spec):,} bytes, and the limit is 1 GiB.")
-        hash = blake3(spec).hexdigest()
-        self.store.create(spec_name(hash), [spec])
-        if self.append(Start(hash, dict(sources or {}), parent, origin)):
+        hint = (
+            write_by_hash(self.store, "sources", msgspec.json.encode(sources)) if sources else None
+        )
+        if self.append(Start(write_by_hash(self.store, "specs", spec), hint, parent, origin)):
             return True
         self.refresh()
         return False
 
     def spec(self) -> bytes:
-        return read_spec(self.store, self.state)
+        if self.state.start is None:
+            raise no_run(self.store)
+        return read_spec(self.store, self.state.start)
 
     def sources(self) -> dict[str, Any]:
         """Where the data and starting weights were when the run began: a hint, not a fact."""
-        return self.state.start.sources if self.state.start else {}
+        return read_sources(self.store, self.state.start) if self.state.start else {}
 
     def checkpoint(self, step: int | None = None) -> Checkpoint:
         """The kept checkpoint of `step`, or the last one."""
@@ -177,23 +177,6 @@ def committed(records: Iterable[Record]) -> list[StepRecord]:
         while record.state and steps and steps[-1].step > record.state.step:
             steps.pop()
     return steps
-
-
-def spec_name(hash: str) -> str:
-    return f"specs/{hash}.json"
-
-
-def read_spec(store: Store, state: RunState) -> bytes:
-    if state.start is None:
-        raise no_run(store)
-    name = spec_name(state.start.spec)
-    spec = store.read(name, MAX_SPEC_BYTES)
-    if spec is None or blake3(spec).hexdigest() != state.start.spec:
-        raise Damaged(
-            f"The spec {store.path(name)} is {'missing' if spec is None else 'damaged'}. "
-            "Copy that file from a backup, or from a new run of the same config."
-        )
-    return spec
 
 
 def no_run(store: Store) -> Refused:

@@ -1,0 +1,42 @@
+"""The two files that describe a run, its spec and its sources. Each is named by its hash."""
+
+from typing import Any
+
+import msgspec
+from blake3 import blake3
+
+from samebits.errors import Damaged, Refused
+from samebits.store.entries import Start
+from samebits.store.files import MAX_DOCUMENT_BYTES, Store
+
+
+def write_by_hash(store: Store, folder: str, data: bytes) -> str:
+    if len(data) > MAX_DOCUMENT_BYTES:
+        raise Refused(f"A file in {folder} would have {len(data):,} bytes. The limit is 64 MiB.")
+    hash = blake3(data).hexdigest()
+    store.create(f"{folder}/{hash}.json", [data])
+    return hash
+
+
+def read_spec(store: Store, start: Start) -> bytes:
+    return _read_by_hash(store, "specs", start.spec)
+
+
+def read_sources(store: Store, start: Start) -> dict[str, Any]:
+    if start.sources is None:
+        return {}
+    try:
+        return msgspec.json.decode(_read_by_hash(store, "sources", start.sources), type=dict)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Damaged(f"The file in {store.path('sources')} is malformed: {error}.") from None
+
+
+def _read_by_hash(store: Store, folder: str, hash: str) -> bytes:
+    name = f"{folder}/{hash}.json"
+    data = store.read(name)
+    if data is None or blake3(data).hexdigest() != hash:
+        raise Damaged(
+            f"{store.path(name)} is {'missing' if data is None else 'damaged'}. "
+            "Copy that file from a backup, or from a new run of the same config."
+        )
+    return data
