@@ -65,6 +65,12 @@ def test_it_stops_at_the_first_difference(run, field, value, stage):
     assert stage in done.stderr and done.stdout.count("equal") == 1
 
 
+@pytest.mark.parametrize("change", ["train.seed=1", "model.dim=8", "data.fils=a"])
+def test_a_setting_that_would_do_nothing_is_refused(run, change):
+    with pytest.raises(Refused, match=change.partition("=")[0]):
+        samebits.replay(run, overrides=[change])
+
+
 def test_a_damaged_checkpoint_is_a_difference_in_state(run):
     flip(min(run.glob("checkpoints/*/*.shard")), 99)
     found = samebits.replay(run, 5).difference

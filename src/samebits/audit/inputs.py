@@ -39,6 +39,14 @@ class Inputs:
     weights: models.Weights | None = None
     overrides: config.Overrides = ()
 
+    def __post_init__(self) -> None:
+        for section, table in config.override({}, self.overrides).items():
+            if section != "data" and (section, list(table)) != ("model", ["pretrained"]):
+                raise Refused(
+                    "A replay computes the run's own spec, so it can set only data.* and "
+                    f"model.pretrained, not {section}.{', '.join(table)}."
+                )
+
     def job(self, log: RunLog, spec: Spec, from_start: bool, ancestor: bool) -> Job:
         """A job that computes `spec`. Every byte of its data is hashed anew."""
         build = partial(_training_set, (spec.model or {}).get("vocab", 0))

@@ -79,6 +79,8 @@ def replay(
     last = log.state.step if last is None else last
     if not 1 <= first <= last <= log.state.step:
         raise Refused(f"Can't replay steps {first} to {last}: the run is at step {log.state.step}.")
+    if job is not None and data is not None:
+        raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
     stretches = list(_stretches(log, list(log.history()), first, last, parents))
     given = None if job is None else jobs.resolve(job, overrides)[0]
     if given is not None:
