@@ -39,7 +39,7 @@ def faults(hosts: int, ranks: int, degrees: list[int], steps: int, pause: float)
     """Train through a host killed in a save, a long pause, and a resize down and back."""
     oracle = Oracle(CONFIG, JOB, min(machine.core_count(), 8))
     for tp in degrees:
-        with Fleet(oracle, [f"layout.tp={tp}"]) as fleet:
+        with Fleet(oracle, [f"layout.tp={tp}", "checkpoint.every=20"]) as fleet:
             print(f"{hosts} hosts x {ranks} ranks at TP {tp}; seconds to a step, and to a new one:")
             _faults(fleet, hosts, ranks, steps, pause)
             print(f"  {fleet.check()}", flush=True)
