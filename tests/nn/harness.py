@@ -20,6 +20,7 @@ class Meeting:
 class ThreadGroup:
     def __init__(self, meeting, index):
         self.meeting, self.size, self.index = meeting, meeting.size, index
+        self.largest = 0
 
     def exchange(self, op, value):
         self.meeting.slots[self.index] = op, value
@@ -29,20 +30,28 @@ class ThreadGroup:
         assert set(ops) == {op}
         return values
 
-    def reduce(self, op, leaves, out, fill, addends=()):
+    def summed(self, op, leaves, shape, fill):
         share, root, mine = leaves // self.size, Span(0, leaves), {}
         for span in tree.cover(root, Span(self.index * share, (self.index + 1) * share)):
-            mine[span] = np.full_like(out, np.nan)
+            mine[span] = np.full(shape, np.nan, np.float32)
             fill(span, mine[span])
+        self.largest = max(self.largest, mine[span].nbytes)
         parts = {span: value for each in self.exchange(op, mine) for span, value in each.items()}
-        out[...] = self.total(root, parts)
-        for addend in addends:
-            out += addend
+        return self.total(root, parts)
+
+    def reduce(self, op, leaves, out, fill, addends=()):
+        out[...] = sum(addends, self.summed(op, leaves, out.shape, fill))
+
+    def scatter(self, op, leaves, out, fill, addends=()):
+        whole = self.summed(op, leaves, (self.size * len(out), *out.shape[1:]), fill)
+        out[...] = sum(addends, np.split(whole, self.size)[self.index])
 
     def total(self, root, parts):
         return tree.fold(root, parts, np.add)
 
     def gather(self, op, part, out):
+        assert part.dtype == out.dtype
+        self.largest = max(self.largest, out.nbytes)
         out[...] = self.exchange(op, part.copy())
 
 
@@ -128,9 +137,10 @@ def run(graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_
             arena = nn.Arena(nn.activation_bytes(graph, hi - lo, tp, recompute))
             arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
             program = nn.Program(graph, hi - lo, group, copies, 7, recompute, arena=arena)
-            sink = Sink(graph, copies)
+            sink, group.largest = Sink(graph, copies), 0
             loss, targets = program.run({k: v[lo:hi] for k, v in batch.items()}, step, lo, sink)
             assert sink.finished == len(graph.uses)
+            assert group.largest <= nn.group_bytes(graph, hi - lo, tp)
             values[span], count = [loss, *sink.gradients], count + targets
         loss, *uses = tree.fold(root, values, lambda a, b: list(map(np.add, a, b)))
         gradients = {}

@@ -10,7 +10,7 @@ from tests.nn import harness, peer
 from tests.nn.peer import torch
 
 F = torch.nn.functional
-B, T, D, C = 4, 5, 7, 24
+B, T, D, C = 4, 5, 12, 24
 TRIANGLE = np.tril(np.ones((T, T), bool))
 
 
@@ -137,10 +137,12 @@ class Probe(nn.Module):
 
 def check(case, layer, tolerance=2e-5, **train):
     def mean_loss(weights, batch):
-        x = F.linear(batch["x"], weights["x.weight"], weights["x.bias"])
-        y = F.linear(
-            batch["x"], weights.get("y.weight", torch.zeros(C, D).double()), weights.get("y.bias")
-        )
+        def project(name):
+            weight = weights.get(f"{name}.weight", weights["x.weight"])
+            weight = weight.T if layer is nn.RowLinear else weight
+            return F.linear(batch["x"], weight, weights.get(f"{name}.bias"))
+
+        x, y = project("x"), project("y")
         p = SimpleNamespace(**{name: weights.get(f"p.{name}") for name in SHAPES})
         out = case(Torch(), x, y, p)
         return (out * torch.tensor(scattered(out.shape[1:]))).mean()
@@ -159,6 +161,11 @@ def test_on_whole_tensors(name):
 @pytest.mark.parametrize("name", CASES)
 def test_on_split_tensors(name):
     assert len(check(CASES[name], nn.ColumnLinear).degrees) > 1
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_on_tensors_whose_leaves_the_members_divide(name):
+    check(CASES[name], nn.RowLinear)
 
 
 @pytest.mark.parametrize("name", [name for name in CASES if name not in ("relu", "where", "max")])

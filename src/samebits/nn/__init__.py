@@ -37,6 +37,7 @@ from samebits.nn.functional import (
 from samebits.nn.graph import Graph
 from samebits.nn.group import Alone, GradientSink, Group, add_sparse
 from samebits.nn.initial import initial_rows, normal, uniform
+from samebits.nn.lowering import divides
 from samebits.nn.modules import (
     GELU,
     ColumnLinear,
@@ -98,6 +99,7 @@ __all__ = [
     "cos",
     "cross_entropy",
     "decoder_group_bytes",
+    "divides",
     "dropout",
     "embedding",
     "exp",

@@ -81,7 +81,8 @@ class Builder:
         training: bool,
         decoding: Decoding | None = None,
     ) -> None:
-        self.leaves = leaves
+        self.leaves = leaves  # of the node being lowered: all of them, or this member's run
+        self.all_leaves = leaves
         self.leaf_rows = leaf_rows
         self.grain = grain
         self.bf16 = bf16
@@ -93,6 +94,11 @@ class Builder:
         self.run = Run()
         self.calls: list[Call] = []
         self.weights: dict[str, View] = {}
+
+    @property
+    def first_row(self) -> int:
+        """Where in the micro-batch the rows of the node being lowered begin."""
+        return self.member * self.leaves * self.leaf_rows if self.leaves < self.all_leaves else 0
 
     def leaf_shape(self, kind: Type) -> Shape:
         """The shape of one leaf's part of a tensor, with its split axis whole."""
@@ -174,12 +180,23 @@ class Builder:
         self.call(reduce, out.written, self.run, op, self.grain, tuple(spans), parts)
         return out
 
+    def scattered(self, x: View) -> View:
+        """If the last call was the tree that made `x`, has it finish only this member's leaves."""
+        last = self.calls[-1] if self.calls else None
+        if last is None or last.function is not reduce or last.args[0].buffer is not x.buffer:
+            return x
+        whole, *rest = last.args
+        out = self.new(self.own(whole, 0).shape)
+        addends = [self.own(addend, 0) for addend in last.options.get("addends", [])]
+        self.calls[-1] = call(scatter, out.written, *rest, addends=addends)
+        return out.reshape(-1, *x.shape[1:])
+
     def stacked(self, op: str, x: View) -> View:
         """Every member's `x`, along a new first axis."""
         if self.members == 1:
             return x.insert(0)
         out = self.new((self.members, *x.shape), x.buffer.dtype)
-        self.call(gather, out.written, self.run, op, x)
+        self.call(gather, out.result, self.run, op, x)
         return out
 
     def gathered(self, op: str, x: View, axis: int) -> View:
@@ -240,10 +257,22 @@ def reduce(
     run.group.reduce(op, leaves, out, partial(_fill, spans, parts), addends)
 
 
+def scatter(
+    out: Array,
+    run: Run,
+    op: str,
+    leaves: int,
+    spans: Sequence[Span],
+    parts: Sequence[Call],
+    addends: Sequence[Array] = (),
+) -> None:
+    run.group.scatter(op, leaves, out, partial(_fill, spans, parts), addends)
+
+
 def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) -> None:
     part = parts[spans.index(span)]
     part.function(out, *part.args, **part.options)
 
 
 def gather(out: Array, run: Run, op: str, part: Array) -> None:
-    run.group.gather(op, part, out)
+    run.group.gather(op, part if part.dtype == out.dtype else kernels.rounded(part), out)

@@ -103,6 +103,11 @@ class Graph(Data, frozen=True, dict=True):
                 total += (6 if node.ints[1] else 12) * kind.size * kind.shape[1]
         return total // self.batch
 
+    @cached_property
+    def known_sizes(self) -> dict[tuple[int, ...], tuple[int, int]]:
+        """The memory of programs that were planned, which choosing a layout asks for often."""
+        return {}
+
     def check_degree(self, tp: int) -> None:
         """Raises Refused, naming a layer, unless `tp` ranks can split this model."""
         if tp in self.degrees:

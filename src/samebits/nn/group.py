@@ -35,6 +35,19 @@ class Group(Protocol):
         one of this member's subtrees. Addends are the same on every member.
         """
 
+    def scatter(
+        self,
+        op: str,
+        leaves: int,
+        out: Array,
+        fill: Callable[[Span, Array], None],
+        addends: Sequence[Array] = (),
+    ) -> None:
+        """Like `reduce`, but each member gets only its own equal run of the sum's first axis.
+
+        `out` and the addends are that run, so the buffers to fill are `size` times as long.
+        """
+
     def gather(self, op: str, part: Array, out: Array) -> None:
         """Set `out[i]` to member i's `part`, on every member."""
 
@@ -56,6 +69,8 @@ class Alone:
         fill(Span(0, leaves), out)
         for addend in addends:
             out += addend
+
+    scatter = reduce
 
     def gather(self, op: str, part: Array, out: Array) -> None:
         out[0] = part

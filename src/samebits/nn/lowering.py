@@ -1,4 +1,9 @@
-"""Turns a graph into one member's calls: the tape forward, and then the tape backward."""
+"""Turns a graph into one member's calls: the tape forward, and then the tape backward.
+
+Between split layers, every member would do the same work on the same values. So where it can,
+each member takes its own run of the micro-batch's leaves there: a tree over the grain leaves each
+member only that run, and a split layer gathers its input. A value's first axis shows which it is.
+"""
 
 import re
 from collections import defaultdict
@@ -8,8 +13,9 @@ from itertools import groupby
 import numpy as np
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
-from samebits.nn.builder import Builder, Call, Decoding, Run, call
+from samebits.nn.builder import Builder, Call, Decoding, Run, call, reduce
 from samebits.nn.graph import Graph, learning_nodes, needed_nodes
 from samebits.nn.group import Array, GradientSink
 from samebits.nn.nodes import Field
@@ -24,6 +30,12 @@ from samebits.nn.ops.base import (
 )
 from samebits.nn.ops.products import split_product
 from samebits.nn.views import View
+
+
+def divides(tp: int, leaves: int) -> bool:
+    """Whether a group's members share out a micro-batch's leaves between split layers."""
+    # Equal runs of leaves are subtrees only when their number is a power of two.
+    return tp.bit_count() == 1 and leaves % tp == 0
 
 
 class Lowering:
@@ -53,21 +65,23 @@ class Lowering:
         )
         self._parameters = {info.name: info for info in graph.parameters}
         self._values: dict[int, View] = {}
-        self._backwards: dict[int, Backward | None] = {}
+        self._backwards: dict[int, tuple[Backward | None, int]] = {}
+        self._gathered: dict[View, View] = {}
+        self._divides = divides(members, self.b.leaves) and not decoding
 
     def loss(self) -> None:
         """Makes the program report the summed loss, and then the mask of what counts in it."""
         b, graph = self.b, self.graph
         self.forward(needed_nodes(graph.nodes, [graph.loss, graph.mask]))
-        by_leaf = b.row_sums(b.packed(self._values[graph.loss]).reshape(b.leaves, -1))
+        by_leaf = b.row_sums(b.packed(self._value(graph.loss)).reshape(b.leaves, -1))
         total = b.new((1,))
         b.call(kernels.column_sums, total.written, by_leaf.reshape(-1, 1), leaves=b.leaves)
         b.call(_report, b.run, total)
-        b.call(_report, b.run, self._values[graph.mask])
+        b.call(_report, b.run, self._value(graph.mask))
 
     def report(self, index: int) -> None:
         """Makes the program report the whole value of a node, whose calls are already made."""
-        b, kind, value = self.b, self.graph.types[index], self._values[index]
+        b, kind, value = self.b, self.graph.types[index], self._value(index)
         if kind.split is not None:
             value = b.gathered("output", value, kind.split + 1)
             value = value.cut(kind.split + 1, 0, kind.shape[kind.split])
@@ -89,10 +103,31 @@ class Lowering:
             elif node.op == "parameter":
                 value = b.repeated(self._weight(node.name, b.shape(kind)[1:]))
             else:
-                types = [graph.types[i] for i in node.inputs]
-                site = Site(index, node, kind, types, [self._values[i] for i in node.inputs])
-                value, self._backwards[index] = OPS[node.op].lower(b, site)
+                value = self._operation(index)
             self._values[index] = value
+
+    def _operation(self, index: int) -> View:
+        b, node, kind = self.b, self.graph.nodes[index], self.graph.types[index]
+        types = [self.graph.types[i] for i in node.inputs]
+        if node.op != "embedding" and all(each.split is None for each in (kind, *types)):
+            b.leaves = min(self._values[i].shape[0] for i in node.inputs)
+        site = Site(index, node, kind, types, [self._value(i) for i in node.inputs])
+        value, backward = OPS[node.op].lower(b, site)
+        self._backwards[index], b.leaves = (backward, b.leaves), b.all_leaves
+        return b.scattered(value) if self._divides else value
+
+    def _value(self, index: int) -> View:
+        return self._with_leaves(self._values[index], self.b.leaves, self._label(index))
+
+    def _with_leaves(self, x: View, leaves: int, label: str) -> View:
+        if x.shape[0] >= leaves:
+            return x if x.shape[0] == leaves else self.b.own(x, 0)
+        if x not in self._gathered:
+            self._gathered[x] = self.b.gathered(label, x, 0)
+        return self._gathered[x]
+
+    def _label(self, index: int) -> str:
+        return self.graph.nodes[index].label(index)
 
     def _weight(self, name: str, shape: tuple[int, ...]) -> View:
         """The parameter as float32. Products read the working copy itself, from `b.weights`."""
@@ -110,7 +145,7 @@ class Lowering:
         b, graph = self.b, self.graph
         blocks = _blocks(graph) if recompute else {}
         pending: dict[int, list[Gradient]] = defaultdict(list)
-        pending[graph.loss].append(b.filled(self._values[graph.loss].shape, 1.0))
+        pending[graph.loss].append(b.filled(b.shape(graph.types[graph.loss]), 1.0))
         use, fresh = 0, range(0)
         for index in learning_nodes(graph.nodes, graph.types, graph.loss):
             node, gradients = graph.nodes[index], pending.pop(index)
@@ -118,37 +153,54 @@ class Lowering:
                 # The backward calls will read these new values, so the first ones needn't be kept.
                 fresh = blocks[index]
                 self.forward(i for i in fresh if i in self._values)
-            backward = self._backwards.get(index)
+            backward, leaves = self._backwards.get(index, (None, 0))
             if backward is None:
                 self._deliver(use, index, gradients)
                 use += 1
                 continue
-            results = backward(self._sum(index, gradients))
+            dy = self._with_leaves(self._sum(index, gradients), leaves, f"{self._label(index)}.dy")
+            b.leaves = leaves
+            results = backward(dy)
+            b.leaves = b.all_leaves
             for source, gradient in zip(node.inputs, results, strict=True):
+                if isinstance(gradient, DenseGradient):
+                    gradient = self._over_all_leaves(source, gradient.call, leaves)
                 if graph.types[source].learns:
                     pending[source].append(gradient)
 
     def _sum(self, index: int, gradients: Sequence[Gradient]) -> View:
         """One product for all column-parallel readers, then the others' gradients as they came."""
-        b, node = self.b, self.graph.nodes[index]
+        b, label = self.b, f"{self._label(index)}.backward"
         terms = [each for each in gradients if isinstance(each, View)]
         if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
-            product = split_product(b, f"{node.layer}:{node.op}#{index}.backward", columns)
-            terms.insert(0, product.reshape(*b.shape(self.graph.types[index])))
-        total = terms[0]
-        for term in terms[1:]:
+            product = split_product(b, label, columns).reshape(*b.shape(self.graph.types[index]))
+            divided = self._values[index].shape[0] < b.leaves
+            terms.insert(0, b.scattered(product) if divided else product)
+        leaves = min(term.shape[0] for term in terms)
+        total, *rest = (self._with_leaves(term, leaves, label) for term in terms)
+        for term in rest:
             total = b.add(total, term)
         return total
+
+    def _over_all_leaves(self, index: int, subtree: Call, leaves: int) -> DenseGradient:
+        """A parameter's gradient, from a call that takes the tree over so many leaves."""
+        b = self.b
+        if leaves == b.all_leaves:
+            return DenseGradient(subtree)
+        out, mine = b.new(self._values[index].shape[1:]), (Span(b.member, b.member + 1),)
+        b.call(reduce, out.written, b.run, self._label(index), b.members, mine, [subtree])
+        return DenseGradient(call(_tree_of_rows, out.reshape(1, -1)))
 
     def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
         b, first = self.b, gradients[0]
         if isinstance(first, SparseGradient):
             b.call(_deliver_sparse, b.run, use, first.call)
-        elif isinstance(first, DenseGradient):
-            b.call(_deliver_dense, b.run, use, first.call)
-        else:
-            by_leaf = b.packed(self._sum(index, gradients)).reshape(b.leaves, -1)
-            b.call(_deliver_dense, b.run, use, call(_tree_of_rows, by_leaf))
+            return
+        if not isinstance(first, DenseGradient):
+            total = b.packed(self._sum(index, gradients))
+            rows = total.reshape(total.shape[0], -1)
+            first = self._over_all_leaves(index, call(_tree_of_rows, rows), total.shape[0])
+        b.call(_deliver_dense, b.run, use, first.call)
 
 
 def _blocks(graph: Graph) -> dict[int, range]:
@@ -179,7 +231,7 @@ def _report(run: Run, value: Array) -> None:
     run.results.append(np.array(value, order="C"))
 
 
-def _tree_of_rows(out: Array, rows: Array, addends: Sequence[Array]) -> None:
+def _tree_of_rows(out: Array, rows: Array, addends: Sequence[Array] = ()) -> None:
     flat = [addend.reshape(-1) for addend in addends]
     kernels.column_sums(out.reshape(-1), rows, leaves=len(rows), addends=flat)
 

@@ -79,6 +79,10 @@ class Node(Data, frozen=True, omit_defaults=True):
     name: str = ""
     layer: str = ""
 
+    def label(self, index: int) -> str:
+        """Names the node in collectives, so that members that disagree can say where."""
+        return f"{self.layer}:{self.op}#{index}"
+
 
 class Type(NamedTuple):
     """What is known of a node's result before anything runs. The shape is global and unpadded."""

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.nn.builder import Builder, Call, gather, reduce
+from samebits.nn.builder import Builder, Call, gather, reduce, scatter
 from samebits.nn.views import Buffer, View
 
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.
@@ -22,22 +22,17 @@ class Plan(NamedTuple):
     calls: list[Call]
     offsets: dict[Buffer, int]
     arena_bytes: int
-
-    @property
-    def group_bytes(self) -> int:
-        """The size of the largest result of a collective."""
-        results = (call.args[0] for call in self.calls if call.function in (reduce, gather))
-        return max((view.buffer.nbytes for view in results), default=0)
+    group_bytes: int  # the largest array that a collective fills
 
 
 def plan(b: Builder) -> Plan:
     calls = _merged(_needed(b.calls))
     touches = _touches(calls)
     if b.bf16:
-        for buffer, each in touches.items():
-            if all(view.rounds for _, view in each):
-                buffer.dtype = np.dtype(np.uint16)
-    return Plan(calls, *_places(touches))
+        _narrow(touches)
+    copies: dict[object, int] = {reduce: 1, gather: 1, scatter: b.members}
+    sizes = (c.args[0].buffer.nbytes * copies[c.function] for c in calls if c.function in copies)
+    return Plan(calls, *_places(touches), max(sizes, default=0))
 
 
 def _needed(calls: Sequence[Call]) -> list[Call]:
@@ -103,7 +98,7 @@ def _add_earlier(
     target = maker.args[0]
     if len(touches[buffer]) != 2 or not later.whole or made(earlier) == made(later):
         return None
-    if maker.function in (kernels.matmul, reduce) and target.whole:
+    if maker.function in (kernels.matmul, reduce, scatter) and target.whole:
         addends = maker.options.get("addends", [])
         maker.options["addends"] = [*addends, earlier.reshape(*target.shape)]
     elif maker.function is kernels.norm_backward and "addend" not in maker.options:
@@ -111,6 +106,13 @@ def _add_earlier(
     else:
         return None
     return buffer
+
+
+def _narrow(touches: Touches) -> None:
+    """Stores as bfloat16 whatever every reader would round anyway."""
+    for buffer, each in touches.items():
+        if buffer.dtype == np.float32 and all(view.rounds for _, view in each):
+            buffer.dtype = np.dtype(np.uint16)
 
 
 def _places(touches: Touches) -> tuple[dict[Buffer, int], int]:

@@ -44,10 +44,9 @@ class Bound:
     def __init__(
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
     ) -> None:
-        calls, self._offsets, nbytes = plan(b)
-        self._memory = (arena or Arena(nbytes)).memory
-        if len(self._memory) < nbytes:
-            raise ValueError(f"the program needs an arena of {nbytes} bytes")
+        calls, self._offsets, nbytes, _ = plan(b)
+        # Fewer rows can need more memory, if the members can't divide them.
+        self._memory = (arena if arena and len(arena.memory) >= nbytes else Arena(nbytes)).memory
         self._outside = outside
         self.run = b.run
         self.run.group = group
@@ -163,9 +162,27 @@ class Predictor:
 
 
 def activation_bytes(graph: Graph, rows: int, tp: int, recompute: bool = False) -> int:
-    """An arena of this size serves any member's program, for training or not."""
+    """The size of the arena that any member's training program needs."""
     members = range(tp if _members_differ(graph, tp) else 1)
-    return max(plan(_for_loss(graph, rows, tp, i, True, recompute)).arena_bytes for i in members)
+    return max(_sizes(graph, rows, tp, member, recompute)[0] for member in members)
+
+
+def group_bytes(graph: Graph, rows: int, tp: int, predicting: bool = False) -> int:
+    """The largest array that a collective fills in a Program, or a Predictor, of up to `rows`."""
+    if tp == 1:
+        return 0
+    counts = {rows, rows - rows % (tp * graph.leaf_rows) or rows}
+    if predicting:
+        return max(plan(_for_output(graph, count, tp, 0)).group_bytes for count in counts)
+    return max(_sizes(graph, count, tp, 0, False)[1] for count in counts)
+
+
+def _sizes(graph: Graph, rows: int, tp: int, member: int, recompute: bool) -> tuple[int, int]:
+    key = rows, tp, member, recompute
+    if key not in graph.known_sizes:
+        planned = plan(_for_loss(graph, rows, tp, member, True, recompute))
+        graph.known_sizes[key] = planned.arena_bytes, planned.group_bytes
+    return graph.known_sizes[key]
 
 
 def _members_differ(graph: Graph, tp: int) -> bool:
@@ -177,15 +194,3 @@ def _members_differ(graph: Graph, tp: int) -> bool:
             if kv_heads % tp and tp % kv_heads:
                 return True
     return False
-
-
-def group_bytes(graph: Graph, rows: int, tp: int, predicting: bool = False) -> int:
-    """The size of the largest result of a collective, in a Program or else in a Predictor."""
-    if tp == 1:
-        return 0
-    b = (
-        _for_output(graph, rows, tp, 0)
-        if predicting
-        else _for_loss(graph, rows, tp, 0, True, False)
-    )
-    return plan(b).group_bytes

@@ -184,7 +184,7 @@ class Tensor:
 
     def unsqueeze(self, dim: int) -> "Tensor":
         axis = dim + self.ndim + 1 if dim < 0 else dim
-        require(axis or not self.type.batch, "Axis 0 must stay the batch's.")
+        require(axis or not self.type.batch, "A new axis 0 would mix rows of the batch.")
         return self.reshape(*self.shape[:axis], 1, *self.shape[axis:])
 
     def squeeze(self, dim: int) -> "Tensor":

@@ -23,8 +23,10 @@ def _rotary_tables(frequencies: bytes, length: int) -> tuple[Array, Array]:
     return elementary.cos(angles).astype(np.float32), elementary.sin(angles).astype(np.float32)
 
 
-def _dropout_seeds(out: Array, run: Run, name: str, per_row: int, heads: int, first: int) -> None:
-    start = run.first_row * per_row * heads
+def _dropout_seeds(
+    out: Array, run: Run, name: str, row: int, per_row: int, heads: int, first: int
+) -> None:
+    start = (run.first_row + row) * per_row * heads
     words = random.words(run.seed, name, run.step, start, len(out) * heads)
     out[...] = words.reshape(-1, heads)[:, first : first + out.shape[1]]
 
@@ -44,7 +46,7 @@ class Attention(Op):
         return [split, split, split, None][: len(types)]
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        (q, k, v, *rotary), (heads, _), (_, rate) = types, node.ints, node.floats
+        (q, k, v, *rotary), (heads, _), (scale, rate) = types, node.ints, node.floats
         require_dtype("The inputs of attention", "float32", *types)
         require(
             all(x.batch and len(x.shape) == 3 and not x.padded for x in (q, k, v))
@@ -63,6 +65,7 @@ class Attention(Op):
             f"{k.shape[2]} key columns must be whole heads of {dim}, in a number that divides "
             f"the {heads} query heads.",
         )
+        require(scale > 0, f"The scale of attention must be above 0, not {scale}.")
         require(0 <= rate < 1, f"A dropout rate must be at least 0 and under 1, not {rate}.")
         require(
             all(dim % 2 == 0 and x.shape == (dim // 2,) for x in rotary),
@@ -111,7 +114,7 @@ class _Heads:
             options["offsets"] = b.outside("offsets/", (self.sequences,), np.int32)
         if rate and b.training:
             seeds = b.new((self.sequences, self.held), np.uint32)
-            where = site.type.shape[0] // site.type.batch, self.heads, self.first
+            where = b.first_row, site.type.shape[0] // site.type.batch, self.heads, self.first
             b.call(_dropout_seeds, seeds.written, b.run, site.node.name, *where)
             options |= {"dropout": rate, "seeds": seeds}
         operands = q.operand, k.operand, v.operand

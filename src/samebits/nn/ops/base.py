@@ -21,8 +21,7 @@ class Site(NamedTuple):
 
     @property
     def label(self) -> str:
-        """Names the node in collectives, so that members that disagree can say where."""
-        return f"{self.node.layer}:{self.node.op}#{self.number}"
+        return self.node.label(self.number)
 
 
 class ColumnTerm(NamedTuple):

@@ -235,8 +235,8 @@ class Activation(Elementwise):
         return out.reshape(*shape), backward
 
 
-def _dropout_factors(out: Array, run: Run, name: str, rate: float, row_size: int) -> None:
-    draws = random.uniform(run.seed, name, run.step, run.first_row * row_size, out.size)
+def _dropout_factors(out: Array, run: Run, name: str, rate: float, row: int, size: int) -> None:
+    draws = random.uniform(run.seed, name, run.step, (run.first_row + row) * size, out.size)
     kept = draws.reshape(out.shape) >= np.float32(rate)
     np.multiply(kept, np.float32(1 / (1 - rate)), out=out)
 
@@ -256,7 +256,9 @@ class Dropout(Elementwise):
             return x, None
         factors = b.new((b.leaves if kind.batch else 1, *b.leaf_shape(kind)))
         row_size = kind.size // kind.batch if kind.batch else 0
-        b.call(_dropout_factors, factors.written, b.run, site.node.name, rate, row_size)
+        b.call(
+            _dropout_factors, factors.written, b.run, site.node.name, rate, b.first_row, row_size
+        )
         if kind.split is not None:
             factors = b.own(factors, kind.split + 1)
         factors = factors.stretch(x.shape)
