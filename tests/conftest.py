@@ -1,3 +1,5 @@
+import os
+
 from hypothesis import HealthCheck, settings
 
 settings.register_profile(
@@ -8,3 +10,6 @@ settings.register_profile(
     suppress_health_check=list(HealthCheck),
 )
 settings.load_profile("seeded")
+
+# PyTorch's idle threads spin, which starves the tests that run beside it.
+os.environ.setdefault("OMP_NUM_THREADS", "1")

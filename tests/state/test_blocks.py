@@ -41,3 +41,11 @@ def test_the_digest_ignores_the_order_of_blocks_and_nothing_else():
         array.reshape(-1).view(np.uint32)[-1] ^= 1
         seen.add(of(state))
     assert len(seen) == 4 + len(state[-1][1])
+
+
+def test_the_reference_gives_the_same_bits_when_it_must_cut_the_batch(monkeypatch):
+    job = small_job(model__tied=True, model__dropout=0.1)
+    whole = Reference(job)
+    monkeypatch.setattr("samebits.reference._ACTIVATION_BYTES", 1)
+    cut = Reference(job)
+    assert [cut.step().digest for _ in range(3)] == [whole.step().digest for _ in range(3)]
