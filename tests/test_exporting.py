@@ -15,6 +15,8 @@ from tests.inference.runs import classifier_run, config, points, training_logits
 from tests.models.folders import FAMILIES, loaded, saved
 from tests.store.servers import minio, s3_url  # noqa: F401
 
+TINY = {"kind": "llama", "dim": 8, "layers": 1, "heads": 2, "ffn": 8, "vocab": 4}
+
 
 def contents(folder):
     return {path.name: path.read_bytes() for path in folder.iterdir()}
@@ -95,3 +97,15 @@ def test_a_run_in_a_bucket_exports_and_generates_as_its_twin_on_disk(tmp_path, s
     assert contents(tmp_path / "a") == contents(tmp_path / "b")
     first, second = (samebits.generate(run, "The", max_tokens=5, ranks=2) for run in runs.values())
     assert first == second
+
+
+@pytest.mark.parametrize("changed", [False, True])
+def test_a_built_in_model_that_a_script_changed_is_not_passed_off_as_one(tmp_path, changed):
+    model, _ = samebits.models.from_table(TINY, tmp_path)
+    model.embed.weight.trainable = False
+    if changed:
+        model.norm = samebits.nn.LayerNorm(8)
+    rows = {name: np.ones((2, 4), int) for name in ("inputs", "targets")}
+    samebits.train_reference(samebits.Job(model, rows, samebits.Train(1, 2)), tmp_path / "run")
+    export(tmp_path / "run", tmp_path / "out")
+    assert (tmp_path / "out/config.json").exists() != changed

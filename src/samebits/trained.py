@@ -64,7 +64,7 @@ class Trained:
         spec, checkpoint = Spec.decode(log.spec()), log.checkpoint(step)
         weights = _Masters(Contents(log.store, spec, checkpoint), spec.graph)
         sources = log.sources()
-        known = checkpoint.step, spec.train, spec.graph, spec.model, sources
+        known = checkpoint.step, spec.train, spec.graph, _built_in(spec), sources
         return Trained(os.fspath(run), *known, weights, _KeptHashes(log.store))
 
     def model(self) -> models.LanguageModel | None:
@@ -124,6 +124,19 @@ class Trained:
             return self.load_tokenizer()
         except SamebitsError:
             return None
+
+
+def _built_in(spec: Spec) -> Table | None:
+    """The spec's `[model]` table, unless a script changed that model after building it."""
+    if spec.model is None:
+        return None
+    try:
+        plain = nn.trace(models.from_table(spec.model, Path())[0], spec.graph.fields, spec.train)
+    except Refused:
+        return None
+    same = (plain.nodes, plain.constants) == (spec.graph.nodes, spec.graph.constants)
+    shapes = [[info.shape for info in graph.parameters] for graph in (plain, spec.graph)]
+    return spec.model if same and shapes[0] == shapes[1] else None
 
 
 class _KeptHashes:

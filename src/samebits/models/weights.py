@@ -1,10 +1,12 @@
 """Weights that a run starts from."""
 
+from collections.abc import Sequence
 from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo
 
@@ -19,6 +21,9 @@ class Weights(Protocol):
 
     def seal(self, memo: Memo | None = None) -> str:
         """Fixes the content and returns its fingerprint, as for a dataset."""
+
+    def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Weights":
+        """The same weights under a traced model's names for them. Refused if they don't fit it."""
 
     def __contains__(self, name: str) -> bool: ...
 

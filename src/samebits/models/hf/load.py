@@ -1,8 +1,9 @@
 """Reads a model's settings and weights from a Hugging Face folder."""
 
+import copy
 import math
 import os
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo, hub
 from samebits.data.chunks import CheckedFiles, digest, opened
@@ -22,6 +24,7 @@ from samebits.models.llama import Llama
 
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
+_EMBEDDING = "embed.weight"
 _HEAD = "lm_head.weight"
 
 
@@ -63,9 +66,9 @@ class Published:
                 prefix = "" if name.startswith((family.PREFIX, "lm_head.")) else family.PREFIX
                 if not name.endswith(family.DERIVED):
                     self._tensors[prefix + name] = index, entry
-        shapes = {name: tuple(parameter.shape) for name, parameter in model.named_parameters()}
-        self._places = {name: family.place(name) for name in shapes}
-        self._check(shapes, paths[0].parent)
+        self._shapes = {name: tuple(value.shape) for name, value in model.named_parameters()}
+        self._places = self._published = {name: family.place(name) for name in self._shapes}
+        self._check(paths[0].parent)
         self._last: tuple[str, NDArray[Any]] | None = None
 
     def __getstate__(self) -> dict[str, Any]:
@@ -73,6 +76,31 @@ class Published:
 
     def __contains__(self, name: str) -> bool:
         return name in self._places
+
+    def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Published":
+        shapes = {info.name: (info.rows, *info.shape[1:]) for info in parameters}
+        # A model that holds the published one as `base` calls its embedding `base.embed.weight`.
+        prefixes = [
+            name.removesuffix(_EMBEDDING)
+            for name, shape in shapes.items()
+            if f".{name}".endswith(f".{_EMBEDDING}") and shape == self._shapes[_EMBEDDING]
+        ]
+        names = {prefix + name: name for prefix in prefixes or [""] for name in self._shapes}
+        names = {new: old for new, old in names.items() if new in shapes}
+        if not names:
+            raise Refused(
+                f"None of the model's parameters is in {self.origin['pretrained']}, whose names "
+                f"look like {', '.join(list(self._shapes)[:3])}."
+            )
+        for new, old in names.items():
+            if shapes[new] != self._shapes[old]:
+                raise Refused(
+                    f"{new} has the shape {shapes[new]}, but its published weights have "
+                    f"{self._shapes[old]}. To start a layer afresh, give it another name."
+                )
+        fitted = copy.copy(self)
+        fitted._places = {new: self._published[old] for new, old in names.items()}
+        return fitted
 
     def seal(self, memo: Memo | None = None) -> str:
         return digest("safetensors", self._files.seal(memo))
@@ -101,7 +129,7 @@ class Published:
         data = self._files.read(index, first + start * row, first + stop * row)
         return np.frombuffer(data, dtype).reshape(stop - start, *entry.shape[1:])
 
-    def _check(self, shapes: Mapping[str, tuple[int, ...]], folder: Path) -> None:
+    def _check(self, folder: Path) -> None:
         for name, place in self._places.items():
             if place.tensor not in self._tensors:
                 raise Refused(f"The weights in {folder} have no {place.tensor}.")
@@ -110,14 +138,14 @@ class Published:
                 raise Refused(
                     f"{place.tensor} in {folder} is {entry.dtype}. Supported: {', '.join(TYPES)}."
                 )
-            if entry.shape != (expected := published_shape(place, shapes[name])):
+            if entry.shape != (expected := published_shape(place, self._shapes[name])):
                 raise Refused(
                     f"{place.tensor} in {folder} has the shape {entry.shape}, but the model's "
                     f"settings need {expected}."
                 )
         unused = self._tensors.keys() - {place.tensor for place in self._places.values()}
         # A tied model may have been saved with a second copy of its embedding.
-        if _HEAD in unused and not self._is_copy(_HEAD, self._places["embed.weight"].tensor):
+        if _HEAD in unused and not self._is_copy(_HEAD, self._places[_EMBEDDING].tensor):
             raise Refused(
                 f"{_HEAD} in {folder} differs from the embedding, but tie_word_embeddings says "
                 "that they are one. Set model.tied = false to keep both."
