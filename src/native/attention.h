@@ -19,15 +19,13 @@ INLINE Operand positions(const Array *x, long b, long h, long from, long count) 
     return (Operand){at, count, x->size[3], x->step[1], x->step[3], x->half};
 }
 
-INLINE Operand transposed(Operand x) { return (Operand){x.at, x.depth, x.width, x.k_step, x.line_step, x.half}; }
-
 // out[row][:] = the chain of a's row with the panel b, or its continuation.
 INLINE void multiply(void *out, long rows, const float *a, long panel_step, int row_step, int k_step,
                      const float *b, long words, int resumes, Mode mode) {
     Stretch stretch = {.words = words, .resumes = resumes};
     for (Tile *tile = out; rows > 0; rows -= TILE_ROWS, a += panel_step, tile++)
-        if (paired(mode)) run_stretch(tile, stretch, TILE_ROWS, a, row_step, k_step, b, 1);
-        else run_stretch(tile, stretch, TILE_ROWS, a, row_step, k_step, b, 0);
+        if (paired(mode)) run_stretch(tile, stretch, a, row_step, k_step, b, PAIRED);
+        else run_stretch(tile, stretch, a, row_step, k_step, b, EXACT);
 }
 
 // A head's packed keys and values, and the working memory of its current block.
@@ -136,7 +134,7 @@ static int start_heads(Head *head, const Job *job, long keys, long lines, int ba
     Mode mode = mode_of(job->integer[ATTEND_BF16]);
     long words = words_for(SIZE('D'), mode), panels = pieces(SIZE('D'), BLOCK);
     *head = (Head){mode, SIZE('D'), words, panels, stride_for(words, TILE_ROWS), stride_for(keys, BLOCK), stride_for(BLOCK, BLOCK), .causal = job->integer[CAUSAL]};
-    long left = room_for(keys, TILE_ROWS, head->left_stride), all_keys = lines * BLOCK;
+    long left = left_room(keys, head->left_stride), all_keys = lines * BLOCK;
     struct { void *pointer; long floats; } parts[] = {
         {&head->left_keys, left},
         {&head->right, panels * head->key_stride},

@@ -8,11 +8,11 @@
 
 enum {
     CHUNK_WORDS = 1024,
-    THIN_WORDS = 32,
     LEFT_WORDS = 524288,
     RIGHT_WORDS = 98304,
     CHUNK_SLICES = 128,
-    STACK_COLUMNS = 1024, // with several chunks, every tile of a block keeps its stack between them
+    STACK_SIDE = 1024, // with several chunks, every tile of a block keeps its stack between them
+    THIN_ROWS = 16,
 };
 
 typedef struct { long leaf, pair, k; int top, started; } Cursor;
@@ -37,7 +37,8 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long room, Mode
             *open = (Stretch){.resumes = at->started, .top = at->top};
         }
         Slice *next = &chunk->slice[chunk->slices];
-        if (chunk->slices && next[-1].a == a && !(next[-1].depth & paired(mode))) next[-1].depth += depth;
+        int joins = chunk->slices && next[-1].a == a && !(next[-1].depth & paired(mode));
+        if (joins) next[-1].depth += depth;
         else if (depth) *next = (Slice){a, at->leaf * size + at->k, depth}, chunk->slices++;
         open->words += words_for(depth, mode), room -= words_for(depth, mode);
         at->k += depth, at->started = 1;
@@ -50,56 +51,54 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long room, Mode
     }
 }
 
-// Packs `count` rows of A or, if `right`, columns of B.
-static void pack_chunk(float *to, long stride, const Chunk *chunk, int right, long from, long count,
-                       Mode mode) {
+// A slice of `count` rows of A or, if `right`, columns of B.
+INLINE Operand operand(Slice s, int right, long from, long count) {
+    const Array *x = s.a + right;
+    long line_step = x->step[right], k_step = x->step[!right];
+    char *at = x->at + from * line_step + s.k * k_step;
+    return (Operand){at, count, s.depth, line_step, k_step, x->half};
+}
+
+static void pack(float *to, long stride, const Chunk *chunk, int right, long from, long count,
+                 Mode mode) {
     for (const Slice *s = chunk->slice; s < chunk->slice + chunk->slices; s++) {
-        const Array *x = s->a + right;
-        long line_step = x->step[right], k_step = x->step[!right];
-        Operand part = {x->at + from * line_step + s->k * k_step, count, s->depth, line_step, k_step, x->half};
-        (right ? pack_right : pack_left)(to, stride, part, mode);
+        (right ? pack_right : pack_left)(to, stride, operand(*s, right, from, count), mode);
         to += words_for(s->depth, mode) * (right ? TILE_COLUMNS : TILE_ROWS);
     }
 }
 
-INLINE void run_chunk_as(Tile *stack, const Chunk *chunk, int rows, const float *a, const float *b,
-                         int pairs) {
+// Not inlined, so that the accumulators have the registers to themselves.
+static __attribute__((noinline)) void run_chunk(Tile *stack, const Chunk *chunk, const float *a,
+                                                const float *b, Mode mode) {
     for (const Stretch *s = chunk->stretch; s < chunk->stretch + chunk->stretches; s++) {
-        run_stretch(stack, *s, rows, a, 1, TILE_ROWS, b, pairs);
+        if (paired(mode)) run_stretch(stack, *s, a, 1, TILE_ROWS, b, PAIRED);
+        else run_stretch(stack, *s, a, 1, TILE_ROWS, b, EXACT);
         a += s->words * TILE_ROWS, b += s->words * TILE_COLUMNS;
     }
 }
 
-static __attribute__((noinline)) void run_chunk(Tile *stack, const Chunk *chunk, long rows,
-                                                const float *a, const float *b, Mode mode) {
-    if (rows > 2 && paired(mode)) run_chunk_as(stack, chunk, TILE_ROWS, a, b, 1);
-    else if (rows > 2) run_chunk_as(stack, chunk, TILE_ROWS, a, b, 0);
-    else if (paired(mode)) run_chunk_as(stack, chunk, 2, a, b, 1);
-    else run_chunk_as(stack, chunk, 2, a, b, 0);
-}
-
-INLINE Row row_from(const Array *x, long row, long column, long count) {
+INLINE Row row_of(const Array *x, long row, long column, long count) {
     return columns((Row){x->at + row * x->step[0], 0, x->half}, column, count);
 }
 
 // Asks for a tile's output and addends, which arrive while its chains run.
-INLINE void prefetch_tile(const Job *job, long row, long rows, long column) {
+INLINE void prefetch_tile(const Job *job, long row, long column) {
     for (const Array *x = job->array; x < job->array + job->arrays; x += 3)
-        for (long i = 0; x->at && i < rows; i++)
-            for (long j = 0; j < TILE_COLUMNS; j += 16 << x->half)
-                __builtin_prefetch(row_from(x, row + i, column + j, 0).at, 1, 2);
+        for (long j = 0; x->at && j < TILE_COLUMNS; j += 16 << x->half)
+            UNROLLED(i, TILE_ROWS) __builtin_prefetch(row_of(x, row + i, column + j, 0).at, 1, 2);
 }
 
-// Adds the addends in order and then +0, and writes the tile out.
-INLINE void finish_tile(const Job *job, Tile *sums, long row, long rows, long column, long count) {
+// Adds the addends in order and then +0, and writes the sums out. Their rows are `width` apart.
+INLINE void finish(const Job *job, float *sums, long width, long row, long rows, long column,
+                   long count) {
     for (const Array *x = job->array + 3; x < job->array + job->arrays; x += 3)
         for (long i = 0; x->at && i < rows; i++) {
-            Row addend = row_from(x, row + i, column, count);
-            UNROLLED(j, TILE_VECTORS) sums->at[i][j] += load(addend, j * LANES);
+            Row addend = row_of(x, row + i, column, count);
+            VECTORS(j, count) *(Floats *)(sums + i * width + j) += load(addend, j);
         }
-    Array out = *job->array;
-    for (long i = 0; i < rows; i++)
-        UNROLLED(j, TILE_VECTORS) store(row_from(&out, row + i, column, count), j * LANES, sums->at[i][j] + 0.0f);
+    const Array out = *job->array;
+    for (long i = 0; i < rows; i++) VECTORS(j, count)
+        store(row_of(&out, row + i, column, count), j, *(Floats *)(sums + i * width + j) + 0.0f);
 }
 
 // The size of the fewest equal blocks, each a multiple of `unit` and about `limit` at most.
@@ -107,50 +106,78 @@ INLINE long block_size(long n, long limit, long unit) {
     return round_up(pieces(n, pieces(n, most(limit, unit))), unit);
 }
 
+// With few rows, as in decoding, the time goes into reading B. So B is used as it is read.
+static int thin_product(const Job *job, long words, long depth, Mode mode) {
+    const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1, rows = m > 1 ? round_up(m, 4) : 1;
+    const long wide = block_size(n, 2 * STACK_SIDE, 32) + 16, level = rows * wide;
+    const long a_stride = round_up(words / leaves, 32) + 16;
+    float *a = scratch(4 * (rows * a_stride + depth * level));
+    if (!a) return -1;
+    for (long left = 0; left < n; left += wide - 16) {
+        const long count = least(wide - 16, n - left);
+        float *top = a + rows * a_stride;
+        for (long leaf = 0; leaf < leaves; leaf++, top += level) {
+            memset(top, 0, 4 * level);
+            for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3) {
+                Slice s = {x, x->size[1] / leaves * leaf, x->size[1] / leaves};
+                for (long i = 0; i < rows; i++) VECTORS(k, words_for(s.depth, mode))
+                    *(Floats *)(a + i * a_stride + k) =
+                        words_along(row_of(x, least(i, m - 1), s.k, s.depth), k << paired(mode), mode);
+                read_operand((Sink){top, wide, 0, a, m, a_stride}, operand(s, 1, left, count), mode);
+            }
+            for (long merges = job->integer[1 + leaf]; merges > 0; merges--, top -= level)
+                VECTORS(i, level) *(Floats *)(top - level + i) += *(Floats *)(top + i);
+        }
+        finish(job, top - level, wide, 0, m, left, count);
+    }
+    return 0;
+}
+
 static int matmul(const Job *job) {
     const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1;
     const Mode mode = mode_of(job->integer[0]);
-    long words = 0, depth = 1, top = 0;
-    for (int i = 1; i < job->arrays; i += 3) words += leaves * words_for(job->array[i].size[1] / leaves, mode);
-    for (long leaf = 0; leaf < leaves; leaf++) depth = most(depth, ++top), top -= job->integer[1 + leaf];
+    long words = 0, depth = 1, top = 0, thin = m <= THIN_ROWS;
+    for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3)
+        words += leaves * words_for(x->size[1] / leaves, mode), thin &= x->step[1] == 4 >> x->half;
+    for (long i = 1; i <= leaves; i++) depth = most(depth, ++top), top -= job->integer[i];
+    if (thin) return thin_product(job, words, depth, mode);
 
     Chunk chunk;
     Cursor at = {0};
-    // With few rows, the time goes into reading B, so it is read in the order that it is stored.
-    const int thin = m <= 2 * TILE_ROWS, by_column = job->array[2].step[0] < job->array[2].step[1];
-    const long room = block_size(most(words, 1), thin && !by_column ? THIN_WORDS : CHUNK_WORDS, LANES);
+    const long room = block_size(most(words, 1), CHUNK_WORDS, LANES);
     next_chunk(job, &at, &chunk, room, mode);
     const int whole = at.leaf == leaves;
-    const long wide = whole ? n : block_size(n, STACK_COLUMNS, TILE_COLUMNS);
-    const long narrow = block_size(wide, thin && by_column ? 0 : RIGHT_WORDS / room, TILE_COLUMNS);
+    const long wide = whole ? n : block_size(n, STACK_SIDE, TILE_COLUMNS);
+    const long narrow = block_size(wide, RIGHT_WORDS / room, TILE_COLUMNS);
     const int one_right = whole && narrow >= n; // then B is packed once, and A a little at a time
-    const long tall = block_size(m, one_right ? 96 : least(LEFT_WORDS / room, 1024), 2 * TILE_ROWS);
+    const long tall = block_size(m, one_right ? 96 : least(LEFT_WORDS / room, STACK_SIDE), 2 * TILE_ROWS);
 
     const long a_stride = stride_for(room, TILE_ROWS), b_stride = stride_for(room, TILE_COLUMNS);
-    const long a_room = room_for(tall, TILE_ROWS, a_stride), b_room = narrow / TILE_COLUMNS * b_stride;
-    const long stack_count = whole ? 1 : tall / TILE_ROWS * (wide / TILE_COLUMNS);
-    float *a = scratch(4 * (a_room + b_room + stack_count * depth * TILE));
+    const long a_room = left_room(tall, a_stride), b_room = narrow / TILE_COLUMNS * b_stride;
+    float *a = scratch(4 * (a_room + b_room + depth * (whole ? TILE : tall * wide)));
     if (!a) return -1;
     float *b = a + a_room;
-    Tile *stacks = (Tile *)(b + b_room);
 
     for (long left = 0; left < n; left += wide) for (long row = 0; row < m; row += tall) {
         const long rows = least(tall, m - row), right = least(left + wide, n);
         for (at = (Cursor){0}; at.leaf < leaves;) {
-            Tile *stack = stacks;
+            float *stack = b + b_room;
             next_chunk(job, &at, &chunk, room, mode);
-            const int last = at.leaf == leaves;
-            pack_chunk(a, a_stride, &chunk, 0, row, rows, mode);
+            pack(a, a_stride, &chunk, 0, row, rows, mode);
             for (long column = left; column < right; column += narrow) {
                 const long count = least(narrow, right - column);
-                if (!one_right || row == 0) pack_chunk(b, b_stride, &chunk, 1, column, count, mode);
-                for (long i = 0; i < rows; i += TILE_ROWS) for (long j = 0; j < count; j += TILE_COLUMNS) {
-                    const long height = least(TILE_ROWS, rows - i);
-                    if (last) prefetch_tile(job, row + i, height, column + j);
-                    run_chunk(stack, &chunk, height, a + i / TILE_ROWS * a_stride, b + j / TILE_COLUMNS * b_stride, mode);
-                    if (last) finish_tile(job, stack, row + i, height, column + j, count - j);
-                    if (!whole) stack += depth;
-                }
+                if (!one_right || row == 0) pack(b, b_stride, &chunk, 1, column, count, mode);
+                for (long i = 0; i < rows; i += TILE_ROWS)
+                    for (long j = 0; j < count; j += TILE_COLUMNS, stack += !whole * depth * TILE) {
+                        if (at.leaf == leaves) prefetch_tile(job, row + i, column + j);
+                        run_chunk((Tile *)stack, &chunk, a + i / TILE_ROWS * a_stride,
+                                  b + j / TILE_COLUMNS * b_stride, mode);
+                        if (at.leaf < leaves) continue;
+                        long height = least(TILE_ROWS, rows - i), width = least(TILE_COLUMNS, count - j);
+                        if (height * width < TILE)
+                            finish(job, stack, TILE_COLUMNS, row + i, height, column + j, width);
+                        else finish(job, stack, TILE_COLUMNS, row + i, TILE_ROWS, column + j, TILE_COLUMNS);
+                    }
             }
         }
     }
