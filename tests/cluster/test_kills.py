@@ -1,6 +1,8 @@
 """SIGKILL, in each phase of a step, a save, a prune and a recovery."""
 
+import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -43,6 +45,18 @@ def test_a_killed_rank_is_named_as_the_cause(run):
     kill(*(pid for pid, name in descendants(launcher.pid).items() if name == "sb-rank-3"))
     run.goes_on(2, after=1)
     assert "rank 3 was killed by SIGKILL" in run.causes[1]
+    run.stop()
+
+
+def test_generations_leave_no_memory_or_sockets_behind(run):
+    launcher, held = run.train(1, 3, "--tp=1"), set()
+    for generation in range(4):
+        run.goes_on(after=generation)
+        (server,) = (pid for pid, name in descendants(launcher.pid).items() if name == "sb-forks")
+        maps = Path(f"/proc/{server}/maps").read_text().count("/dev/zero")
+        held.add((maps, len(os.listdir(f"/proc/{server}/fd"))))
+        kill(ranks_of(server)[0])
+    assert len(held) == 1
     run.stop()
 
 

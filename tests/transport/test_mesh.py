@@ -195,6 +195,17 @@ def test_idle_strangers_are_bounded_in_number_and_time(network, monkeypatch):
     assert not network.failures
 
 
+def test_a_flood_of_strangers_doesnt_push_out_a_peer_in_mid_proof(network, monkeypatch):
+    monkeypatch.setattr(link, "MAX_STRANGERS", 4)
+    b, sock = network.start(1), network.connect(1)
+    for (view,) in frames.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
+        sock.recv_into(view, 0, socket.MSG_WAITALL)
+        strangers = [network.connect(1) for _ in range(10)]
+        assert heard(strangers[0]) == b""
+    sock.sendall(frame(b"in time", b._tag(0, "x")))
+    wait_for(lambda: b.received_bytes, "the frame", 30)
+
+
 def frame(payload, tag=None):
     return frames.pack_header(tag or frames.Tag(), link.views([payload])) + payload
 

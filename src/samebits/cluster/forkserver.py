@@ -3,6 +3,7 @@
 The agent can't do this itself: it has threads, and an S3 client that doesn't survive a fork.
 """
 
+import gc
 import signal
 import socket
 from collections import defaultdict
@@ -140,6 +141,7 @@ class ForkServer:
             pipe.close()
         self._children, self._pipes, self._minders = [], [], []
         self._reports.clear()
+        gc.collect()  # the next generation needs the shared memory that this one's objects hold
 
     def _close(self) -> None:
         self._kill()

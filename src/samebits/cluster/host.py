@@ -25,6 +25,7 @@ from samebits.cluster.messages import (
     Exit,
     Failure,
     KillRanks,
+    Notice,
     Orders,
     Outcome,
     Peer,
@@ -97,8 +98,8 @@ class Host:
         self._secret = b""
         self._plan: Plan | None = None
         self._committed = self._saved = self._stepped = 0
-        self._slowest_step = 0.0
-        self._stopping = False
+        self._last_step = self._slowest_step = 0.0  # in seconds
+        self._stepping = False
 
         ip, first = launch.address
         slots = range(1, launch.ranks_per_host[index] + 1)
@@ -194,9 +195,12 @@ class Host:
             case Send():
                 self._post.send(action.address, action.envelope)
             case StartRanks():
-                self._plan, self._stepped, self._stopping = action.plan, action.plan.step, False
+                self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
                 self._pipe.send(action)
-            case KillRanks() | Orders():
+            case KillRanks():
+                self._stepping = False
+                self._pipe.send(action)
+            case Orders():
                 self._pipe.send(action)
             case Show(news):
                 if isinstance(news, Plan):
@@ -221,11 +225,11 @@ class Host:
 
     def _hear(self, report: object) -> None:
         if isinstance(report, Stopping):
-            self._stopping = True
+            self._stepping = False
             return
         if isinstance(report, Stepped):
-            self._stepped = report.record.step
-            self._slowest_step = max(self._slowest_step, report.record.seconds)
+            self._stepped, self._last_step = report.record.step, report.record.seconds
+            self._slowest_step = max(self._slowest_step, self._last_step)
         self._events.append(report)
 
     def _replace_server(self, how: str) -> None:
@@ -243,7 +247,7 @@ class Host:
         """Let the fork server collect its ranks, so that none is left when the caller goes on."""
         self._pipe.close()
         self._server.signal(signal.SIGCONT)
-        self._server.end(patience=FAREWELL_SECONDS)
+        self._server.end(patience=3 * FAREWELL_SECONDS)
 
     def _terminate(self) -> None:
         self._server.signal(signal.SIGCONT)
@@ -255,8 +259,15 @@ class Host:
     def _interrupt(self) -> None:
         """Like SIGTERM, but someone is waiting: a step that is long overdue is given up."""
         self._terminate()
-        patience = max(INTERRUPT_SECONDS, 3 * self._slowest_step)
-        self._loop.later(patience, lambda: None if self._stopping else self._give_up())
+        patience = max(INTERRUPT_SECONDS, 10 * self._last_step, 3 * self._slowest_step)
+        self._loop.later(patience, partial(self._lose_patience, patience))
+
+    def _lose_patience(self, waited: float) -> None:
+        if self._stepping:
+            self._tell(
+                Notice(f"The step didn't end in {waited:.0f} s, so there is no new checkpoint.")
+            )
+            self._give_up()
 
     def _give_up(self) -> None:
         self._result = self._result or Outcome(self._committed, self._saved, "stopped")

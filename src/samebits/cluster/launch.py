@@ -75,14 +75,14 @@ def _run_agents(launch: Launch, on_event: Callable[[Event], None]) -> Outcome:
             agents.append(processes.fork(f"sb-agent-{index}", partial(run_agent, launch, index)))
             stack.enter_context(agents[-1].sock)
         loop = stack.enter_context(closing(Loop()))
-        return _Launcher(loop, agents, News(on_event)).run()
+        return _Launcher(loop, agents, News(on_event), launch.settings.cluster.timeout).run()
 
 
 class _Launcher:
     """An agent that dies is a host that is lost: the others go on without it."""
 
-    def __init__(self, loop: Loop, agents: list[Child], news: "News") -> None:
-        self._loop, self._agents, self._news = loop, agents, news
+    def __init__(self, loop: Loop, agents: list[Child], news: "News", timeout: float) -> None:
+        self._loop, self._agents, self._news, self._timeout = loop, agents, news, timeout
         self._results: dict[Child, Outcome | Failure] = {}
         self._over = False
         self._interrupted: float | None = None
@@ -114,8 +114,9 @@ class _Launcher:
                 raise failure.error()
             case Outcome() | Failure():
                 self._results[agent] = message
-                if _ends_the_job(message):  # so don't wait long for an agent that is paused
-                    self._loop.later(STRAGGLER_SECONDS, self._end)
+                if _ends_the_job(message):  # the leader may be pruning still, and any may be paused
+                    done = isinstance(message, Outcome)
+                    self._loop.later(self._timeout if done else STRAGGLER_SECONDS, self._end)
             case Plan() | Committed() | Notice():
                 self._news.add(message)
 

@@ -40,7 +40,7 @@ class Link:
     def __init__(self, loop: Loop, receiver: Receiver, peer: int = 0) -> None:
         self.peer = peer
         self.receiver = receiver
-        self.opened = False
+        self.opened = self.has_spoken = False
         self.refused = False  # nothing listens at the address, or nothing that has the secret
         self._loop = loop
         self._sock: socket.socket | None = None
@@ -152,6 +152,7 @@ class Link:
 
     def _say(self, proof: bytes) -> None:
         """A part of the proof always fits an empty socket. The reader meets any failure."""
+        self.has_spoken = True
         if self._sock:
             with suppress(OSError):
                 self._sock.send(proof, socket.MSG_NOSIGNAL)
@@ -251,10 +252,10 @@ class Listener:
             sock = self._sock.accept()[0]
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE) and self._strangers:
-                self._evict()
+                self._make_room()
             return
         if len(self._strangers) >= MAX_STRANGERS:
-            self._evict()
+            self._make_room()
         _tune(sock, self._timeout)
         link = Link(self._loop, self)
 
@@ -267,14 +268,18 @@ class Listener:
         if not self._sweeping:
             self._sweep()
 
-    def _evict(self) -> None:
-        oldest = next(iter(self._strangers))
-        del self._strangers[oldest]
-        oldest.close()
+    def _make_room(self) -> None:
+        """Those that we have answered are halfway through the proof, and go last."""
+        unanswered = (link for link in self._strangers if not link.has_spoken)
+        self._evict(next(unanswered, next(iter(self._strangers))))
+
+    def _evict(self, link: Link) -> None:
+        del self._strangers[link]
+        link.close()
 
     def _sweep(self) -> None:
-        while self._strangers and next(iter(self._strangers.values())) < time.monotonic():
-            self._evict()
+        for link in [link for link, due in self._strangers.items() if due < time.monotonic()]:
+            self._evict(link)
         self._sweeping = bool(self._strangers)
         if self._sweeping:
             self._loop.later(self._timeout, self._sweep)
