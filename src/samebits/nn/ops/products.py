@@ -1,15 +1,15 @@
 """Matrix products, and the lookup that stands for one."""
 
 from collections.abc import Sequence
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 
-from samebits.arithmetic import kernels, tree
+from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.nn.builder import Builder, Call, call
-from samebits.nn.group import Array, Sparse, add_sparse
+from samebits.nn.group import Array, Sparse
 from samebits.nn.nodes import Node, Type
 from samebits.nn.ops.base import (
     ColumnTerm,
@@ -186,20 +186,34 @@ def _look_up(out: Array, ids: Array, table: Array, first: int, count: int, what:
         out[(rows < 0) | (rows >= len(table))] = 0
 
 
+@cache
+def _paths(leaves: int) -> tuple[int, ...]:
+    """Each leaf's way down the tree, one bit a level, with 0 for the levels that it lacks."""
+    if leaves == 1:
+        return (0,)
+    depth, paths = (leaves - 1).bit_length(), []
+    for side, half in enumerate(Span(0, leaves).halves()):
+        lacking = depth - 1 - (half.size - 1).bit_length()
+        paths += [side << (depth - 1) | path << lacking for path in _paths(half.size)]
+    return tuple(paths)
+
+
 def _scatter(ids: Array, dy: Array, first: int, count: int) -> Sparse:
-    """Each leaf adds up its own tokens' gradients in order, and the tree adds the leaves."""
+    """Each leaf adds up its own tokens' gradients in order, and the tree adds the leaves.
 
-    def leaf(rows: Array, gradients: Array) -> Sparse:
-        held = (rows >= 0) & (rows < count)
-        distinct = np.unique(rows[held]).astype(np.int64)
-        values = np.zeros((len(distinct), dy.shape[-1]), np.float32)
-        if len(distinct):
-            index = np.where(held, np.searchsorted(distinct, rows), -1).astype(np.int32)
-            kernels.scatter_add(values, index, gradients)
-        return distinct, values
-
-    leaves = {Span(i, i + 1): leaf(ids[i] - first, dy[i]) for i in range(len(ids))}
-    return tree.fold(Span(0, len(ids)), leaves, add_sparse)
+    A key is a row and a path. Dropping the last bit of every path takes one level of the tree.
+    """
+    depth, rows = (len(ids) - 1).bit_length(), ids.astype(np.int64) - first
+    keys = np.where(rows < count, rows << depth | np.array(_paths(len(ids)))[:, None], -1).ravel()
+    for _ in range(depth + 1):
+        distinct = np.unique(keys[keys >= 0])
+        index = np.where(keys >= 0, np.searchsorted(distinct, keys), -1).astype(np.int32)
+        sums = np.zeros((len(distinct), dy.shape[-1]), np.float32)
+        if not len(distinct):
+            break
+        kernels.scatter_add(sums, index, dy)
+        keys, dy = distinct >> 1, sums
+    return distinct, sums
 
 
 class Embedding(Op):
@@ -230,7 +244,7 @@ class Embedding(Op):
             out = b.tree(site.label, (ids.size, dim), part)
 
         def backward(dy: View) -> list[Gradient]:
-            by_leaf = ids.reshape(b.leaves, -1), b.packed(dy).reshape(b.leaves, -1, dim)
-            return [None, SparseGradient(call(_scatter, *by_leaf, first, held))]
+            by_leaf = ids.reshape(b.leaves, -1)
+            return [None, SparseGradient(call(_scatter, by_leaf, b.rows(dy), first, held))]
 
         return out.reshape(*shape), backward
