@@ -102,7 +102,7 @@ def test_a_run_in_a_bucket_exports_and_generates_as_its_twin_on_disk(tmp_path, s
 @pytest.mark.parametrize("changed", [False, True])
 def test_a_built_in_model_that_a_script_changed_is_not_passed_off_as_one(tmp_path, changed):
     model, _ = samebits.models.from_table(TINY, tmp_path)
-    model.embed.weight.trainable = False
+    model.embed.weight.requires_grad = False
     if changed:
         model.norm = samebits.nn.LayerNorm(8)
     rows = {name: np.ones((2, 4), int) for name in ("inputs", "targets")}

@@ -7,13 +7,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from samebits import models
+from samebits import Job, Train, models, nn
 from samebits.data import chunks
 from samebits.errors import Refused
 from samebits.models.hf import tensors
 from tests import needs
 from tests.data.test_chunks import Memo
 from tests.data.writers import patch
+from tests.inference.runs import Classifier, points
 from tests.models.folders import edit_config, loaded, saved
 
 
@@ -148,3 +149,36 @@ def test_a_damaged_header_is_refused_or_stays_inside_the_file(tmp_path, at, data
         assert path.name in str(error)
     else:
         assert all(entry.data_offsets[1] <= extent.size for entry in entries.values())
+
+
+class Rater(nn.Module):
+    def __init__(self, base):
+        self.base = base
+        self.score = nn.Linear(48, 2)
+
+    def forward(self, batch):
+        hidden = self.base.norm(self.base.blocks[0](self.base.embed(batch["inputs"])))
+        return nn.cross_entropy(self.score(hidden), batch["targets"])
+
+
+def test_weights_reach_a_model_that_is_inside_another_and_never_one_that_they_do_not_fit(llama):
+    model, weights = models.pretrained(llama)
+    rows = {name: np.ones((2, 4), int) for name in ("inputs", "targets")}
+    job = Job(Rater(model), rows, Train(1, 2), weights=weights)
+    first = {info.name: job.initial_rows(info, 0, 2) for info in job.spec.graph.parameters}
+    assert first["base.norm.weight"].tolist() == weights.read("norm.weight", 0, 2).tolist()
+    assert "score.weight" in first and "score.weight" not in job.weights
+
+    model.head = nn.Linear(48, 2, bias=False)
+    with pytest.raises(Refused, match=r"head\.weight has the shape \(2, 48\)"):
+        Job(model, rows, Train(1, 2), weights=weights)
+    with pytest.raises(Refused, match="None of the model's parameters"):
+        Job(Classifier(), points(2, 0), Train(1, 2), weights=weights)
+
+
+def test_export_rounds_to_bfloat16_as_pytorch_does():
+    torch = needs.module("torch")
+    bits = np.random.default_rng(0).integers(0, 0x7F000000, 100_000, np.uint32)
+    values = np.concatenate([bits, bits & 0xFFFF8000, bits | 1 << 31]).view(np.float32)
+    expected = torch.from_numpy(values).bfloat16().view(torch.uint16).numpy()
+    assert tensors.narrowed(values, "bfloat16").tobytes() == expected.tobytes()

@@ -13,6 +13,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, Protocol
 
+import numpy as np
 from blake3 import blake3
 
 from samebits.errors import Refused
@@ -88,7 +89,9 @@ class CheckedFiles:
         low = start // CHUNK * CHUNK
         high = min(-(-stop // CHUNK) * CHUNK, extent.size)
         # Hash a copy: the mapped bytes could change between the check and their use.
-        data = memoryview(self._map(index)[extent.offset + low : extent.offset + high])
+        data = (
+            np.frombuffer(self._map(index), np.uint8, high - low, extent.offset + low).copy().data
+        )
         at = (self._first_chunk[index] + low // CHUNK) * HASH
         for chunk, found in enumerate(_hash_chunks(data)):
             if found != self._hashes[at + chunk * HASH : at + (chunk + 1) * HASH]:

@@ -18,7 +18,7 @@ from samebits.transport import machine, shared
 
 Result = TypeVar("Result")
 _Weights = dict[str, NDArray[Any]]
-_LOAD_ELEMENTS = 1 << 22
+_LOAD_ELEMENTS = 1 << 25  # only embeddings are cut: a transposed matrix is read whole anyway
 _LOAD_THREADS = 4
 _ALIGN = 64
 

@@ -68,7 +68,7 @@ class Settings:
     def finish(self) -> None:
         for key, value in self._keys.items():
             if value is not None:
-                advice = f'If it changes nothing, set model.ignore = ["{key}"].'
+                advice = f'If it changes nothing, remove it or set model.ignore = ["{key}"].'
                 raise self.refusal(key, value, advice)
 
     def refusal(self, key: str, value: object, advice: str) -> Refused:

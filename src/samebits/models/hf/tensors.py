@@ -23,7 +23,7 @@ TYPES: Mapping[str, np.dtype[Any]] = {
     "F16": np.dtype("<f2"),
     "BF16": np.dtype("<u2"),
 }
-_STRIP = 64
+_STRIP = 16
 FloatName = Literal["float32", "bfloat16"]
 _Size = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -97,4 +97,9 @@ def narrowed(values: NDArray[np.float32], dtype: FloatName) -> NDArray[Any]:
     if dtype == "float32":
         return values
     bits = values.view(np.uint32)
-    return ((bits + 0x7FFF + ((bits >> 16) & 1)) >> 16).astype(np.uint16)
+    rounded = bits >> 16
+    rounded &= 1  # a tie goes to the even neighbour
+    rounded += 0x7FFF
+    rounded += bits
+    rounded >>= 16
+    return rounded.astype(np.uint16)
