@@ -1,7 +1,7 @@
 """A small event loop: sockets, timers, signals, and calls from other threads.
 
-asyncio would do the same, but it copies what it sends, can't be written to from the thread that
-computes, and its import alone is a twentieth of the time that a launch may take.
+asyncio would do the same, but its transports copy what they can't send at once, and can't be
+written to from the thread that computes.
 """
 
 import heapq
