@@ -77,3 +77,8 @@ def test_a_bad_section_names_the_key(table, message):
 def test_numpy_numbers_are_numbers():
     given = config.Optimizer(lr=np.float64(0.5), clip=np.int64(2))
     assert config.convert(given, config.Optimizer) == config.Optimizer(lr=0.5, clip=2.0)
+
+
+def test_the_default_decay_suits_the_optimizer():
+    assert config.convert({"kind": "sgd"}, config.Optimizer).weight_decay == 0
+    assert config.Optimizer().weight_decay == 0.1

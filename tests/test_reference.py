@@ -18,7 +18,7 @@ norm_of = np.linalg.norm
     [
         ({}, 2e-4),
         ({"model__tied": True, "model__vocab": 257, "optimizer__clip": 0.05}, 2e-4),
-        ({"optimizer__kind": "sgd", "optimizer__lr": 0.1}, 2e-4),
+        ({"optimizer__kind": "sgd", "optimizer__lr": 0.1, "optimizer__weight_decay": 0.01}, 2e-4),
         ({"train__precision": "bf16"}, 0.05),
     ],
     ids=["adamw", "tied and always clipped", "sgd", "bf16"],

@@ -19,7 +19,7 @@ _HOMES = {
     "audit.status": ["committed_steps", "status"],
     "audit.verify": ["verify"],
     "config": ["DecayGroup", "Optimizer", "Schedule", "Train"],
-    "data": ["Arrays", "Dataset", "Tokens", "hold_out"],
+    "data": ["Arrays", "Tokens", "hold_out"],
     "data.prepare": ["prepare"],
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
     "exporting": ["export"],

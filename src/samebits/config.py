@@ -56,9 +56,16 @@ class Optimizer(Section, frozen=True):
     beta2: Decay = 0.95
     eps: Annotated[float, Meta(ge=1e-30)] = 1e-8
     momentum: Decay = 0.9
-    weight_decay: NonNegative = 0.1
+    weight_decay: NonNegative | None = None
     groups: tuple[DecayGroup, ...] = ()
     clip: NonNegative = 1.0
+
+    def __post_init__(self) -> None:
+        # SGD adds its decay to the gradient, where AdamW's usual 0.1 would swamp it.
+        if self.weight_decay is None:
+            msgspec.structs.force_setattr(
+                self, "weight_decay", 0.1 if self.kind == "adamw" else 0.0
+            )
 
 
 class Schedule(Section, frozen=True):

@@ -38,7 +38,6 @@ class Job:
     ) -> None:
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
-        self.weights = weights
         self.sources = sources or ({"model": weights.origin} if weights else {})
         train = config.convert(train, Train, "train")
         self._spec = Spec(
@@ -50,6 +49,7 @@ class Job:
             data="",
             model=models.to_table(model),
         )
+        self.weights = weights and weights.fitted(self.graph.parameters)
         self._sealed = False
         self._check()
 
@@ -59,13 +59,19 @@ class Job:
     ) -> "Job":
         """The job of a spec from a store. The caller compares the fingerprints."""
         job = cls.__new__(cls)
-        job.data, job.held_out, job.weights, job.sources = data, None, weights, {}
+        job.data, job.held_out, job.sources = data, None, {}
+        job.weights = weights and weights.fitted(spec.graph.parameters)
         job._spec, job._sealed = spec, True
         return job
 
     @property
     def graph(self) -> nn.Graph:
         return self._spec.graph
+
+    @property
+    def draft(self) -> Spec:
+        """The spec, perhaps still without its fingerprints, which can take long to compute."""
+        return self._spec
 
     @property
     def spec(self) -> Spec:

@@ -72,7 +72,7 @@ def weight_decay(spec: Spec, info: ParameterInfo) -> float:
     for group in spec.optimizer.groups:
         if fnmatchcase(info.name, group.match):
             return group.weight_decay
-    return spec.optimizer.weight_decay if len(info.shape) > 1 else 0.0
+    return (len(info.shape) > 1 and spec.optimizer.weight_decay) or 0.0
 
 
 def decide(

@@ -1,0 +1,68 @@
+"""The jobs whose digests are frozen. Between them they use every operation and optimizer rule."""
+
+from functools import partial
+
+import numpy as np
+
+from samebits import DecayGroup, Job, Optimizer, Schedule, Train, nn
+from samebits.arithmetic import random
+from samebits.data import Zipf
+from samebits.models.gpt2 import GPT2, GPT2Config
+from samebits.models.llama import Llama, LlamaConfig, RopeScaling
+
+STEPS = 300
+
+
+def llama(precision):
+    scaling = RopeScaling(8, 1, 4, 32)
+    config = LlamaConfig(36, 2, 12, 60, 67, 3, 6, True, True, rope_scaling=scaling, dropout=0.1)
+    train = Train(STEPS, 5, seed=1, precision=precision)
+    optimizer = Optimizer(lr=3e-3, clip=0.5, groups=(DecayGroup("embed.*", 0.0),))
+    return Job(Llama(config), Zipf(seq=19, vocab=67), train, optimizer, Schedule("cosine", 20))
+
+
+def gpt2(precision):
+    config = GPT2Config(24, 2, 4, 101, 18, dropout=0.1, attention_dropout=0.1)
+    train = Train(STEPS, 6, seed=2, precision=precision, leaf_rows=2)
+    optimizer = Optimizer("sgd", lr=0.05, weight_decay=0.01)
+    return Job(GPT2(config), Zipf(seq=17, vocab=101), train, optimizer, Schedule("linear", 10))
+
+
+class Everything(nn.Module):
+    """The operations that Llama and GPT-2 leave out."""
+
+    def __init__(self):
+        self.frozen = nn.Linear(7, 12).requires_grad_(False)
+        self.up, self.down = nn.ColumnLinear(12, 24), nn.RowLinear(24, 12)
+        self.head_norm, self.gain = nn.RMSNorm(4), nn.Parameter(24, 1.0)
+        self.mix = nn.Parameter((12, 12), nn.normal(0.2))
+        self.out = nn.Linear(30, 3)
+
+    def forward(self, batch):
+        x = nn.tanh(self.frozen(batch["x"]))
+        h = self.head_norm(self.up(x).reshape(*x.shape[:2], 6, 4)).flatten(2) * self.gain
+        h = nn.gelu(h) / (1 + h.square().mean(-1, keepdim=True)).sqrt()
+        x = x + self.down(nn.attention(h, h, h, 6, causal=False) - nn.relu(h))
+        x = nn.softmax(x @ x.transpose(1, 2), -1) @ (x @ self.mix)
+        a = nn.where(x < 0.1, nn.sigmoid(x), nn.exp(-x.abs())) + nn.sin(x) * nn.cos(x.detach())
+        b = nn.log(1.5 + nn.silu(x)).masked_fill(x >= 1, 0.5) - x.amax(1, keepdim=True)
+        y = self.out(nn.cat([a, b, nn.gather(h)[..., 3:9]], -1))
+        chosen = nn.log_softmax(y, -1) * nn.one_hot(batch["label"], 3)
+        error = (y - batch["x"][..., :3]).square().mean(-1)
+        return nn.Loss(error - chosen.sum(-1), batch["mask"])
+
+
+def everything(precision):
+    x = random.normal(3, "x", 0, 0, 100 * 5 * 7).reshape(100, 5, 7)
+    mask = random.uniform(3, "mask", 0, 0, 500).reshape(100, 5) < 0.7
+    data = {"x": x, "label": x[..., 4:].argmax(-1), "mask": mask}
+    x[17, 2, 1] = np.nan  # The steps that meet this row are skipped.
+    train = Train(STEPS, 9, seed=3, precision=precision, leaf_rows=3, non_finite="skip")
+    return Job(Everything(), data, train, Optimizer(lr=2e-3, clip=0), Schedule("constant"))
+
+
+JOBS = {
+    f"{job.__name__}-{precision}": partial(job, precision)
+    for job in (llama, gpt2, everything)
+    for precision in ("fp32", "bf16")
+}

@@ -1,0 +1,74 @@
+"""Arithmetic version 1 never changes. If a test here fails, fix the code, not the stored files.
+
+arithmetic1/NAME.json is a job's spec, and NAME.txt has a line for each of its steps. run1/ is a
+whole stored run of store format 1, with a resize and a rewind, that stopped halfway.
+"""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+import samebits
+from samebits.arithmetic import kernels
+from samebits.job import Job
+from samebits.nn.ops import OPS
+from samebits.reference import Reference
+from samebits.spec import Spec, differences
+from tests.frozen.jobs import JOBS, STEPS
+
+HERE = Path(__file__).parent
+
+
+def stored_spec(name):
+    return Spec.decode((HERE / "arithmetic1" / f"{name}.json").read_bytes())
+
+
+def stored_lines(name):
+    return (HERE / "arithmetic1" / f"{name}.txt").read_text().splitlines()
+
+
+def line(record):
+    return f"{record.step} {record.loss} {record.grad_norm} {record.tokens} {record.digest[:32]}"
+
+
+@pytest.fixture(params=kernels.instruction_sets())
+def each_instruction_set(request):
+    kernels.configure(request.param)
+    yield
+    kernels.configure()
+
+
+@pytest.mark.parametrize("name", JOBS)
+def test_a_stored_spec_gives_its_stored_steps(name, each_instruction_set):
+    reference = Reference(Job.stored(stored_spec(name), JOBS[name]().data))
+    assert [line(reference.step()) for _ in range(STEPS)] == stored_lines(name)
+
+
+@pytest.mark.parametrize("name", JOBS)
+def test_the_same_code_still_traces_to_the_stored_spec_and_trains_equally(name, tmp_path):
+    job = JOBS[name]()
+    assert differences(stored_spec(name), job.spec) == []
+    tp = job.graph.degrees[2]
+    samebits.train(job, tmp_path, ranks=2 * tp, tp=tp, hosts=2)
+    assert list(map(line, samebits.committed_steps(tmp_path))) == stored_lines(name)
+
+
+def test_the_stored_specs_cover_every_operation_and_rule():
+    specs = [stored_spec(name) for name in JOBS]
+    nodes = [node for spec in specs for node in spec.graph.nodes]
+    assert {node.op for node in nodes} >= set(OPS)
+    named = {node.name for node in nodes if node.op in ("activation", "function")}
+    assert named == {*["relu", "silu", "gelu", "gelu_tanh", "sigmoid", "tanh", "exp", "sqrt", "log", "sin", "cos"]}
+    assert {spec.optimizer.kind for spec in specs} == {"adamw", "sgd"}
+    assert {spec.schedule.kind for spec in specs} == {"constant", "linear", "cosine"}
+
+
+def test_the_stored_run_opens_replays_and_resumes(tmp_path):
+    run = shutil.copytree(HERE / "run1", tmp_path / "run")
+    job = JOBS["llama-bf16"]()
+    assert samebits.verify(run).ok
+    replayed = samebits.replay(run, data=job.data, ranks=2)
+    assert (replayed.ok, replayed.equal) == (True, 150)
+    samebits.train(job, run, ranks=3)
+    assert list(map(line, samebits.committed_steps(run))) == stored_lines("llama-bf16")

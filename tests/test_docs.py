@@ -1,0 +1,71 @@
+"""The examples, and the code in the docs, run as a user would run them."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import samebits
+from samebits import config
+from samebits.cli import COMMANDS
+from tests import jobs
+from tests.jobs import ROOT
+from tests.models import folders
+
+PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
+
+
+def blocks(page, language):
+    return re.findall(rf"^```{language}\n(.*?)^```", page.read_text(), re.DOTALL | re.MULTILINE)
+
+
+def run(folder, *command):
+    (folder / "examples").symlink_to(ROOT / "examples")
+    env = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stdout[-2000:] + done.stderr
+    return done.stdout
+
+
+@pytest.mark.parametrize("page", [p for p in PAGES if blocks(p, "python")], ids=lambda p: p.name)
+def test_a_pages_python_runs(tmp_path, page):
+    script = "\n".join(blocks(page, "python"))
+    if "HuggingFaceTB" in script:
+        folders.downloaded(folders.SMOL)
+    (tmp_path / "page.py").write_text(script)
+    run(tmp_path, sys.executable, "page.py")
+
+
+def test_the_tours_commands_run(tmp_path):
+    shown = run(tmp_path, "bash", "-euc", "\n".join(blocks(ROOT / "docs" / "tour.md", "sh")))
+    assert "Finished at step 300" in shown
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_a_pages_links_lead_somewhere(page):
+    prose = re.sub(r"```.*?```|`[^`\n]*`", "", page.read_text(), flags=re.DOTALL)
+    targets = re.findall(r"\]\((?!https?:|#)([^)#]+)", prose)
+    assert [target for target in targets if not (page.parent / target).exists()] == []
+
+
+def test_the_reference_page_has_every_key_command_and_public_name():
+    page = (ROOT / "docs" / "reference.md").read_text()
+    sections = [config.Train, config.Optimizer, config.Schedule, config.Checkpoints]
+    sections += [config.LayoutWishes, config.Cluster, config.Evaluation]
+    words = [f"`{key}`" for section in sections for key in section.__struct_fields__]
+    words += [f"`{name}" for name in (*COMMANDS, *samebits.__all__)]
+    assert [word for word in words if word not in page] == []
+
+
+def test_the_classifier_learns(tmp_path):
+    shown = run(tmp_path, sys.executable, "examples/classifier.py", "run")
+    assert float(shown.split()[-1]) < 0.05
+    assert jobs.samebits("verify", tmp_path / "run").returncode == 0
+
+
+def test_the_changed_block_learns_its_sentence(tmp_path):
+    shown = run(tmp_path, sys.executable, "examples/changed_block.py", "run")
+    assert shown.startswith("The same bits, on any number")
