@@ -8,6 +8,7 @@ from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.nn import planning
+from samebits.nn.ops import entropy
 from tests.nn import harness, peer
 from tests.nn.peer import torch
 
@@ -176,6 +177,23 @@ def test_fusing_and_narrowing_save_memory_and_change_no_bit(name, tp, monkeypatc
     graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
     assert harness.run(graph, weights, TOKENS, tp).bits() == planned.bits()
     assert nn.activation_bytes(graph, 4, tp) > size
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("tp", [1, 4])
+def test_logits_in_pieces_equal_whole_ones(tp, precision, monkeypatch):
+    def outcome():
+        graph = harness.trace(Llama(LlamaConfig(8, 1, 4, 8, 1001)), TOKENS, precision=precision)
+        result = harness.run(graph, harness.random_weights(graph), TOKENS, tp)
+        return result.bits(), nn.activation_bytes(graph, 4, tp)
+
+    monkeypatch.setattr(entropy, "_PIECE_ROWS", 23)
+    monkeypatch.setattr(entropy, "_PIECE_LOGITS", 0)
+    bits, size = outcome()
+    monkeypatch.setattr(entropy, "_product_of", lambda *_: None)
+    whole_bits, whole_size = outcome()
+    assert bits == whole_bits
+    assert precision == "fp32" or size < 0.7 * whole_size
 
 
 def test_recomputation_keeps_little_more_than_one_block():

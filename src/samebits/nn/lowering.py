@@ -111,10 +111,31 @@ class Lowering:
         types = [self.graph.types[i] for i in node.inputs]
         if node.op != "embedding" and all(each.split is None for each in (kind, *types)):
             b.leaves = min(self._values[i].shape[0] for i in node.inputs)
-        site = Site(index, node, kind, types, [self._value(i) for i in node.inputs])
+        inputs = [self._value(i) for i in node.inputs]
+        site = Site(index, node, kind, types, inputs, self._known_gradient(index))
         value, backward = OPS[node.op].lower(b, site)
         self._backwards[index], b.leaves = (backward, b.leaves), b.all_leaves
         return b.scattered(value) if self._divides else value
+
+    def _known_gradient(self, index: int) -> View | None:
+        """If a node is the loss, but for the mask, its gradient needn't wait for backward."""
+        b, graph = self.b, self.graph
+        last = graph.nodes[graph.loss]
+        if not (b.training and graph.types[index].learns):
+            return None
+        if index == graph.loss:
+            return b.packed(b.filled(b.shape(graph.types[index]), 1.0))
+        masked = (
+            last.op == "where" and last.inputs[:2] == (graph.mask, index) and graph.mask < index
+        )
+        if (
+            not masked
+            or graph.types[index]._replace(dtype="bool", learns=False) != graph.types[graph.mask]
+        ):
+            return None
+        if sum(node.inputs.count(index) for node in graph.nodes) > 1:
+            return None
+        return b.map(np.multiply, self._value(graph.mask), 1.0)
 
     def _value(self, index: int) -> View:
         return self._with_leaves(self._values[index], self.b.leaves, self._label(index))
