@@ -251,13 +251,24 @@ def test_the_larger_side_of_a_cut_goes_on_and_the_rest_rejoin(seed, direction, w
 
 @seeds
 @roles
-def test_a_firewall_that_refuses_connections_starts_no_endless_duel(seed, role):
+@pytest.mark.parametrize("direction", ["both", "out", "in"])
+def test_a_firewall_that_refuses_one_host_leaves_the_rest_training(seed, role, direction):
     world = training(seed=seed)
     alone = pick(world, role)
-    world.cut([alone], world.hosts, ENDLESS, how="reject")
+    ends = (world.hosts, [alone]) if direction == "in" else ([alone], world.hosts)
+    world.cut(*ends, ENDLESS, direction == "both", how="reject")
     world.run(2 * TIMEOUT)
     assert last_hosts(world) == names(world.hosts) - {alone.name}
-    assert goes_on_undisturbed(world, 10 * TIMEOUT)
+    assert goes_on_undisturbed(world, 4 * TIMEOUT)
+
+
+def test_a_host_that_the_leader_cannot_reach_names_the_addresses_and_the_option():
+    world = training(2)
+    joiner = Host(world)
+    world.cut([world.leader], [joiner], ENDLESS, both_ways=False, how="reject")
+    assert goes_on_undisturbed(world, 5 * TIMEOUT)
+    (notice,) = joiner.shown
+    assert all(word in notice.text for word in (joiner.address, world.leader.address, "--address"))
 
 
 @seeds
@@ -270,16 +281,16 @@ def test_a_minority_goes_on_when_the_rest_never_come_back(seed):
 
 
 def test_of_two_hosts_that_cannot_reach_each_other_one_is_left_out_ever_longer():
-    world = training()
+    world = training(4, checkpoint=Checkpoints(seconds=10))
     pair = members(world)[:2]
     world.cut(pair[:1], pair[1:], 40 * TIMEOUT)
     world.run(3 * TIMEOUT)
-    assert len(last_hosts(world)) == 7 and len(last_hosts(world) & names(pair)) == 1
+    assert len(last_hosts(world)) == 3 and len(last_hosts(world) & names(pair)) == 1
     world.run(37 * TIMEOUT)
     causes = [g.cause for g in world.promises.generations if "left out" in g.cause]
     assert [cause.split()[-2] for cause in causes] == ["60", "120", "240", "480"]
     world.run(40 * TIMEOUT)
-    assert len(last_hosts(world)) == 8
+    assert len(last_hosts(world)) == 4
 
 
 def test_the_watchdog_halts_ranks_that_are_alive_but_stuck():
@@ -560,6 +571,39 @@ def test_a_short_store_outage_is_waited_for(kind):
     world = training()
     world.fail_store(kind, TIMEOUT - 2)
     assert goes_on_undisturbed(world, 3 * TIMEOUT)
+
+
+def test_a_store_that_is_slow_for_minutes_deposes_nobody():
+    world = training(2)
+    world.store_latency = 8 * TIMEOUT
+    world.run(40 * TIMEOUT)
+    world.store_latency = 0.01
+    world.run(16 * TIMEOUT)
+    assert len(world.promises.generations) == 1 and goes_on_undisturbed(world, 10)
+
+
+def test_a_store_that_hangs_halts_every_host():
+    world = training(3, cluster=Cluster(watchdog=30))
+    world.store_latency = 1e9
+    world.excuses.add(Unavailable)
+    world.finish(2 * (30 + 4 * TIMEOUT))
+    assert all("doesn't answer" in text for _, text in errors(world.hosts))
+
+
+def test_a_block_with_no_owner_is_refused_on_every_host_and_never_saved():
+    def disown(ranks, step):
+        ranks.blocks.pop(3, None)
+        return False
+
+    world = World(checkpoint=Checkpoints(every=1))
+    world.sabotage, world.promises._on_steps = disown, lambda entry: None
+    world.promises.on_show = lambda news: None
+    world.excuses.add(Refused)
+    world.launch(3)
+    world.finish(2)
+    ((kind, text),) = errors(world.hosts)
+    assert kind is Refused and "block 3 is in no shard" in text
+    assert len(world.promises.generations) == 1 and not world.promises.saved
 
 
 @seeds

@@ -50,7 +50,7 @@ class Blame:
                 return f"the checkpoint of step {plan.step} is damaged: {text}"
             return m.Failure(
                 f"No whole checkpoint is left. {' '.join(self.damaged.values())} Restore one from"
-                " a copy, or train again from the start with `samebits rewind` to step 0.",
+                " a copy, or train again from the start after `samebits rewind RUN --to 0`.",
                 Damaged.exit_code,
             )
         if trouble.kind == "link":

@@ -132,7 +132,8 @@ class Books:
                 f"Step {record.step} was redone with digest {digest[:16]}, but the log has"
                 f" {logged[:16]}. That means bad hardware or a bug. To see which is right, run"
                 f" `samebits replay RUN --from {record.step} --to {record.step}` on a machine that"
-                " you trust. If the log is wrong, `samebits rewind` goes back to before that step.",
+                " you trust. If the log is wrong, go on after"
+                f" `samebits rewind RUN --to {record.step - 1}`.",
                 Diverged.exit_code,
             )
             return

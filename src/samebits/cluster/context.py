@@ -14,6 +14,7 @@ from samebits.store.entries import RunState
 
 Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Ready | m.Stepped | m.Written | m.Trouble
 Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
+Then = Callable[[Any], None]
 
 STORE_PATIENCE = 3  # time-outs
 
@@ -61,8 +62,8 @@ class _Lane:
     """Requests that are done in order, each retried until it is answered."""
 
     def __init__(self) -> None:
-        self.queue: deque[tuple[Request, Callable[[Any], None]]] = deque()
-        self.since = 0.0
+        self.queue: deque[tuple[Request, Then, Then]] = deque()
+        self.began = self.failing_from = 0.0
         self.retry_at: float | None = None
         self.problem = ""
 
@@ -111,10 +112,13 @@ class Context:
             return m.Failure(ended.cause, ended.exit_code)
         return None
 
-    def ask(self, request: Request, then: Callable[[Any], None]) -> None:
-        """Have the clerk do `request`, and pass its answer to `then`."""
+    def ask(self, request: Request, then: Then, otherwise: Then | None = None) -> None:
+        """Have the clerk do `request`, and pass its answer to `then`.
+
+        A failure that retrying can't mend goes to `otherwise`, or else ends the agent.
+        """
         lane = self._lanes[request.lane]
-        lane.queue.append((request, then))
+        lane.queue.append((request, then, otherwise or self.finish))
         if len(lane.queue) == 1:
             self._begin(lane)
 
@@ -123,29 +127,27 @@ class Context:
 
     def on_reply(self, reply: Reply) -> None:
         lane = self._lanes[reply.lane]
-        if reply.failure is None:
-            _, then = lane.queue.popleft()
-            if lane.queue:
-                self._begin(lane)
-            then(reply.answer)
-        elif reply.failure.exit_code == Unavailable.exit_code:
+        if reply.failure and reply.failure.exit_code == Unavailable.exit_code:
             lane.problem, lane.retry_at = reply.failure.text, self.now + self.beat
+            lane.failing_from = min(lane.failing_from, self.now)
+            return
+        _, then, otherwise = lane.queue.popleft()
+        if lane.queue:
+            self._begin(lane)
+        if reply.failure:
+            otherwise(reply.failure)
         else:
-            self.finish(reply.failure)
+            then(reply.answer)
 
     def mind_store(self) -> float:
-        """Retry what is due. Returns how long the store has kept the lease or the log waiting."""
+        """Retry what is due. Returns how long the store has been failing the lease or the log."""
         longest = 0.0
         for lane in (self._lanes["lease"], self._lanes["log"]):
             if not lane.queue:
                 continue
-            waited = self.now - lane.since
-            longest = max(longest, waited)
-            if waited > STORE_PATIENCE * self.timeout:
-                text = (
-                    f"The store has not worked for {waited:.0f} s: {lane.problem} Nothing saved is"
-                    " lost. Run the same command again when the store is back and has room."
-                )
+            longest = max(longest, self.now - lane.failing_from)
+            if self.now > lane.failing_from + STORE_PATIENCE * self.timeout:
+                text = f"The store has not worked for {self.now - lane.began:.0f} s. {lane.problem}"
                 self.finish(m.Failure(text, Unavailable.exit_code))
             elif lane.retry_at is not None and self.now >= lane.retry_at:
                 lane.retry_at = None
@@ -153,5 +155,7 @@ class Context:
         return longest
 
     def _begin(self, lane: _Lane) -> None:
-        lane.since, lane.problem = self.now, "it doesn't answer."
+        # Slow is not down: one small fsync can queue behind a whole checkpoint.
+        lane.began, lane.failing_from = self.now, self.now + self.setup.settings.cluster.watchdog
+        lane.problem = "It doesn't answer. Nothing saved is lost: run the same command again."
         self.actions.append(lane.queue[0][0])

@@ -36,8 +36,8 @@ class Election:
     def on_gone(self, address: str) -> None:
         """A refusal usually means a death, but a firewall refuses too.
 
-        A host that was deposed while in good health has seen that, and trusts refusals no more. So
-        the sides of such a cut soon stop taking the lease from each other, and the larger keeps it.
+        A host that has seen that, by being deposed in good health or called by the dead, trusts
+        refusals no more. So the sides of such a cut soon stop taking the lease from each other.
         """
         if self._lease.address == address and not self.leader and not self._wary:
             self.vacate(self._lease.holder, m.Resign(f"the leader {self._lease.holder} died"))
@@ -59,6 +59,7 @@ class Election:
         context = self._context
         if self.leader and self.leader.resignation:
             self.farewell, self._exit_at = self.leader.result, context.now + context.timeout / 4
+            self._wary |= bool(self.leader.roster.walled_off)
             self._step_down(self.leader.resignation)
         elif self.farewell:
             if not context.asking("lease") or context.now > self._exit_at:

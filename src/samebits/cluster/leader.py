@@ -6,13 +6,12 @@ last one that this leader has seen, and nothing is announced until that has succ
 """
 
 from collections.abc import Callable, Mapping
-from typing import Any
 
 from samebits.cluster import clerk
 from samebits.cluster import messages as m
 from samebits.cluster.blame import Blame
 from samebits.cluster.books import Books
-from samebits.cluster.context import Context
+from samebits.cluster.context import Context, Then
 from samebits.cluster.roster import Roster, some
 from samebits.cluster.watch import Watch
 from samebits.errors import Refused
@@ -71,9 +70,11 @@ class Leader:
                 self._context.send(name, address, m.Resign(cause))
 
     def advance(self) -> None:
+        watch, roster = self._watch, self.roster
+        if len(roster.walled_off) > len(roster.seats) > 0:
+            self._give_way(len(roster.seats))
         if self.resignation:
             return
-        watch, roster = self._watch, self.roster
         roster.beat(*(watch.heartbeat if watch else m.HALT))
         if watch and watch.running:
             watch.advance(self._state)
@@ -149,11 +150,10 @@ class Leader:
 
     def _give_way(self, hosts: int) -> None:
         """Let go of the lease. Of several sides that do, the largest tries again first."""
-        share = hosts / (hosts + len(self.roster.absent))
+        missing = len(self.roster.absent.keys() | self.roster.walled_off)
         cause = f"the leader {self._context.name} could reach only {hosts} of its hosts"
-        self.resign(
-            cause if self.roster.absent else self._cause, self._context.timeout * (1.5 - share)
-        )
+        hold = self._context.timeout * (0.5 + missing / (hosts + missing))
+        self.resign(cause if missing else self._cause, hold)
 
     def _start(self, pongs: list[m.Pong], resizing: bool) -> None:
         setup, state, cause = self._setup, self._state, self._cause
@@ -241,9 +241,13 @@ class Leader:
             self._close(log.Ended(self._state.generation, "stopped"), going)
         return mine is not None
 
-    def _end(self, failure: m.Failure) -> None:
+    def _end(self, failure: m.Failure, logged: bool = True) -> None:
+        going = dict.fromkeys([*self.roster.seats, self._context.name], failure)
         entry = log.Ended(self._state.generation, "failed", failure.text, failure.exit_code)
-        self._close(entry, dict.fromkeys([*self.roster.seats, self._context.name], failure))
+        if logged:
+            self._close(entry, going)
+        else:
+            self._leave(going)
 
     def _close(self, entry: log.Ended, going: Mapping[str, m.Result]) -> None:
         """End the job on every host. The log goes first, so a replaced leader ends nothing."""
@@ -324,11 +328,18 @@ class Leader:
 
         return written
 
-    def _ask(self, request: clerk.Request, then: Callable[[Any], None]) -> None:
+    def _ask(self, request: clerk.Request, then: Then) -> None:
         def answered(answer: object) -> None:
             self._busy = False
             if not self.resignation:
                 then(answer)
 
+        def failed(failure: m.Failure) -> None:
+            self._busy, self._watch = False, None
+            if self.resignation:
+                self._context.finish(failure)
+            else:
+                self._end(failure, logged=not isinstance(request, clerk.Append))
+
         self._busy = True
-        self._context.ask(request, answered)
+        self._context.ask(request, answered, failed)

@@ -11,6 +11,7 @@ class Member:
         self._context = context
         self.leader = ""
         self._address = ""
+        self._warn_at = 0.0
         self._heard: float | None = None
         self._ping: m.Ping | None = None
         self._running = 0
@@ -31,6 +32,7 @@ class Member:
         if leader != self.leader:
             self.unfollow()
             self.leader, self._address = leader, address
+            self._warn_at = self._context.now + 2 * self._context.timeout
         self.tell(m.Hello())
 
     def unfollow(self) -> None:
@@ -52,6 +54,7 @@ class Member:
         match message:
             case m.Ping():
                 self._heard, self._ping = context.now, message
+                self._warn_at = context.now + 2 * context.timeout
                 if message.generation != self._running:
                     self.halt()
                 self._obey(message.orders)
@@ -84,10 +87,19 @@ class Member:
         self._answer()
 
     def advance(self) -> None:
-        if self.silence > self._context.timeout + 2 * self._context.beat:
+        context = self._context
+        if self.silence > context.timeout + 2 * context.beat:
             self.halt()
             if self.leaving:
-                self._context.finish(m.Outcome(self.step, self.saved, "stopped"))
+                context.finish(m.Outcome(self.step, self.saved, "stopped"))
+        if self.leader and context.now > self._warn_at:
+            self._warn_at = float("inf")
+            text = (
+                f"The leader {self.leader} is up, but doesn't answer. It is at {self._address}, and"
+                f" this host is at {context.setup.me.address}. Each must be able to connect to the"
+                " other: check the network, or give --address. Still trying."
+            )
+            context.actions.append(m.Show(m.Notice(text)))
 
     def _begin(self, plan: m.Plan) -> None:
         self.halt()

@@ -17,12 +17,17 @@ class Seat:
 
 
 class Roster:
-    """`absent` has the addresses of the last generation's hosts that may be alive behind a cut."""
+    """`absent` has the addresses of the last generation's hosts that may be alive behind a cut.
+
+    Known hosts that refused our connections, and have called since, are `walled_off`.
+    """
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self.seats: dict[str, Seat] = {}
         self.absent: dict[str, str] = {}
+        self.walled_off: set[str] = set()
+        self._refused: set[str] = set()
         self.losses: dict[
             str, str
         ] = {}  # how each host was lost since the last generation was planned
@@ -40,6 +45,8 @@ class Roster:
                 self._context.send(name, address, m.Probe())
 
     def on_hello(self, name: str, address: str) -> None:
+        if name in self._refused:
+            self.walled_off.add(name)
         self._context.send(name, address, self._ping)
 
     def on_pong(self, name: str, pong: m.Pong) -> None:
@@ -51,11 +58,14 @@ class Roster:
         elif pong.serial >= self._fresh:
             self.seats[name] = Seat(pong, now, now)
             self.absent.pop(name, None)
+            self.walled_off.discard(name)
+            self._refused.discard(name)
             self.last_arrival = now
 
     def on_gone(self, address: str) -> None:
         names = [name for name, seat in self.seats.items() if seat.pong.host.address == address]
         for name in names + [name for name, at in self.absent.items() if at == address]:
+            self._refused.add(name)
             self.remove(name, "died")
 
     def remove(self, name: str, how: str) -> None:

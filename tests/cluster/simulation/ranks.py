@@ -27,9 +27,9 @@ def lanes(blocks):
 def reference(step):
     """The blocks after `step` in one process, and their digest."""
     blocks = {id: id + 1 for id in range(BLOCKS)}
-    for done in range(1, step + 1):
-        total = sum(blocks.values())
-        blocks = {id: update(value, total, done) for id, value in blocks.items()}
+    if step:  # Steps are asked for in order, so the one before is in the cache.
+        before = reference(step - 1)[0]
+        blocks = {id: update(value, sum(before.values()), step) for id, value in before.items()}
     return blocks, blake3(lanes(blocks)).hexdigest()
 
 
