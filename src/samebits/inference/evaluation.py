@@ -1,6 +1,5 @@
 """A model's mean loss on a dataset: one tree over all its rows, so the same in every layout."""
 
-import math
 import operator
 import os
 import tempfile
@@ -25,7 +24,6 @@ from samebits.inference import ranks as local
 from samebits.trained import Trained
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
-_MICRO_BATCH_TOKENS = 512
 
 
 class Score(msgspec.Struct, frozen=True):
@@ -100,10 +98,7 @@ def _summed_loss(
     shape: local.Ranks,
     on_progress: Callable[[int, int], None],
 ) -> tuple[np.float32, int]:
-    tokens = graph.leaf_rows * math.prod(
-        graph.fields["mask"].shape if "mask" in graph.fields else ()
-    )
-    most = max(1, min(_MICRO_BATCH_TOKENS // tokens, graph.leaves, root.size // shape.replicas))
+    most = local.micro_batch(graph, root.size, shape)
     done = 0
 
     def on_message(leaves: int) -> None:

@@ -21,6 +21,7 @@ _Weights = dict[str, NDArray[Any]]
 _LOAD_ELEMENTS = 1 << 25  # only embeddings are cut: a transposed matrix is read whole anyway
 _LOAD_THREADS = 4
 _ALIGN = 64
+_MICRO_BATCH_TARGETS = 512
 
 
 class Ranks(NamedTuple):
@@ -59,6 +60,12 @@ def arrange(
     if ranks % tp:
         raise Refused(f"{ranks} ranks don't make whole groups of {tp}. Change --ranks or --tp.")
     return Ranks(ranks // tp, tp, threads or max(1, cores // ranks))
+
+
+def micro_batch(graph: nn.Graph, leaves: int, ranks: Ranks) -> int:
+    """How many of `leaves` a replica takes at a time: enough to pay for packing the weights."""
+    targets = graph.types[graph.mask].size // graph.leaves
+    return max(1, min(_MICRO_BATCH_TARGETS // targets, graph.leaves, leaves // ranks.replicas))
 
 
 def run(

@@ -1,0 +1,71 @@
+"""What a trained model predicts for each row of a dataset."""
+
+import math
+import os
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits import data as datasets
+from samebits import nn
+from samebits.errors import Refused
+from samebits.inference import ranks as local
+from samebits.nn.graph import needed_nodes
+from samebits.trained import Trained
+from samebits.transport import shared
+
+
+def predict(
+    source: str | os.PathLike[str],
+    data: datasets.Source,
+    *,
+    step: int | None = None,
+    ranks: int | None = None,
+    tp: int | None = None,
+    threads: int | None = None,
+) -> NDArray[np.float32]:
+    """What enters the model's loss, for each row: a classifier's or a language model's logits.
+
+    `source` is a run, or a Hugging Face name or folder. `data` needs no targets.
+    """
+    trained, dataset = Trained.open(source, step), datasets.as_dataset(data)
+    graph = trained.graph
+    if trained.table and (inputs := dataset.fields.get("inputs")) and len(inputs.shape) == 1:
+        graph = trained.graph_for(datasets.token_fields(inputs.shape[0]), None)
+    if graph.output is None:
+        raise Refused(f"{trained.name} predicts nothing: its loss is no cross_entropy or mse_loss.")
+    for node in map(graph.nodes.__getitem__, needed_nodes(graph.nodes, [graph.output])):
+        if node.op == "input" and dataset.fields.get(node.name) != graph.fields[node.name]:
+            raise Refused(
+                f"{trained.name} reads {node.name}, as {graph.fields[node.name]}, but the data has "
+                f"{dict(dataset.fields)}."
+            )
+    row_bytes = 4 * graph.types[graph.output].size // graph.batch
+    shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
+    dataset.seal()
+    leaves = math.ceil(len(dataset) / graph.leaf_rows)
+    shape = local.arrange(graph, ranks, tp, threads, leaves)
+    rows = graph.leaf_rows * local.micro_batch(graph, leaves, shape)
+    shares = np.array_split(np.arange(0, len(dataset), rows), shape.replicas)
+    group_bytes = nn.group_bytes(graph, rows, shape.tp, predicting=True)
+    work = partial(_work, graph, dataset, rows, [share.tolist() for share in shares])
+    parts = local.run(graph, trained.weights, shape, group_bytes, work, lambda _: None)
+    return np.concatenate([output for part in parts for output in part])
+
+
+def _work(
+    graph: nn.Graph,
+    dataset: datasets.Dataset,
+    rows: int,
+    shares: list[list[int]],
+    member: local.Member,
+) -> list[NDArray[np.float32]]:
+    predictor, outputs = nn.Predictor(graph, rows, member.group, member.weights), []
+    for first in shares[member.replica]:
+        # The last micro-batch is filled out with copies of the last row.
+        indices = np.minimum(np.arange(first, first + rows), len(dataset) - 1)
+        output = predictor.run(dataset.read(indices))
+        if member.group.index == 0:
+            outputs.append(output[: (len(dataset) - first) * len(output) // rows].copy())
+    return outputs
