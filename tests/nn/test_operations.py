@@ -95,6 +95,7 @@ CASES = {
     "class token": lambda f, x, y, p: f.cat([p.token.expand_as(x[:, :1]), x], 1),
     "sum": lambda f, x, y, p: x.sum(-1) * y.sum((1, 2)).unsqueeze(1) + heads(x).sum(2)[..., 0],
     "mean": lambda f, x, y, p: x.mean(1) * y.mean(-1)[:, :1],
+    "variance": lambda f, x, y, p: x.var(-1, keepdim=True) * y.var(1, correction=0)[:, None],
     "max": lambda f, x, y, p: x.amax(1, keepdim=True) * y.amax(-1, keepdim=True),
     "softmax": lambda f, x, y, p: x.softmax(-1) + y.softmax(1) + heads(x).softmax(-1).flatten(2),
     "log_softmax": lambda f, x, y, p: x.log_softmax(-1) + y.logsumexp(-1, keepdim=True),

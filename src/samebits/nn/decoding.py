@@ -13,14 +13,16 @@ from samebits.nn.builder import Builder, Decoding
 from samebits.nn.graph import Graph, needed_nodes
 from samebits.nn.group import Array, Group
 from samebits.nn.lowering import Lowering
+from samebits.nn.nodes import padded_size
 from samebits.nn.ops import OPS, elementwise
 from samebits.nn.ops.base import require
 from samebits.nn.planning import plan
 from samebits.nn.program import Bound, working_copy
 from samebits.nn.views import View
 
-# A prompt goes through in pieces of these lengths, each with a program of its own.
-_PIECES = (16, 64)
+# A prompt goes through in pieces. Each length of piece has its own program, so there are few.
+_PIECE_STEP = 16
+_LONGEST_PIECE = 128
 
 
 class Decoder:
@@ -57,7 +59,7 @@ class Decoder:
             )
         done = 0
         while (left := max(map(len, tokens)) - 1 - done) > 0:
-            piece = next((piece for piece in _PIECES if piece >= left), _PIECES[-1])
+            piece = min(padded_size(left, _PIECE_STEP), _LONGEST_PIECE)
             self._run(piece, [new[:-1][done : done + piece] for new in tokens])
             done += piece
         (logits,) = self._run(1, [new[-1:] for new in tokens])
@@ -80,7 +82,7 @@ class Decoder:
         return results
 
     def _program(self, piece: int) -> Bound:
-        group, decoding = self._group, Decoding(piece, self._capacity + _PIECES[-1])
+        group, decoding = self._group, Decoding(piece, self._capacity + _LONGEST_PIECE)
         b = _lower(self._graph, len(self.lengths), group.size, group.index, decoding)
         return Bound(b, group, self._outside, None)
 
@@ -101,7 +103,9 @@ def position_limit(graph: Graph) -> int | None:
 
 def decoder_group_bytes(graph: Graph, slots: int, tp: int) -> int:
     """The size of the largest result of a collective in a Decoder."""
-    programs = (_lower(graph, slots, tp, 0, Decoding(piece, piece)) for piece in (1, _PIECES[-1]))
+    programs = (
+        _lower(graph, slots, tp, 0, Decoding(piece, piece)) for piece in (1, _LONGEST_PIECE)
+    )
     return max(plan(b).group_bytes for b in programs)
 
 

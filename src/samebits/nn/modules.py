@@ -6,9 +6,9 @@ from typing import Any, Generic, Literal, ParamSpec, Protocol, Self, TypeVar
 
 from samebits.errors import Refused
 from samebits.nn import functional, tape
-from samebits.nn.initial import normal, uniform
 from samebits.nn.nodes import Init
-from samebits.nn.tensor import Operand, Parameter, Tensor, as_tensor, record
+from samebits.nn.parameter import Parameter, normal, uniform
+from samebits.nn.tensor import Operand, Tensor, as_tensor, record
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result", covariant=True)

@@ -10,8 +10,7 @@ from numpy.typing import ArrayLike
 
 from samebits.errors import Refused
 from samebits.nn import ops, tape
-from samebits.nn.graph import parameter_type
-from samebits.nn.nodes import Constant, DType, Init, Node, ParameterInfo, Shape, Type
+from samebits.nn.nodes import Constant, DType, Node, Shape, Type
 from samebits.nn.ops.base import require
 from samebits.nn.tape import Tape
 
@@ -49,8 +48,14 @@ class Tensor:
     def ndim(self) -> int:
         return len(self.shape)
 
-    def size(self, dim: int) -> int:
-        return self.shape[self.axis(dim)]
+    @overload
+    def size(self) -> Shape: ...
+
+    @overload
+    def size(self, dim: int) -> int: ...
+
+    def size(self, dim: int | None = None) -> Shape | int:
+        return self.shape if dim is None else self.shape[self.axis(dim)]
 
     def axis(self, dim: int) -> int:
         """`dim`, counted from the front."""
@@ -256,6 +261,10 @@ class Tensor:
         total = self.sum(dim, keepdim)
         return total / (self.type.size // total.type.size)
 
+    def var(self, dim: int, keepdim: bool = False, correction: int = 1) -> "Tensor":
+        squares = (self - self.mean(dim, keepdim=True)).square()
+        return squares.sum(dim, keepdim) / (self.size(dim) - correction)
+
     def softmax(self, dim: int = -1) -> "Tensor":
         return record("softmax", self.transpose(dim, -1)).transpose(dim, -1)
 
@@ -319,49 +328,6 @@ class Tensor:
 Number = int | float
 Operand = Tensor | ArrayLike
 _INDEXES = (int, np.integer, slice, EllipsisType)
-
-
-class Parameter(Tensor):
-    """An array that training changes, unless it is frozen. Set it as an attribute of a Module.
-
-    With `split`, the TP group divides axis 0. With `padded` too, that axis may have any size.
-    """
-
-    def __init__(
-        self,
-        shape: int | Sequence[int],
-        init: Init | Number = 0.0,
-        *,
-        split: bool = False,
-        padded: bool = False,
-        requires_grad: bool = True,
-    ) -> None:
-        sizes = np.ravel(shape)
-        require(
-            np.ndim(shape) <= 1 and sizes.size and sizes.dtype.kind == "i" and sizes.min() > 0,
-            f"A Parameter takes a shape of one or more positive sizes, not {shape!r}.",
-        )
-        self._shape = tuple(sizes.tolist())
-        self.init = init if isinstance(init, Init) else Init("constant", float(init))
-        self._split, self._padded = split or padded, padded
-        self.requires_grad = requires_grad
-
-    def _info(self, name: str) -> ParameterInfo:
-        flags = self._split, False, self.requires_grad
-        return ParameterInfo(name, self._shape, self._shape[0], *flags, self.init, self._padded)
-
-    @property
-    def type(self) -> Type:
-        return parameter_type(self._info("a parameter"))
-
-    def node(self, on: Tape) -> int:
-        require(
-            id(self) in on.names,
-            f"A Parameter of shape {self.shape} is not part of the model. Make parameters and "
-            "layers in __init__, and keep them as attributes.",
-        )
-        info = on.parameters[on.names[id(self)]] = self._info(on.names[id(self)])
-        return on.append(Node("parameter", name=info.name, layer=on.layer), parameter_type(info))
 
 
 class Fixed(Tensor):

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,6 +29,7 @@ class Buffer:
         return self.size * self.dtype.itemsize
 
 
+@lru_cache(maxsize=1024)
 def packed_strides(shape: Shape) -> Shape:
     strides, step = [], 1
     for size in reversed(shape):
@@ -56,6 +58,8 @@ class View(NamedTuple):
 
     @property
     def packed(self) -> bool:
+        if self.strides == packed_strides(self.shape):
+            return True
         pairs = zip(self.shape, self.strides, packed_strides(self.shape), strict=True)
         return all(size == 1 or stride == wanted for size, stride, wanted in pairs)
 

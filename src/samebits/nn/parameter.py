@@ -1,0 +1,81 @@
+"""Parameters, and their initial values, which depend only on the seed, the name and the index."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from samebits.arithmetic import random
+from samebits.nn.graph import parameter_type
+from samebits.nn.group import Array
+from samebits.nn.nodes import Init, Node, ParameterInfo, Type
+from samebits.nn.ops.base import require
+from samebits.nn.tape import Tape
+from samebits.nn.tensor import Tensor
+
+
+class Parameter(Tensor):
+    """An array that training changes, unless it is frozen. Set it as an attribute of a Module.
+
+    With `split`, the TP group divides axis 0. With `padded` too, that axis may have any size.
+    """
+
+    def __init__(
+        self,
+        shape: int | Sequence[int],
+        init: Init | float = 0.0,
+        *,
+        split: bool = False,
+        padded: bool = False,
+        requires_grad: bool = True,
+    ) -> None:
+        sizes = np.ravel(shape)
+        require(
+            np.ndim(shape) <= 1 and sizes.size and sizes.dtype.kind == "i" and sizes.min() > 0,
+            f"A Parameter takes a shape of one or more positive sizes, not {shape!r}.",
+        )
+        self._shape = tuple(sizes.tolist())
+        self.init = init if isinstance(init, Init) else Init("constant", float(init))
+        self._split, self._padded = split or padded, padded
+        self.requires_grad = requires_grad
+
+    def _info(self, name: str) -> ParameterInfo:
+        flags = self._split, False, self.requires_grad
+        return ParameterInfo(name, self._shape, self._shape[0], *flags, self.init, self._padded)
+
+    @property
+    def type(self) -> Type:
+        return parameter_type(self._info("a parameter"))
+
+    def node(self, on: Tape) -> int:
+        require(
+            id(self) in on.names,
+            f"A Parameter of shape {self.shape} is not part of the model. Make parameters and "
+            "layers in __init__, and keep them as attributes.",
+        )
+        info = on.parameters[on.names[id(self)]] = self._info(on.names[id(self)])
+        return on.append(Node("parameter", name=info.name, layer=on.layer), parameter_type(info))
+
+
+def normal(std: float) -> Init:
+    return Init("normal", float(std))
+
+
+def uniform(bound: float) -> Init:
+    """Uniform from -bound to bound."""
+    return Init("uniform", float(bound))
+
+
+def initial_rows(info: ParameterInfo, seed: int, start: int, stop: int) -> Array:
+    """Rows `start` to `stop` of the stored parameter. Padding is zero."""
+    out = np.zeros((stop - start, *info.shape[1:]), np.float32)
+    width, value = math.prod(info.shape[1:]), np.float32(info.init.value)
+    real = out[: max(info.rows - start, 0)].reshape(-1)
+    if info.init.kind == "constant" or not real.size:
+        real[...] = value
+    elif info.init.kind == "normal":
+        np.multiply(random.normal(seed, info.name, 0, start * width, real.size), value, out=real)
+    else:
+        draws = random.uniform(seed, info.name, 0, start * width, real.size)
+        np.multiply(draws * 2 - 1, value, out=real)
+    return out
