@@ -8,7 +8,7 @@ add_project_arguments(
   language: 'c',
 )
 
-instruction_sets = {'plain': []}
+instruction_sets = {'plain': ['-O1']}  # a last resort, so built quickly
 if host_machine.cpu_family() == 'x86_64'
   avx2 = ['-mavx2', '-mfma']
   avx512 = avx2 + ['-mavx512f', '-mavx512bw', '-mavx512dq', '-mavx512vl']

@@ -12,7 +12,7 @@ enum {
     RIGHT_WORDS = 98304,
     CHUNK_SLICES = 128,
     STACK_SIDE = 1024, // with several chunks, every tile of a block keeps its stack between them
-    THIN_ROWS = 16,
+    THIN_ROWS = LANES == 16 ? 16 : 4,
 };
 
 typedef struct { long leaf, pair, k; int top, started; } Cursor;

@@ -106,6 +106,12 @@ INLINE void read_block(Sink s, Operand x, int along, long line, long k, long ahe
     }
 }
 
+static __attribute__((noinline)) void read_edge(Sink s, Operand x, int along, long line, long k,
+                                                long ahead, Mode mode) {
+    if (along) read_block(s, x, 1, line, k, ahead, mode);
+    else read_block(s, x, 0, line, k, ahead, mode);
+}
+
 // Goes through `x` in about the order that it is stored. Whole blocks get code with no edge tests.
 INLINE void read_blocks(Sink s, Operand x, int along, int half, Mode mode) {
     const long item = half ? 2 : 4, values = (along ? LANES : ACROSS) << paired(mode);
@@ -120,7 +126,7 @@ INLINE void read_blocks(Sink s, Operand x, int along, int half, Mode mode) {
             Operand whole = {at, LANES, values, along ? x.line_step : item, x.k_step, half};
             int inside = edge.width >= LANES && edge.depth == values && x.line_step == whole.line_step;
             if (__builtin_expect(inside, 1)) read_block(s, whole, along, line, k, ahead, mode);
-            else read_block(s, edge, along, line, k, ahead, mode);
+            else read_edge(s, edge, along, line, k, ahead, mode);
         }
 }
 

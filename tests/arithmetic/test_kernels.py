@@ -46,12 +46,14 @@ def test_threads_change_no_bit(name):
 @pytest.mark.parametrize(
     ("m", "n", "leaves", "depths"),
     [
-        (9, 35, 1, [4099]),  # a chain that resumes in later chunks
-        (3, 40, 3, [701, 300]),  # chunks that end inside a leaf
-        (10, 33, 300, [1, 2]),  # more slices than a chunk holds
+        (19, 35, 1, [4099]),  # a chain that resumes in later chunks
+        (3, 40, 3, [701, 300]),  # few rows
+        (18, 33, 300, [1, 2]),  # more slices than a chunk holds
         (1100, 40, 2, [3]),
-        (2, 2100, 3, [700]),  # more columns than keep their stacks
+        (2, 2100, 3, [70]),
         (5, 7, 2, [0]),
+        (17, 35, 3, [701, 300]),  # chunks that end inside a leaf
+        (17, 1030, 3, [684]),  # more columns than keep their stacks
     ],
 )
 def test_products_that_cross_block_limits(m, n, leaves, depths, bf16):

@@ -219,8 +219,8 @@ def cross_entropy_leaves(
 
 @Kernel
 def cross_entropy(losses: Array, factors: Array, stats: Array, weights: Array) -> Call:
-    """losses[R] and factors[L, R], from the stats of every leaf. It is too small to need C."""
-    return partial(oracle.cross_entropy, losses, factors, stats, weights)
+    """losses[R] and factors[L, R], from the stats of every leaf. Only its exp needs C."""
+    return partial(oracle.cross_entropy, losses, factors, stats, weights, activation)
 
 
 @Kernel

@@ -3,7 +3,7 @@
 An array of uint16 is bfloat16: it is widened when read and rounded when written.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -291,11 +291,18 @@ def cross_entropy_leaves(
 
 
 @_quiet
-def cross_entropy(losses: Array, factors: Array, stats: Array, weights: Array) -> None:
+def cross_entropy(
+    losses: Array,
+    factors: Array,
+    stats: Array,
+    weights: Array,
+    activation: Callable[[Array, Array, str], None] = activation,
+) -> None:
     """Each row's weighted loss, and what turns each leaf's exponentials into its gradient."""
-    tops, sums, target = np.moveaxis(stats, -1, 0)
-    top = largest(tops.T)[:, 0]
-    shares = np.where(tops - top < SOFTMAX_FLOOR, 0.0, elementary.exp(tops - top)).astype(F32)
+    tops, sums, target = np.moveaxis(stats, -1, 0).copy()
+    top, shares = tops.max(0), np.empty_like(tops)
+    activation(shares, tops - top, "exp")
+    shares *= tops - top >= SOFTMAX_FLOOR
     total = _tree_sum(sums * shares)
     loss = (top - _tree_sum(target)) + elementary.log(total).astype(F32)
     losses[...] = loss * weights + _ZERO
