@@ -1,5 +1,7 @@
 """Network cuts between hosts whose names resolve to loopback, and that are given no --address."""
 
+import re
+
 import pytest
 
 from samebits.transport.addresses import Address
@@ -41,3 +43,13 @@ def test_the_larger_side_trains_through_a_cut_and_all_do_once_it_heals(run, tmp_
         network.heal()
         run.goes_on(3, after=state.generation)
         run.stop()
+
+
+def test_hosts_that_cant_dial_each_other_name_the_address_and_the_option(run, tmp_path):
+    with Network(tmp_path, 2) as network:
+        hosts = [
+            run.join(1, "--min-hosts=2", prefix=network.inside(host), cluster__timeout=2)
+            for host in range(2)
+        ]
+        advice = r"can't connect to 127\.0\.0\.1:\d+: .* give it an --address"
+        run.wait(lambda: any(re.search(advice, host.output) for host in hosts), "the advice")

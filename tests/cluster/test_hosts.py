@@ -10,11 +10,13 @@ from pathlib import Path
 
 import pytest
 
+import samebits
 from samebits.store import Generation
 from samebits.transport import frames
 from samebits.transport.addresses import Address
 from tests import needs
 from tests.cluster.real import CONFIG, agent_of, reference_digest, session
+from tests.processes import alive, descendants, wait_for
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
@@ -188,3 +190,25 @@ def test_a_script_needs_no_main_guard_whatever_it_has_used(run, tmp_path, librar
     lines = run.adopt([sys.executable, script, CONFIG, run.url]).ends_with(0).splitlines()
     steps = [f"step {step} {reference_digest(step)} True" for step in range(1, 7)]
     assert lines == ["the script runs once", *steps[:3], "3 until", *steps[3:], "6 until"]
+
+
+def test_a_callback_that_raises_ends_the_job_and_leaves_no_process(run):
+    def on_step(record):
+        family.update(descendants(os.getpid()).keys() - before)
+        raise KeyError(record.step)
+
+    before, family = descendants(os.getpid()).keys(), set()
+    with pytest.raises(KeyError, match="1"):
+        samebits.train(CONFIG, run.url, ranks=2, hosts=2, on_step=on_step)
+    assert len(family) >= 6
+    wait_for(lambda: not any(map(alive, family)), "every process to end", 5)
+
+
+def test_a_named_port_is_the_agents_and_the_next_are_its_ranks(run):
+    ip = f"127.77.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"  # so that these ports are free
+    host = run.start("join", "--ranks=2", f"--address={ip}:7000")
+    run.goes_on()
+    assert sorted(listening(session(host.pid))) == [(ip, port) for port in (7000, 7001, 7002)]
+    output = run.start("join", "--ranks=2", f"--address={ip}:7000").ends_with(2)
+    assert f"Can't listen on {ip}:700" in output and "Traceback" not in output
+    run.stop()

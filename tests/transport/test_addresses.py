@@ -62,4 +62,6 @@ def test_a_name_that_resolves_to_loopback_or_elsewhere_is_passed_over(
     monkeypatch.setattr(addresses, "_default_routes", lambda: routes)
     monkeypatch.setattr(addresses, "_is_here", lambda ip: ip != "10.9.9.9")
     assert resolve(None) == Address(expected, 0)
+    if named == ["127.0.1.1"]:
+        assert resolve("its-own-name") == Address(expected, 0)
     assert resolve(":7000") == Address(expected, 7000)

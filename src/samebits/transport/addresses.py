@@ -52,6 +52,8 @@ def resolve(text: str | None) -> Address:
         raise Refused(f"--address {text}: {host!r} is no known address, host name or interface.")
     if ipaddress.ip_address(found[0]).is_unspecified:
         raise Refused(f"--address {text}: other hosts can't dial {host}. Give this host's own.")
+    if ipaddress.ip_address(found[0]).is_loopback and host not in (found[0], "lo", "localhost"):
+        return Address(own_ip(), int(port))  # as in `--address $(hostname)`
     return Address(found[0], int(port))
 
 
@@ -63,7 +65,7 @@ def own_ip() -> str:
     interfaces = _interfaces()
     named = [ip for ip in _look_up(socket.gethostname()) if _is_here(ip)]
     routed = [interfaces[name] for name in _default_routes() if name in interfaces]
-    for ip in [*named, *routed, *interfaces.values()]:
+    for ip in [*named, *routed, *interfaces.values(), *filter(_is_here, _ipv6())]:
         if not (ipaddress.ip_address(ip).is_loopback or ipaddress.ip_address(ip).is_link_local):
             return ip
     return LOOPBACK
@@ -114,6 +116,12 @@ def _interfaces() -> dict[str, str]:
                 ):
                     found[name] = socket.inet_ntoa(fcntl.ioctl(probe, _GET_ADDRESS, request)[20:24])
     return found
+
+
+def _ipv6() -> list[str]:
+    path = Path("/proc/net/if_inet6")
+    lines = path.read_text().splitlines() if path.exists() else []
+    return [str(ipaddress.IPv6Address(int(line.split()[0], 16))) for line in lines]
 
 
 def _default_routes() -> list[str]:
