@@ -12,7 +12,7 @@ code, on files in memory. The network, the clock and the ranks are stand-ins. Ea
 model depends on all blocks of the step before, so any mixed state shows in the next digest. The
 checker keeps its own books from what reaches the disk, and doesn't use the fold.
 
-A schedule takes about 12 ms on a shared machine. One clerk request is atomic here, so races inside
+A schedule takes 12 to 15 ms on a shared machine. One clerk request is atomic here, so races inside
 one, such as between listing and reading the lease, are left to `tests/cluster/test_clerk.py` and to
 the tests with real processes.
 

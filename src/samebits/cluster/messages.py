@@ -13,6 +13,8 @@ from samebits.store import Shard
 from samebits.store.entries import Checkpoint
 from samebits.store.retention import archive_due
 
+_KINDS = (errors.Refused, errors.Damaged, errors.Diverged, errors.NonFinite, errors.Unavailable)
+
 
 class Peer(Struct, frozen=True):
     """A host. `name` is new at every start, and `ports` has one entry for each rank it offers.
@@ -40,7 +42,7 @@ class Failure(Struct, frozen=True):
         return Failure(str(error), error.exit_code)
 
     def error(self) -> errors.SamebitsError:
-        kinds = {kind.exit_code: kind for kind in errors.SamebitsError.__subclasses__()[::-1]}
+        kinds = {kind.exit_code: kind for kind in _KINDS}
         return kinds.get(self.exit_code, errors.SamebitsError)(self.text)
 
 
