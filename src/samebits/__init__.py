@@ -23,7 +23,7 @@ _HOMES = {
     "data.prepare": ["prepare"],
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
     "exporting": ["export"],
-    "inference": ["evaluate", "generate"],
+    "inference": ["evaluate", "generate", "predict"],
     "job": ["Job"],
     "models": ["pretrained"],
     "planning": ["plan"],

@@ -151,7 +151,7 @@ def load(path: str | PathLike[str], overrides: config.Overrides = ()) -> tuple[J
 def resolve(
     job: Job | str | PathLike[str], overrides: config.Overrides = ()
 ) -> tuple[Job, Settings]:
-    """Like `load`, but it takes a Job too. Its spec is fixed, so only settings can be overridden."""
+    """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
     if not isinstance(job, Job):
         return load(job, overrides)
     return job, config.convert(config.override({}, overrides), Settings)

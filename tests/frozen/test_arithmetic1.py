@@ -59,7 +59,19 @@ def test_the_stored_specs_cover_every_operation_and_rule():
     nodes = [node for spec in specs for node in spec.graph.nodes]
     assert {node.op for node in nodes} >= set(OPS)
     named = {node.name for node in nodes if node.op in ("activation", "function")}
-    assert named == {*["relu", "silu", "gelu", "gelu_tanh", "sigmoid", "tanh", "exp", "sqrt", "log", "sin", "cos"]}
+    assert named == {
+        "relu",
+        "silu",
+        "gelu",
+        "gelu_tanh",
+        "sigmoid",
+        "tanh",
+        "exp",
+        "sqrt",
+        "log",
+        "sin",
+        "cos",
+    }
     assert {spec.optimizer.kind for spec in specs} == {"adamw", "sgd"}
     assert {spec.schedule.kind for spec in specs} == {"constant", "linear", "cosine"}
 

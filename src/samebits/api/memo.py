@@ -1,4 +1,4 @@
-"""Keeps the chunk hashes of large input files in the run's store, so that no restart rereads them."""
+"""Keeps the chunk hashes of large files in the run's store, so that no restart rereads them."""
 
 from os import PathLike
 
