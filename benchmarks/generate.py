@@ -47,7 +47,7 @@ def ours(order: dict) -> tuple[list[float], list[list[int]]]:
 
 def peer(order: dict) -> tuple[list[float], list[list[int]]]:
     import torch
-    from transformers import AutoModelForCausalLM
+    from transformers import AutoModelForCausalLM, CompileConfig
 
     class Clock(list):
         def put(self, tokens: object) -> None:
@@ -64,7 +64,9 @@ def peer(order: dict) -> tuple[list[float], list[list[int]]]:
     with torch.inference_mode():
         if order["compile"]:
             options["cache_implementation"] = "static"
-            model.forward = torch.compile(model.forward, dynamic=False)
+            config = CompileConfig(mode="default", dynamic=False)
+            config._compile_all_devices = True  # otherwise it compiles only for accelerators
+            options["compile_config"] = config
             model.generate(inputs, **options)
         tokens = model.generate(inputs, streamer=(clock := Clock()), **options)
     return clock[1:], tokens[:, inputs.shape[1] :].tolist()  # the streamer gets the prompt first
