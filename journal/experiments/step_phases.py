@@ -2,8 +2,9 @@
 
     python journal/experiments/step_phases.py benchmarks/small.toml bf16 tp=1,micro_batch=2 tp=4
 
-Each case is words joined by commas: the keys of [layout], `ranks` (16), `hosts` (1), `steps` (5),
-and `ring=0` for the design that lost, in which every replica keeps a whole gradient.
+One override such as train.batch=32 may come first. Each case is words joined by commas: the keys of
+[layout], `ranks` (16), `hosts` (1), `steps` (5), and `ring=0` for the design that lost, in which
+every replica keeps a whole gradient.
 """
 
 import os
@@ -85,7 +86,8 @@ def measure(job, ranks=16, hosts=1, steps=5, ring=1, threads=1, **wishes):
 
 if __name__ == "__main__":
     config, precision, *cases = sys.argv[1:]
-    job, _ = jobs.load(config, [f"train.precision={precision}"])
+    overrides = [cases.pop(0)] if "." in cases[0] else []
+    job, _ = jobs.load(config, [f"train.precision={precision}", *overrides])
     for case in cases:
         words = {key: int(value) for key, value in re.findall(r"(\w+)=(\d+)", case)}
         print(measure(job, **words), "" if words.get("ring", 1) else "no ring", flush=True)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -9,22 +10,25 @@ from samebits import nn
 from samebits.arithmetic import tree
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
-from samebits.parallel.estimates import Estimates
+from samebits.parallel.estimates import Estimates, least_traffic
 from samebits.parallel.layout import HostShape, Layout
 from samebits.parallel.shares import Shares
 from samebits.spec import Spec
 
 # A rough model of a step. It only ranks layouts, so ratios matter and absolute values don't.
 CORE_FLOPS = 1e11
-PASS_SECONDS_AN_ELEMENT = 4e-9  # reading and packing a weight twice, and adding its gradient
+LINK_BYTES = 3e9  # on the fast side: a slow link is a guess, and what it would buy is a sure cost
+PASS_SECONDS_AN_ELEMENT = 1.2e-9  # reading and packing a weight twice, and adding its gradient
 PASS_SECONDS_A_USE = 40e-6  # calls and waits around one layer
-COST_OF_A_TP_RANK = 0.03
+# Each further rank of a TP group costs as much as this many more columns in every matrix.
+COLUMNS_A_TP_RANK = 16
+COST_OF_LOCKSTEP = 1.06  # a group waits for its slowest member in every layer
 COST_OF_SPANNING_HOSTS = 3.0
 COST_OF_RECOMPUTING = 4 / 3
 # Less work than this for each weight of a pass, and waking a thread costs more than it gains.
 FLOPS_A_THREAD = 2e7
-# A micro-batch grows until the fixed cost of a pass is this small a part of it.
-PASS_OVERHEAD = 0.04
+# Layouts this close in speed are a tie, which the one that takes less memory wins.
+TIE = 1.03
 SPARE_LEVELS = 3
 
 
@@ -45,44 +49,70 @@ def choose_layout(
                 f"{total} ranks can't form groups of {wishes.tp} for tensor parallelism. "
                 f"Use a multiple of {wishes.tp} ranks, or a degree that works here: {works}."
             )
-    attempts = [wishes, LayoutWishes(threads=wishes.threads, isa=wishes.isa)][: 1 + resizing]
-    smallest: tuple[int, int, int, Layout] | None = None
-    for attempt in attempts:
-        for layout in _candidates(spec, hosts, attempt, resizing):
-            estimates = Estimates(spec, layout)
-            used = [host for host, ranks in enumerate(layout.ranks) if ranks]
-            room = {host: hosts[host].memory - estimates.memory(host).total for host in used}
-            tightest = min(room, key=room.__getitem__)
-            if room[tightest] >= 0:
-                spare = min(room[host] // max(1, estimates.level_bytes(host)) for host in used)
-                return replace(layout, spare_levels=min(spare, SPARE_LEVELS) * (len(used) > 1))
-            if smallest is None or -room[tightest] < smallest[0]:
-                smallest = -room[tightest], hosts[tightest].memory, tightest, layout
-    if smallest is None:
+    if not total:
         raise Refused("A job needs at least one rank.")
-    short, memory, host, layout = smallest
+    attempts = [wishes, LayoutWishes(threads=wishes.threads, isa=wishes.isa)][: 1 + resizing]
+    tried: list[_Fit] = []
+    for attempt in attempts:
+        for ties in _ranked(spec, hosts, attempt, resizing):
+            tried += [_fit(spec, layout, hosts) for layout in ties]
+            best = max(tried, key=lambda fit: fit.room)
+            if best.room >= 0:
+                return best.layout
+    has = hosts[best.host].memory
     raise Refused(
-        f"The job doesn't fit in memory. Even as {layout.describe()}, host {host} needs "
-        f"{(memory + short) / 2**30:.2f} GiB and has {memory / 2**30:.2f} GiB. Add hosts or "
+        f"The job doesn't fit in memory. Even as {best.layout.describe()}, host {best.host} needs "
+        f"{(has - best.room) / 2**30:.2f} GiB and has {has / 2**30:.2f} GiB. Add hosts or "
         "memory, use shorter sequences or a smaller model, or leave [layout] to samebits."
     )
 
 
-def _candidates(
+class _Fit(NamedTuple):
+    layout: Layout
+    host: int  # the one with least room
+    room: int  # the bytes that it has left, negative if the layout doesn't fit
+
+
+def _fit(spec: Spec, layout: Layout, hosts: Sequence[HostShape]) -> _Fit:
+    """Memory that is left over becomes spare levels, for taking over a slow host's leaves."""
+    estimates = Estimates(spec, layout)
+    used = [host for host, ranks in enumerate(layout.ranks) if ranks]
+    room = {host: hosts[host].memory - estimates.memory(host).total for host in used}
+    spare = min(room[host] // max(1, estimates.level_bytes(host)) for host in used)
+    spare = max(0, min(spare, SPARE_LEVELS)) if len(used) > 1 else 0
+    tightest = min(room, key=room.__getitem__)
+    return _Fit(replace(layout, spare_levels=spare), tightest, room[tightest])
+
+
+def _ranked(
     spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizing: bool
-) -> Iterator[Layout]:
-    """Layouts that grant the wishes, fastest first.
+) -> Iterator[list[Layout]]:
+    """Layouts that grant the wishes, in groups that tie for speed, fastest first.
 
     Those that leave out a host come last, and so at the start do those that leave out any rank.
     """
+    total = sum(host.ranks for host in hosts)
+    ranked = [
+        (0 in layout.ranks if resizing else layout.size < total, seconds, layout)
+        for layout, seconds in _candidates(spec, hosts, wishes)
+    ]
+    ranked.sort(key=lambda each: each[:2])
+    while ranked:
+        leaves_out, fastest, _ = ranked[0]
+        ties = [each[2] for each in ranked if each[:2] <= (leaves_out, fastest * TIE)]
+        del ranked[: len(ties)]
+        yield ties
+
+
+def _candidates(
+    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes
+) -> Iterator[tuple[Layout, float]]:
     graph = spec.graph
-    ranked = []
     for tp in graph.degrees if wishes.tp is None else (wishes.tp,):
         for ranks in _placements(hosts, tp, wished=wishes.tp is not None):
             shape = Layout(ranks, tp, (1,) * len(hosts), 1, isa=wishes.isa)
-            leaves_out = 0 in ranks if resizing else sum(ranks) < sum(host.ranks for host in hosts)
             busiest = max(Shares(shape, graph.leaves).subtrees, key=_leaves)
-            for micro_batch in _micro_batches(graph, tp, busiest, wishes):
+            for micro_batch in _micro_batches(graph, busiest, wishes):
                 threads = tuple(
                     wishes.threads or _threads(graph, tp, micro_batch, host.cores // max(1, used))
                     for host, used in zip(hosts, ranks, strict=True)
@@ -91,9 +121,7 @@ def _candidates(
                     layout = replace(
                         shape, threads=threads, micro_batch=micro_batch, recompute=recompute
                     )
-                    ranked.append(((leaves_out, _seconds(graph, layout, hosts, busiest)), layout))
-    ranked.sort(key=lambda each: each[0])
-    return (layout for _, layout in ranked)
+                    yield layout, _seconds(spec, layout, hosts, busiest)
 
 
 def _placements(hosts: Sequence[HostShape], tp: int, wished: bool) -> list[tuple[int, ...]]:
@@ -110,18 +138,13 @@ def _placements(hosts: Sequence[HostShape], tp: int, wished: bool) -> list[tuple
     return [ranks for ranks in dict.fromkeys((inside, tuple(spanning))) if sum(ranks)]
 
 
-def _micro_batches(
-    graph: nn.Graph, tp: int, busiest: list[tree.Span], wishes: LayoutWishes
-) -> list[int]:
-    """Sizes to try: the first that makes a pass efficient, and those below it that save memory."""
+def _micro_batches(graph: nn.Graph, busiest: list[tree.Span], wishes: LayoutWishes) -> list[int]:
+    """The sizes of the subtrees on the way down from the largest that a replica has."""
     sizes = [max(node.size for node in busiest)]
     if wishes.micro_batch is not None:
         return [min(sizes[0], max(1, wishes.micro_batch // graph.leaf_rows))]
     while sizes[-1] > 1:
         sizes.append(-(-sizes[-1] // 2))
-    enough = _pass_seconds(graph, tp) / PASS_OVERHEAD / _leaf_seconds(graph, tp)
-    while len(sizes) > 1 and sizes[1] >= enough:
-        del sizes[0]
     return sizes
 
 
@@ -131,26 +154,34 @@ def _threads(graph: nn.Graph, tp: int, micro_batch: int, cores: int) -> int:
 
 
 def _seconds(
-    graph: nn.Graph, layout: Layout, hosts: Sequence[HostShape], busiest: list[tree.Span]
+    spec: Spec, layout: Layout, hosts: Sequence[HostShape], busiest: list[tree.Span]
 ) -> float:
-    tp = layout.tp
+    """The modelled time of a step, which is its `busiest` replica's."""
+    graph, tp = spec.graph, layout.tp
     passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
-    seconds = _leaves(busiest) * _leaf_seconds(graph, tp) + passes * _pass_seconds(graph, tp)
-    seconds *= 1 + COST_OF_A_TP_RANK * (tp - 1)
+    seconds = _leaves(busiest) * max(1, graph.flops) * graph.leaf_rows / tp / CORE_FLOPS
+    width = max(math.prod(info.shape[1:]) for info in graph.parameters)
+    # Members that share out the leaves between split layers repeat less of each other's work.
+    columns = COLUMNS_A_TP_RANK * (tp - 1) / (2 if nn.divides(tp, layout.micro_batch) else 1)
+    seconds *= 1 + columns / width
+    seconds += passes * _pass_seconds(graph, tp)
+    seconds *= COST_OF_LOCKSTEP if tp > 1 else 1
     seconds *= COST_OF_RECOMPUTING if layout.recompute else 1
     seconds *= COST_OF_SPANNING_HOSTS if any(ranks % tp for ranks in layout.ranks) else 1
-    return seconds / min(
-        min(threads, max(1, host.cores // host.ranks))
+    cores = [
+        min(threads, max(1, host.cores // used))
         for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)
         if used
-    )
-
-
-def _leaf_seconds(graph: nn.Graph, tp: int) -> float:
-    return max(1, graph.flops) * graph.leaf_rows / tp / CORE_FLOPS
+    ]
+    seconds /= min(cores)
+    # Transfers hide behind one pass only: the last backward, and the next step's first forward.
+    # They are capped, or on a link that is the limit every layout would tie.
+    transfer = least_traffic(spec, len(cores)) / LINK_BYTES
+    return seconds + max(0, min(transfer, seconds) - seconds / passes)
 
 
 def _pass_seconds(graph: nn.Graph, tp: int) -> float:
+    """What a pass costs however few leaves it has."""
     dense = {use.parameter for use in graph.uses if not use.sparse}
     elements = sum(
         math.prod(info.shape) / (tp if info.split else 1)

@@ -55,7 +55,9 @@ class Shares:
         for ranks, subtrees in zip(homes, _deal([self.root], self._quotas()), strict=True):
             most = -(-sum(node.size for node in subtrees) // len(ranks))
             for rank, nodes in zip(ranks, _deal(subtrees, [most] * len(ranks)), strict=True):
-                self.subtrees[rank // layout.tp] = tree.join(self.root, nodes)
+                # The largest goes last, since transfers overlap only the last backward pass.
+                joined = tree.join(self.root, nodes)
+                self.subtrees[rank // layout.tp] = sorted(joined, key=lambda node: node.size)
 
     def _last_host(self, first_ranks: range) -> int:
         return self.layout.host_of(first_ranks[-1] + self.layout.tp - 1)
