@@ -36,14 +36,14 @@ python.extension_module(
 )
 
 # A checkout that has been run in holds caches, and perhaps a module built in place.
+caches = run_command(
+  python, '-c', 'import glob; print(*glob.glob("**/__pycache__", root_dir="src/samebits", recursive=True))',
+  check: true,
+).stdout().split()
+
 install_subdir(
   'src/samebits',
   install_dir: python.get_install_dir(),
   exclude_files: ['arithmetic/_native.abi3.so'],
-  exclude_directories: [
-    '__pycache__', 'arithmetic/__pycache__', 'audit/__pycache__', 'cli/__pycache__',
-    'cluster/__pycache__', 'data/__pycache__', 'inference/__pycache__', 'models/__pycache__',
-    'nn/__pycache__', 'parallel/__pycache__', 'plan/__pycache__', 'state/__pycache__',
-    'store/__pycache__', 'transport/__pycache__',
-  ],
+  exclude_directories: caches,
 )

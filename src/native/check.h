@@ -12,7 +12,7 @@ static const char *fit_axes(Array *x, const Py_buffer *view, int rank) {
         long size = view->shape[from], step = view->strides[from];
         if (size > 1 && step % view->itemsize) return "is not aligned";
         if (x->size[to] == -1 || x->size[to] == 1) x->size[to] = size, x->step[to] = step;
-        else if (size < 2 || view->len == 0 || step == x->size[to] * x->step[to]) x->size[to] *= size;
+        else if (size < 2 || !view->len || step == x->size[to] * x->step[to]) x->size[to] *= size;
         else return "has leading axes that can't be merged without a copy";
     }
     return view->len && (uintptr_t)view->buf % view->itemsize ? "is not aligned" : NULL;
@@ -23,10 +23,10 @@ static const char *fit_axes(Array *x, const Py_buffer *view, int rank) {
 static const char *fit(Array *x, const Py_buffer *view, const char *rule, long *sizes) {
     const char *axes = strchr(rule, ':') + 1, *format = view->format + strspn(view->format, "@=<");
     int rank = strcspn(axes, " "), flags = axes - rule, written = memchr(rule, '!', flags) != NULL;
-    char type = axes[-2];
-    if (type == 'i' && strcmp(format, "i") && strcmp(format, "I")) return "must be of 32-bit integers";
-    if (type == 'f' && strcmp(format, "f")) return "must be float32";
-    if (type == 'x' && strcmp(format, "f") && strcmp(format, "H")) return "must be float32 or uint16";
+    char type = axes[-2], code = strlen(format) == 1 ? *format : 0;
+    if (type == 'i' && code != 'i' && code != 'I') return "must be of 32-bit integers";
+    if (type == 'f' && code != 'f') return "must be float32";
+    if (type == 'x' && code != 'f' && code != 'H') return "must be float32 or uint16";
     if (written && view->readonly) return "is read-only";
     const char *problem = fit_axes(x, view, rank);
     if (problem) return problem;
@@ -57,32 +57,26 @@ static int all_within(const Array *indices, long largest) {
 
 // What is wrong with a job's numbers and indices, or NULL. Indices can change between calls.
 static const char *check_values(int kernel, const Job *job) {
-    const long *n = job->integer;
-    switch (kernel) {
-    case KERNEL_matmul:
-        if (!is_schedule(n + 1, job->ints - 1)) return "the merges are not a schedule";
+#define NEED(condition, problem) if (!(condition)) return problem
+    const long *n = job->integer, spare_keys = SIZE('S') - SIZE('T');
+    if (kernel == KERNEL_matmul) {
+        NEED(is_schedule(n + 1, job->ints - 1), "the merges are not a schedule");
         for (int i = 1; i < job->arrays; i += 3)
-            if (job->array[i].size[1] % (job->ints - 1)) return "the leaves don't divide the summed axis";
-        return NULL;
-    case KERNEL_add:
-        return job->ints == job->arrays - 1 && is_schedule(n, job->ints) ? NULL : "the merges are not a schedule";
-    case KERNEL_rotary:
-        if (SIZE('D') != 2 * SIZE('E')) return "the tables must be half as wide as a head";
-        return all_within(&job->array[4], SIZE('P') - 1) ? NULL : "a position is outside the tables";
-    case KERNEL_attention:
-        if (n[CAUSAL] && (SIZE('T') > SIZE('S') || !all_within(&job->array[5], SIZE('S') - SIZE('T'))))
-            return "a query is past the last key";
-        // fall through
-    case KERNEL_attention_backward:
-        if (!(job->real[0] > 0)) return "the scale must be positive";
-        if (n[GROUP] < 1 || n[FIRST_HEAD] < 0 || n[FIRST_HEAD] + SIZE('H') > n[GROUP] * SIZE('G'))
-            return "a query head has no key head";
-        return NULL;
-    case KERNEL_cross_entropy_leaves:
-        if (SIZE('E') != 3) return "the statistics must have 3 columns";
-        // fall through
-    case KERNEL_cross_entropy_backward:
-        return SIZE('L') && SIZE('C') % SIZE('L') == 0 ? NULL : "the leaves don't divide the logits";
+            NEED(job->array[i].size[1] % (job->ints - 1) == 0, "the leaves don't divide K");
+    } else if (kernel == KERNEL_add) {
+        NEED(job->ints == job->arrays - 1 && is_schedule(n, job->ints), "that is not a schedule");
+    } else if (kernel == KERNEL_rotary) {
+        NEED(SIZE('D') == 2 * SIZE('E'), "the tables must be half as wide as a head");
+        NEED(all_within(&job->array[4], SIZE('P') - 1), "a position is outside the tables");
+    } else if (kernel == KERNEL_attention || kernel == KERNEL_attention_backward) {
+        NEED(job->real[0] > 0, "the scale must be positive");
+        NEED(n[GROUP] > 0 && n[FIRST_HEAD] >= 0, "the group or the first head is out of range");
+        NEED(n[FIRST_HEAD] + SIZE('H') <= n[GROUP] * SIZE('G'), "a query head has no key head");
+        if (kernel == KERNEL_attention && n[CAUSAL])
+            NEED(spare_keys >= 0 && all_within(&job->array[5], spare_keys), "past the last key");
+    } else if (kernel == KERNEL_cross_entropy_leaves || kernel == KERNEL_cross_entropy_backward) {
+        NEED(kernel != KERNEL_cross_entropy_leaves || SIZE('E') == 3, "stats must have 3 columns");
+        NEED(SIZE('L') && SIZE('C') % SIZE('L') == 0, "the leaves don't divide the logits");
     }
     return NULL;
 }

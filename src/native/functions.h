@@ -27,7 +27,8 @@ INLINE void exp_together(Floats *x, int count, float floor) {
     UNROLLED(i, count) r[i] = fused(shifted[i] - 12583039.0f, all(2.1219444e-4f), r[i]);
     UNROLLED(i, count) p[i] = all(series[0]);
     UNROLLED(k, 6) UNROLLED(i, count) p[i] = fused(p[i], r[i], all(series[k + 1]));
-    UNROLLED(i, count) x[i] = if_less(x[i], all(floor), all(0), p[i] * (Floats)((Words)shifted[i] << 23));
+    UNROLLED(i, count) p[i] *= (Floats)((Words)shifted[i] << 23);
+    UNROLLED(i, count) x[i] = if_less(x[i], all(floor), all(0), p[i]);
 }
 
 INLINE Floats bounded_exp(Floats x, float floor) {
@@ -45,7 +46,8 @@ INLINE Floats sigmoid(Floats x) {
 typedef struct { Floats value, slope; } Activated;
 
 INLINE Activated activate(Floats x, long kind) {
-    static const float odd[] = {-0.005717045f, 0.020650588f, -0.053743497f, 0.13331491f, -0.33333284f};
+    static const float odd[] = {-0.005717045f, 0.020650588f, -0.053743497f,
+                                0.13331491f,   -0.33333284f};
     static const float tail[] = {-0.09107411f, 0.34036836f, -0.26678306f, 0.28294307f,
                                  0.022833185f, 0.11301433f, 0.09869829f};
     Floats z = x * x, a = magnitude(x), s, y;
@@ -67,7 +69,8 @@ INLINE Activated activate(Floats x, long kind) {
         s = sigmoid(x);
         return (Activated){s, s * (1 - s)};
     case TANH:
-        y = if_less(a, all(0.625f), fused(horner(odd, 5, z) * z, a, a), 1 - 2 / (any_exp(a + a) + 1));
+        s = fused(horner(odd, 5, z) * z, a, a);
+        y = if_less(a, all(0.625f), s, 1 - 2 / (any_exp(a + a) + 1));
         y = (Floats)((Words)y | ((Words)x & 0x80000000));
         return (Activated){y, fused(-y, y, all(1))};
     default:

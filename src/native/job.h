@@ -67,4 +67,4 @@ static inline long most(long a, long b) { return a > b ? a : b; }
 static inline long pieces(long n, long size) { return (n + size - 1) / size; }
 static inline long round_up(long n, long size) { return pieces(n, size) * size; }
 
-static inline int32_t index_at(const Array *x, long i) { return *(int32_t *)(x->at + i * x->step[0]); }
+static inline int index_at(const Array *x, long i) { return *(int32_t *)(x->at + i * x->step[0]); }

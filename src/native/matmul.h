@@ -77,10 +77,6 @@ static __attribute__((noinline)) void run_chunk(Tile *stack, const Chunk *chunk,
     }
 }
 
-INLINE Row row_of(const Array *x, long row, long column, long count) {
-    return columns((Row){x->at + row * x->step[0], 0, x->half}, column, count);
-}
-
 // Asks for a tile's output and addends, which arrive while its chains run.
 INLINE void prefetch_tile(const Job *job, long row, long column) {
     for (const Array *x = job->array; x < job->array + job->arrays; x += 3)
@@ -101,6 +97,13 @@ INLINE void finish(const Job *job, float *sums, long width, long row, long rows,
         store(row_of(&out, row + i, column, count), j, *(Floats *)(sums + i * width + j) + 0.0f);
 }
 
+// The same for a tile. A whole one gets code with constant sizes.
+INLINE void finish_tile(const Job *job, float *sums, long row, long rows, long column, long count) {
+    rows = least(rows, TILE_ROWS), count = least(count, TILE_COLUMNS);
+    if (rows * count == TILE) finish(job, sums, TILE_COLUMNS, row, TILE_ROWS, column, TILE_COLUMNS);
+    else finish(job, sums, TILE_COLUMNS, row, rows, column, count);
+}
+
 // The size of the fewest equal blocks, each a multiple of `unit` and about `limit` at most.
 INLINE long block_size(long n, long limit, long unit) {
     return round_up(pieces(n, pieces(n, most(limit, unit))), unit);
@@ -108,27 +111,28 @@ INLINE long block_size(long n, long limit, long unit) {
 
 // With few rows, as in decoding, the time goes into reading B. So B is used as it is read.
 static int thin_product(const Job *job, long words, long depth, Mode mode) {
-    const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1, rows = m > 1 ? round_up(m, 4) : 1;
-    const long wide = block_size(n, 2 * STACK_SIDE, 32) + 16, level = rows * wide;
-    const long a_stride = round_up(words / leaves, 32) + 16;
+    const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1;
+    const long rows = m > 1 ? round_up(m, 4) : 1, wide = block_size(n, 2 * STACK_SIDE, 32) + 16;
+    const long level = rows * wide, a_stride = round_up(words / leaves, 32) + 16;
     float *a = scratch(4 * (rows * a_stride + depth * level));
     if (!a) return -1;
     for (long left = 0; left < n; left += wide - 16) {
-        const long count = least(wide - 16, n - left);
+        const long size = least(wide - 16, n - left);
         float *top = a + rows * a_stride;
         for (long leaf = 0; leaf < leaves; leaf++, top += level) {
             memset(top, 0, 4 * level);
             for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3) {
                 Slice s = {x, x->size[1] / leaves * leaf, x->size[1] / leaves};
-                for (long i = 0; i < rows; i++) VECTORS(k, words_for(s.depth, mode))
-                    *(Floats *)(a + i * a_stride + k) =
-                        words_along(row_of(x, least(i, m - 1), s.k, s.depth), k << paired(mode), mode);
-                read_operand((Sink){top, wide, 0, a, m, a_stride}, operand(s, 1, left, count), mode);
+                for (long i = 0; i < rows; i++) VECTORS(k, words_for(s.depth, mode)) {
+                    Row row = row_of(x, least(i, m - 1), s.k, s.depth);
+                    *(Floats *)(a + i * a_stride + k) = words_along(row, k << paired(mode), mode);
+                }
+                read_operand((Sink){top, wide, 0, a, m, a_stride}, operand(s, 1, left, size), mode);
             }
             for (long merges = job->integer[1 + leaf]; merges > 0; merges--, top -= level)
                 VECTORS(i, level) *(Floats *)(top - level + i) += *(Floats *)(top + i);
         }
-        finish(job, top - level, wide, 0, m, left, count);
+        finish(job, top - level, wide, 0, m, left, size);
     }
     return 0;
 }
@@ -150,7 +154,8 @@ static int matmul(const Job *job) {
     const long wide = whole ? n : block_size(n, STACK_SIDE, TILE_COLUMNS);
     const long narrow = block_size(wide, RIGHT_WORDS / room, TILE_COLUMNS);
     const int one_right = whole && narrow >= n; // then B is packed once, and A a little at a time
-    const long tall = block_size(m, one_right ? 96 : least(LEFT_WORDS / room, STACK_SIDE), 2 * TILE_ROWS);
+    const long tallest = one_right ? 96 : least(LEFT_WORDS / room, STACK_SIDE);
+    const long tall = block_size(m, tallest, 2 * TILE_ROWS);
 
     const long a_stride = stride_for(room, TILE_ROWS), b_stride = stride_for(room, TILE_COLUMNS);
     const long a_room = left_room(tall, a_stride), b_room = narrow / TILE_COLUMNS * b_stride;
@@ -165,18 +170,14 @@ static int matmul(const Job *job) {
             next_chunk(job, &at, &chunk, room, mode);
             pack(a, a_stride, &chunk, 0, row, rows, mode);
             for (long column = left; column < right; column += narrow) {
-                const long count = least(narrow, right - column);
+                const long count = least(narrow, right - column), last = at.leaf == leaves;
                 if (!one_right || row == 0) pack(b, b_stride, &chunk, 1, column, count, mode);
                 for (long i = 0; i < rows; i += TILE_ROWS)
                     for (long j = 0; j < count; j += TILE_COLUMNS, stack += !whole * depth * TILE) {
-                        if (at.leaf == leaves) prefetch_tile(job, row + i, column + j);
+                        if (last) prefetch_tile(job, row + i, column + j);
                         run_chunk((Tile *)stack, &chunk, a + i / TILE_ROWS * a_stride,
                                   b + j / TILE_COLUMNS * b_stride, mode);
-                        if (at.leaf < leaves) continue;
-                        long height = least(TILE_ROWS, rows - i), width = least(TILE_COLUMNS, count - j);
-                        if (height * width < TILE)
-                            finish(job, stack, TILE_COLUMNS, row + i, height, column + j, width);
-                        else finish(job, stack, TILE_COLUMNS, row + i, TILE_ROWS, column + j, TILE_COLUMNS);
+                        if (last) finish_tile(job, stack, row + i, rows - i, column + j, count - j);
                     }
             }
         }

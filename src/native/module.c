@@ -5,7 +5,10 @@
 enum { MAX_ARRAYS = 4100 }; // a thread copies their descriptions to its stack
 
 #define X(name, arrays, ints, reals, split) {#name, arrays, split, ints, reals},
-static const struct { const char *name, *arrays, *split; int ints, reals; } kernels[] = {KERNELS(X)};
+typedef struct { const char *name, *arrays, *split; int ints, reals; } Kernel;
+static const Kernel kernels[] = {KERNELS(X)};
+
+#define REFUSE(...) PyErr_Format(PyExc_ValueError, __VA_ARGS__)
 
 static struct { const char *name; const Loop *loops; } usable[4];
 static _Atomic int chosen;
@@ -37,7 +40,7 @@ static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
 static PyObject *configure(PyObject *module, PyObject *args) {
     int isa, threads;
     if (!PyArg_ParseTuple(args, "ii", &isa, &threads)) return NULL;
-    if (isa < 0 || isa >= usable_count || threads < 1) return PyErr_Format(PyExc_ValueError, "out of range");
+    if (isa < 0 || isa >= usable_count || threads < 1) return REFUSE("out of range");
     chosen = isa;
     team.threads = threads;
     wake_all(&team.threads);
@@ -69,19 +72,19 @@ static void release(PyObject *capsule) {
 static PyObject *call(PyObject *capsule, PyObject *unused) {
     Bound *bound = PyCapsule_GetPointer(capsule, NULL);
     const char *problem = check_values(bound->kernel, &bound->job);
-    if (problem) return PyErr_Format(PyExc_ValueError, "%s: %s", kernels[bound->kernel].name, problem);
-    int failed = 0;
-    Py_BEGIN_ALLOW_THREADS
-    if (bound->views[0].len)
-        failed = run(usable[chosen].loops[bound->kernel], &bound->job, kernels[bound->kernel].split, bound->elements);
-    Py_END_ALLOW_THREADS
+    if (problem) return REFUSE("%s: %s", kernels[bound->kernel].name, problem);
+    if (bound->views[0].len == 0) Py_RETURN_NONE;
+    Loop loop = usable[chosen].loops[bound->kernel];
+    PyThreadState *state = PyEval_SaveThread();
+    int failed = run(loop, &bound->job, kernels[bound->kernel].split, bound->elements);
+    PyEval_RestoreThread(state);
     return failed ? PyErr_NoMemory() : Py_NewRef(Py_None);
 }
 
 // Walks the kernel's signature beside the arrays. Returns 0, or -1 with an exception set.
 static int bind_arrays(Bound *bound, PyObject *arrays) {
     Job *job = &bound->job;
-    const char *name = kernels[bound->kernel].name, *rule = kernels[bound->kernel].arrays, *repeat = NULL;
+    const char *rule = kernels[bound->kernel].arrays, *repeat = NULL;
     long sizes[128];
     memset(sizes, -1, sizeof sizes);
     int i = 0;
@@ -93,30 +96,32 @@ static int bind_arrays(Bound *bound, PyObject *arrays) {
             Py_buffer *view = &bound->views[i];
             if (PyObject_GetBuffer(array, view, PyBUF_RECORDS_RO)) return -1;
             const char *problem = fit(&job->array[i], view, rule, sizes);
-            if (problem) return PyErr_Format(PyExc_ValueError, "%s: array %d %s", name, i, problem), -1;
+            if (problem) return REFUSE("array %d %s", i, problem), -1;
             bound->elements += view->len / view->itemsize;
         }
         rule += strcspn(rule, " "), rule += *rule == ' ';
     }
-    if (*rule || i < job->arrays) return PyErr_Format(PyExc_ValueError, "%s: wrong number of arrays", name), -1;
+    if (*rule || i < job->arrays) return REFUSE("wrong number of arrays"), -1;
     memcpy(job->size, sizes + 'A', sizeof job->size);
     return 0;
 }
 
 static PyObject *bind_kernel(PyObject *module, PyObject *args) {
-    static PyMethodDef definition = {"call", call, METH_NOARGS, "Runs the bound kernel."};
+    static PyMethodDef runs = {"call", call, METH_NOARGS, "Runs the bound kernel."};
     const char *name;
     PyObject *arrays, *ints, *reals, *result = NULL;
-    if (!PyArg_ParseTuple(args, "sO!O!O!", &name, &PyTuple_Type, &arrays, &PyTuple_Type, &ints, &PyTuple_Type, &reals))
+    PyTypeObject *tuple = &PyTuple_Type;
+    if (!PyArg_ParseTuple(args, "sO!O!O!", &name, tuple, &arrays, tuple, &ints, tuple, &reals))
         return NULL;
     int kernel = 0;
     while (kernel < KERNEL_COUNT && strcmp(kernels[kernel].name, name)) kernel++;
     long count = PyTuple_Size(arrays), int_count = PyTuple_Size(ints);
-    if (kernel == KERNEL_COUNT || int_count < kernels[kernel].ints || PyTuple_Size(reals) != kernels[kernel].reals)
-        return PyErr_Format(PyExc_ValueError, "%s: no kernel takes these arguments", name);
-    if (count > MAX_ARRAYS) return PyErr_Format(PyExc_ValueError, "%s: over %d arrays", name, MAX_ARRAYS);
+    if (kernel == KERNEL_COUNT || int_count < kernels[kernel].ints) return REFUSE("no such kernel");
+    if (PyTuple_Size(reals) != kernels[kernel].reals) return REFUSE("wrong number of reals");
+    if (count > MAX_ARRAYS) return REFUSE("over %d arrays", MAX_ARRAYS);
 
-    Bound *bound = calloc(1, sizeof(Bound) + count * (sizeof(Py_buffer) + sizeof(Array)) + int_count * sizeof(long));
+    size_t bytes = count * (sizeof(Py_buffer) + sizeof(Array)) + int_count * sizeof(long);
+    Bound *bound = calloc(1, sizeof(Bound) + bytes);
     PyObject *capsule = bound ? PyCapsule_New(bound, NULL, release) : PyErr_NoMemory();
     if (!capsule) return free(bound), NULL;
     Job *job = &bound->job;
@@ -124,11 +129,11 @@ static PyObject *bind_kernel(PyObject *module, PyObject *args) {
     job->array = (Array *)(bound->views + count), job->integer = (long *)(job->array + count);
     for (long i = 0; i < int_count && !PyErr_Occurred(); i++) {
         job->integer[i] = PyLong_AsLong(PyTuple_GetItem(ints, i));
-        if (job->integer[i] != (int32_t)job->integer[i]) PyErr_Format(PyExc_ValueError, "%s: an integer is over 32 bits", name);
+        if (job->integer[i] != (int32_t)job->integer[i]) REFUSE("an integer is over 32 bits");
     }
     for (int i = 0; i < kernels[kernel].reals && !PyErr_Occurred(); i++)
         job->real[i] = PyFloat_AsDouble(PyTuple_GetItem(reals, i));
-    if (!PyErr_Occurred() && !bind_arrays(bound, arrays)) result = PyCFunction_New(&definition, capsule);
+    if (!PyErr_Occurred() && !bind_arrays(bound, arrays)) result = PyCFunction_New(&runs, capsule);
     Py_DECREF(capsule);
     return result;
 }
@@ -195,7 +200,7 @@ static PyObject *word_wait(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef functions[] = {
-    {"bind", bind_kernel, METH_VARARGS, "bind(name, arrays, integers, reals): a call of that kernel."},
+    {"bind", bind_kernel, METH_VARARGS, "bind(name, arrays, integers, reals): a kernel's call."},
     {"instruction_sets", instruction_sets, METH_NOARGS, "Those that this processor has."},
     {"configure", configure, METH_VARARGS, "configure(index of an instruction set, threads)"},
     {"serve", serve_jobs, METH_VARARGS, "serve(thread): runs parts of jobs, and never returns."},

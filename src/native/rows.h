@@ -3,7 +3,7 @@
 #include "functions.h"
 
 #define ROWS(r) for (long r = 0; r < SIZE('R'); r++)
-#define ROW(n, r) ((Row){job->array[n].at + (r) * job->array[n].step[0], SIZE('C'), job->array[n].half})
+#define ROW(n, r) row_of(&job->array[n], r, 0, SIZE('C'))
 #define FLOAT_ROW(n, r) ((Row){ROW(n, r).at, SIZE('C'), 0})
 #define FLOAT(n, r) (*(float *)ROW(n, r).at)
 
@@ -182,7 +182,8 @@ static int cross_entropy_leaves(const Job *job) {
     long width = SIZE('C') / SIZE('L');
     ROWS(r) for (long leaf = 0; leaf < SIZE('L'); leaf++) {
         long first = job->integer[0] + leaf * width, target = index_at(&job->array[2], r) - first;
-        Row x = columns(FLOAT_ROW(1, r), leaf * width, least(width, most(job->integer[1] - first, 0)));
+        long unpadded = least(width, most(job->integer[1] - first, 0));
+        Row x = columns(FLOAT_ROW(1, r), leaf * width, unpadded);
         float *stats = (float *)(ROW(0, leaf).at + r * job->array[0].step[1]);
         stats[2] = 0 <= target && target < x.size ? ((float *)x.at)[target] : 0;
         stats[1] = exponentials(x, x, &stats[0]);
@@ -216,7 +217,7 @@ static int adamw(const Job *job) {
         Row grad = FLOAT_ROW(3, r), copy = ROW(4, r);
         VECTORS(i, weight.size) {
             Floats g = load(grad, i) * scale, v = flushed(load(second, i) * old2 + g * g * new2);
-            Floats m = if_less(v, all(0x1p-100f), all(0), flushed(load(first, i) * old1 + g * new1));
+            Floats m = (Floats)((Mask)flushed(load(first, i) * old1 + g * new1) & (v != 0));
             Floats w = load(weight, i) * decay - m * step / (root(v) * correction + eps);
             store(first, i, m), store(second, i, v), store(weight, i, w);
             if (copy.at) store(copy, i, w);

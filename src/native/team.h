@@ -40,10 +40,10 @@ static void choose_grid(Grid *grid, long threads) {
     long units[2] = {1, 1}, best = LONG_MAX;
     for (int i = 0; i < 2 && axes[i]; i++) units[i] = pieces(SIZE(axes[i]), part_unit(axes[i]));
     for (long down = axes[1] ? 1 : threads; down <= threads; down++) {
-        long across = threads / down, tall = pieces(units[0], down), wide = pieces(units[1], across);
+        long over = threads / down, tall = pieces(units[0], down), wide = pieces(units[1], over);
         long cost = tall * wide + (axes[0] == 'M' ? tall / 2 + 2 * wide : 0);
         if (cost > best) continue;
-        best = cost, grid->parts[0] = least(down, units[0]), grid->parts[1] = least(across, units[1]);
+        best = cost, grid->parts[0] = least(down, units[0]), grid->parts[1] = least(over, units[1]);
     }
 }
 

@@ -60,7 +60,8 @@ INLINE Floats take_across(Operand *x, long ahead) {
 // `rows` rows of chains that are `stride` floats apart, with the words a[row][k].
 typedef struct { float *to; long stride; int panel; const float *a; long rows, a_stride; } Sink;
 
-enum { ACROSS = 8, BAND = 16, AHEAD_BYTES = 8192 }; // words and lines read together; the prefetch
+// How many words or lines are read together, and how many bytes ahead memory is asked for.
+enum { ACROSS = 8, BAND = 16, AHEAD = 8192 };
 
 // Continues the sink's chains, `rows` at a time so that they hide each other's latency.
 INLINE void use_block(Sink s, int rows, const Floats *block, int count, int words, long line,
@@ -102,7 +103,8 @@ INLINE void read_block(Sink s, Operand x, int along, long line, long k, long ahe
         float *to = s.to + line / s.panel * s.stride + line % s.panel + k * s.panel;
         OPAQUE(to);
         UNROLLED(i, count) if (2 * s.panel != LANES) *(LooseFloats *)(to + i * s.panel) = block[i];
-        else UNROLLED(j, 2) memcpy(to + j * s.stride + i * s.panel, (float *)&block[i] + j * s.panel, 2 * LANES);
+        else UNROLLED(j, 2) // the vector's halves go to two panels
+            memcpy(to + j * s.stride + i * s.panel, (float *)&block[i] + j * s.panel, 2 * LANES);
     }
 }
 
@@ -118,13 +120,14 @@ INLINE void read_blocks(Sink s, Operand x, int along, int half, Mode mode) {
     const long group = s.panel && s.panel < LANES ? LANES / s.panel * s.panel : LANES;
     const long width = round_up(x.width, s.panel ? s.panel : 1);
     const long band = along ? round_up(BAND, group) : width;
-    const long ahead = along ? band * x.line_step : most(values, AHEAD_BYTES / item / width) * x.k_step;
+    const long ahead = along ? band * x.line_step : most(values, AHEAD / item / width) * x.k_step;
     for (long first = 0; first < width; first += band) for (long k = 0; k < x.depth; k += values)
         for (long line = first; line < least(first + band, width); line += group) {
             char *at = x.at + line * x.line_step + k * x.k_step;
-            Operand edge = {at, x.width - line, least(x.depth - k, values), x.line_step, x.k_step, half};
-            Operand whole = {at, LANES, values, along ? x.line_step : item, x.k_step, half};
-            int inside = edge.width >= LANES && edge.depth == values && x.line_step == whole.line_step;
+            long depth = least(x.depth - k, values), line_step = along ? x.line_step : item;
+            Operand edge = {at, x.width - line, depth, x.line_step, x.k_step, half};
+            Operand whole = {at, LANES, values, line_step, x.k_step, half};
+            int inside = edge.width >= LANES && depth == values && line_step == x.line_step;
             if (__builtin_expect(inside, 1)) read_block(s, whole, along, line, k, ahead, mode);
             else read_edge(s, edge, along, line, k, ahead, mode);
         }

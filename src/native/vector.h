@@ -119,7 +119,7 @@ INLINE Floats pair_across(Floats high, Floats low) {
     return (Floats)_mm512_permutexvar_epi16((__m512i)(lane_numbers() * 0x10001 + 16),
                                             narrow_both(high, low));
 }
-INLINE Floats pair_along(Floats a, Floats b) { return (Floats)_mm512_rol_epi32(narrow_both(a, b), 16); }
+#define pair_along(a, b) ((Floats)_mm512_rol_epi32(narrow_both(a, b), 16))
 #else
 enum { HAS_DOT = 0 };
 #define dot fused
@@ -162,11 +162,10 @@ typedef Halves LooseHalves __attribute__((aligned(1)));
 
 // A vector from element i on, with zeros past the row's end: tails use the same operations.
 INLINE Floats load(Row row, long i) {
-    long left = row.size - i;
-    if (__builtin_expect(left >= LANES, 1))
-        return row.half ? widen(*(LooseHalves *)(row.at + 2 * i)) : *(LooseFloats *)(row.at + 4 * i);
-    if (!row.half) return load_short(row.at + 4 * i, 4 * left);
-    return widen((Bytes){load_short(row.at + 2 * i, 2 * left)}.halves);
+    long left = row.size - i, whole = __builtin_expect(left >= LANES, 1);
+    char *at = row.at + (row.half ? 2 * i : 4 * i);
+    if (!row.half) return whole ? *(LooseFloats *)at : load_short(at, 4 * left);
+    return widen(whole ? *(LooseHalves *)at : (Bytes){load_short(at, 2 * left)}.halves);
 }
 
 INLINE void store(Row row, long i, Floats x) {
@@ -180,6 +179,10 @@ INLINE void store(Row row, long i, Floats x) {
 
 INLINE Row columns(Row row, long from, long count) {
     return (Row){row.at + from * (row.half ? 2 : 4), count, row.half};
+}
+
+INLINE Row row_of(const Array *x, long row, long column, long count) {
+    return columns((Row){x->at + row * x->step[0], 0, x->half}, column, count);
 }
 
 #define VECTORS(i, count) for (long i = 0; i < (count); i += LANES)

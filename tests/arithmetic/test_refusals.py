@@ -35,7 +35,7 @@ BAD = [
     ("outside the tables", k.rotary, f(1, 1, 4), f(1, 1, 4), f(5, 2), f(5, 2), i(-1)),
     ("half as wide", k.rotary, f(1, 1, 4), f(1, 1, 4), f(5, 4), f(5, 4), i(0)),
     ("no key head", k.attention, Q, Q, Q, Q, 1.0, 1, 1),
-    ("no key head", k.attention_backward, Q, Q, Q, Q, Q, Q, Q, 1.0, 0),
+    ("out of range", k.attention_backward, Q, Q, Q, Q, Q, Q, Q, 1.0, 0),
     ("past the last key", k.attention, Q, Q, Q, Q, 1.0, 1, 0, False, True, i(1)),
     ("past the last key", k.attention, Q, Q, Q[:, :1], Q[:, :1], 1.0),
     ("must be positive", k.attention, Q, Q, Q, Q, 0.0),

@@ -54,7 +54,7 @@ def _bind(
         return _native.bind(name, arrays, integers, reals)
     except ValueError as error:
         given = ", ".join("None" if x is None else f"{x.dtype}{list(x.shape)}" for x in arrays)
-        raise ValueError(f"{error}. The arrays: {given}.") from None
+        raise ValueError(f"{name}: {error}. The arrays: {given}.") from None
 
 
 @Kernel

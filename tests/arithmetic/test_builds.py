@@ -1,0 +1,132 @@
+"""Other builds of the C module: by Clang, with sanitizers, and for Arm under an emulator."""
+
+import ctypes
+import os
+import platform
+import shutil
+import subprocess
+import sys
+from ctypes import c_char, c_float, c_int, c_long, c_void_p
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.arithmetic import _native, kernels, oracle, selftest
+from tests import needs
+from tests.arithmetic.cases import CASES, NON_FINITE, run
+
+HERE = Path(__file__).parent
+ROOT = HERE.parents[1]
+CROSS = """
+[binaries]
+c = 'aarch64-linux-gnu-gcc'
+ar = 'aarch64-linux-gnu-ar'
+[host_machine]
+system = 'linux'
+cpu_family = 'aarch64'
+cpu = 'aarch64'
+endian = 'little'
+"""
+
+
+def build(folder, target, *options, **environment):
+    needs.module("mesonbuild")
+    path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    setup = [sys.executable, "-m", "mesonbuild.mesonmain", "setup", folder, ROOT, *options]
+    for command in (setup, ["ninja", "-C", folder, target]):
+        subprocess.run(command, check=True, env=os.environ | environment | {"PATH": path})
+
+
+def run_tests_on(module, folder, selection, **environment):
+    """Runs this package's tests on a copy of samebits that has `module` as its native part."""
+    package = shutil.copytree(Path(samebits.__file__).parent, folder / "copy" / "samebits")
+    copied = shutil.copy(module, package / "arithmetic" / Path(_native.__file__).name)
+    script = (
+        "import sys, pytest; from samebits.arithmetic import _native\n"
+        f"sys.exit(_native.__file__ != {str(copied)!r} or pytest.main(sys.argv[1:]))"
+    )
+    files = [HERE / f"test_{name}.py" for name in ("kernels", "refusals", "selftest", "wait")]
+    options = ["-xqs", "-pno:cacheprovider", f"--basetemp={folder / 'tmp'}", "-k", selection]
+    environment = os.environ | environment | {"PYTHONPATH": str(package.parent)}
+    subprocess.run([sys.executable, "-c", script, *files, *options], check=True, env=environment)
+
+
+def test_clang_gives_the_same_bits(tmp_path):
+    build(tmp_path / "build", "_native.abi3.so", CC=needs.program("clang"))
+    run_tests_on(tmp_path / "build" / "_native.abi3.so", tmp_path, "not flushes")
+
+
+def test_the_sanitizers_find_nothing(tmp_path):
+    gcc = needs.program("gcc")
+    runtime = subprocess.check_output([gcc, "-print-file-name=libasan.so"], text=True).strip()
+    flags = "-Dc_args=-fno-sanitize-recover=all"
+    options = "-Db_sanitize=address,undefined", "-Db_lundef=false", "-Doptimization=0", flags
+    build(tmp_path / "build", "_native.abi3.so", *options, CC=gcc)
+    module, selection = tmp_path / "build" / "_native.abi3.so", "not flushes and not large"
+    run_tests_on(module, tmp_path, selection, LD_PRELOAD=runtime, ASAN_OPTIONS="detect_leaks=0")
+
+
+class Array(ctypes.Structure):
+    _fields_ = (("at", c_void_p), ("shape", c_long * 8), ("axes", c_char * 5), ("half", c_int))
+
+
+class Job(ctypes.Structure):
+    _fields_ = (
+        *(("arrays", c_int), ("ints", c_int), ("array", c_void_p), ("integer", c_void_p)),
+        *(("real", c_float * 9), ("axes", c_long * 52)),
+    )
+
+
+class Bound(ctypes.Structure):
+    _fields_ = (("job", Job), ("kernel", c_int))
+
+
+def run_on(driver, call, arrays):
+    """Sends the job that this machine's module has bound, and the memory that it points into."""
+    pointer = ctypes.PYFUNCTYPE(c_void_p, ctypes.py_object, c_void_p)
+    bound = Bound.from_address(
+        pointer(("PyCapsule_GetPointer", ctypes.pythonapi))(call.__self__, 0)
+    )
+    described = (Array * len(arrays))()
+    ctypes.memmove(described, bound.job.array, ctypes.sizeof(described))
+    memory, places = bytearray(64), {}
+    for x, description in zip(arrays, described, strict=True):
+        if x is not None:
+            owner = x if x.base is None else x.base
+            if id(owner) not in places:
+                places[id(owner)] = owner, len(memory)
+                memory += ctypes.string_at(owner.ctypes.data, owner.nbytes) + bytes(
+                    owner.nbytes % 4
+                )
+            description.at += places[id(owner)][1] - owner.ctypes.data
+    integers = ctypes.string_at(bound.job.integer, 8 * bound.job.ints)
+    head = np.int64([bound.kernel, len(memory)])
+    driver.stdin.write(b"".join([head, bound.job, described, integers, memory]))
+    driver.stdin.flush()
+    result = driver.stdout.read(len(memory))
+    assert len(result) == len(memory), "the driver ended"
+    for owner, at in places.values():
+        ctypes.memmove(owner.ctypes.data, result[at : at + owner.nbytes], owner.nbytes)
+
+
+@pytest.mark.skipif(platform.machine() == "aarch64", reason="the other tests run NEON itself")
+def test_neon_gives_the_same_bits(tmp_path, monkeypatch):
+    gcc, qemu = needs.program("aarch64-linux-gnu-gcc"), needs.program("qemu-aarch64")
+    (tmp_path / "cross").write_text(CROSS)
+    build(tmp_path / "build", "libneon.a", "--cross-file", tmp_path / "cross")
+    sources = HERE / "driver.c", tmp_path / "build" / "libneon.a"
+    program = tmp_path / "driver"
+    subprocess.run([gcc, "-static", f"-I{ROOT}/src/native", *sources, "-o", program], check=True)
+    bind = _native.bind
+    with subprocess.Popen([qemu, program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as driver:
+        monkeypatch.setattr(
+            _native, "bind", lambda *job: lambda: run_on(driver, bind(*job), job[1])
+        )
+        selftest.check()
+        for name in CASES:
+            for seed in range(30):
+                options = {"special": NON_FINITE} if seed > 20 and "attention" not in name else {}
+                same = run(kernels, name, seed, **options) == run(oracle, name, seed, **options)
+                assert same, f"{name} differs with seed {seed}"
