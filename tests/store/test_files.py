@@ -193,6 +193,11 @@ def test_other_addresses_are_refused(url):
         open_store(url)
 
 
+def test_a_path_that_no_log_could_hold_is_refused():
+    with pytest.raises(Refused, match="not UTF-8"):
+        open_store(os.fsdecode(b"run\xff"))
+
+
 def test_errors_are_retried_and_then_explained(store):
     failures = [OSError(errno.EIO, "Input/output error")] * 3
 

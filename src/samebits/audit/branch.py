@@ -7,6 +7,7 @@ from os import PathLike
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.status import Run
+from samebits.audit.text import printable
 from samebits.errors import Damaged, Refused
 from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats, slots
@@ -40,7 +41,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
             )
         if state.origin and all(checkpoint.step > step for checkpoint in state.checkpoints):
             raise Refused(f"This fork has no checkpoint left at or before step {step}.")
-        if run_log.append(Rewound(step, reason)):
+        if run_log.append(Rewound(step, printable(reason))):
             return run_log.state.latest.step if run_log.state.latest else 0
         run_log.refresh()
 

@@ -124,6 +124,8 @@ class Store:
 def open_store(url: str | os.PathLike[str], patience: float = PATIENCE) -> Store:
     """The store at a directory's path or at `s3://bucket/prefix`. This does no I/O."""
     text = os.fspath(url)
+    if re.search(r"[\ud800-\udfff]", os.path.abspath(text)):
+        raise Refused(f"The path of the store {text!r} is not UTF-8. Rename it.")
     if re.match(r"s3://[^/]", text):
         return Store(text.rstrip("/"), patience)
     # pathlib turns "s3://a" into "s3:/a", which must not become a local directory.
