@@ -64,6 +64,9 @@ def test_prompts_and_padding_are_no_targets(tmp_path):
     batch = everything(data.Tokens(done.path, mask=done.mask, seq=6, vocab=256))
     counted = [bytes(t[m].tolist()) for t, m in zip(batch["targets"], batch["mask"], strict=True)]
     assert counted == [b"cd\n", b"far to"]
+    for files, cause in [(done.path, "no mask is set"), (tmp_path / "*.npy", "it is a mask")]:
+        with pytest.raises(Refused, match=cause):
+            data.Tokens(files, seq=6, vocab=256)
 
 
 def test_memory_does_not_grow_with_the_file(tmp_path):

@@ -63,6 +63,11 @@ def find(patterns: Paths, base: Path = Path()) -> list[Path]:
     return [path.absolute() for path in found]
 
 
+def mask_beside(path: Path) -> Path:
+    """Where `prepare` puts the mask of a token file."""
+    return path.with_name(f"{path.stem}.mask.npy")
+
+
 def open_tokens(path: Path, bare: str | None) -> ArrayFile:
     """The array in `path`, whose format is told by its content. A bare file holds `bare`s."""
     with opened(path) as file:

@@ -12,7 +12,7 @@ from numpy.lib import format as npy
 from numpy.typing import NDArray
 
 from samebits.data.documents import Piece, pieces
-from samebits.data.formats import Paths, find
+from samebits.data.formats import Paths, find, mask_beside
 from samebits.data.output import written
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
@@ -52,7 +52,7 @@ def prepare(
     if seq is not None and not 1 <= seq <= MAX_SEQ:
         raise Refused(f"seq must be from 1 to {MAX_SEQ}, not {seq}.")
     paths, out = find(inputs), Path(out)
-    mask_path = out.with_name(f"{out.stem}.mask.npy") if prompt_field or seq else None
+    mask_path = mask_beside(out) if prompt_field or seq else None
     for path in filter(None, (out, mask_path)):
         if path.exists() and any(map(path.samefile, paths)):
             raise Refused(f"{path} is one of the inputs. Choose another name for the output.")

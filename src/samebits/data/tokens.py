@@ -14,7 +14,7 @@ from samebits import nn
 from samebits.arithmetic import random
 from samebits.data.chunks import CheckedFiles, Memo, digest
 from samebits.data.dataset import Batch, Dataset, Indices
-from samebits.data.formats import ArrayFile, Paths, find, open_tokens
+from samebits.data.formats import ArrayFile, Paths, find, mask_beside, open_tokens
 from samebits.errors import Refused
 
 
@@ -45,6 +45,7 @@ class Tokens(Dataset):
         self.fields = token_fields(seq)
         self._seq = seq
         arrays = [open_tokens(path, dtype) for path in find(files)]
+        _check_not_masks(arrays, masked=mask is not None)
         self._tokens = _Stream(arrays, vocab, "token")
         self._mask = None if mask is None else _Stream(_masks(mask, arrays), 2, "mask value")
         self._stride = _stride(arrays, seq)
@@ -157,6 +158,19 @@ def _check_range(values: NDArray[Any], limit: int, what: str, where: object, fir
             else "which is neither 0 nor 1"
         )
         raise Refused(f"{where} has the {what} {values[at]} at offset {first + at}, {rule}.")
+
+
+def _check_not_masks(arrays: Sequence[ArrayFile], masked: bool) -> None:
+    """A mask that is forgotten, or that a pattern takes for tokens, would pass every other check."""
+    for array in arrays:
+        path = array.extent.path
+        if array.dtype.kind == "b":
+            raise Refused(f"{path} holds booleans, so it is a mask. Leave it out of the tokens.")
+        if not masked and mask_beside(path).exists():
+            raise Refused(
+                f"{path} has the mask {mask_beside(path).name} beside it, but no mask is set. "
+                "Set it, or move it away to count every token."
+            )
 
 
 def _masks(patterns: Paths, arrays: Sequence[ArrayFile]) -> list[ArrayFile]:
