@@ -27,8 +27,9 @@ COST_OF_SPANNING_HOSTS = 3.0
 COST_OF_RECOMPUTING = 4 / 3
 # Less work than this for each weight of a pass, and waking a thread costs more than it gains.
 FLOPS_A_THREAD = 2e7
-# Layouts this close in speed are a tie, which the one that takes less memory wins.
+# Among layouts this close in speed, 1% of the speed is given up for 10% less memory.
 TIE = 1.03
+WORTH_OF_MEMORY = 0.1
 SPARE_LEVELS = 3
 
 
@@ -55,10 +56,10 @@ def choose_layout(
     tried: list[_Fit] = []
     for attempt in attempts:
         for ties in _ranked(spec, hosts, attempt, resizing):
-            tried += [_fit(spec, layout, hosts) for layout in ties]
-            best = max(tried, key=lambda fit: fit.room)
-            if best.room >= 0:
-                return best.layout
+            tried += [_fit(spec, layout, seconds, hosts) for layout, seconds in ties]
+            if fitting := [fit for fit in tried if fit.room >= 0]:
+                return min(fitting, key=lambda fit: fit.cost).layout
+    best = max(tried, key=lambda fit: fit.room)
     has = hosts[best.host].memory
     raise Refused(
         f"The job doesn't fit in memory. Even as {best.layout.describe()}, host {best.host} needs "
@@ -71,9 +72,10 @@ class _Fit(NamedTuple):
     layout: Layout
     host: int  # the one with least room
     room: int  # the bytes that it has left, negative if the layout doesn't fit
+    cost: float
 
 
-def _fit(spec: Spec, layout: Layout, hosts: Sequence[HostShape]) -> _Fit:
+def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
     """Memory that is left over becomes spare levels, for taking over a slow host's leaves."""
     estimates = Estimates(spec, layout)
     used = [host for host, ranks in enumerate(layout.ranks) if ranks]
@@ -81,12 +83,13 @@ def _fit(spec: Spec, layout: Layout, hosts: Sequence[HostShape]) -> _Fit:
     spare = min(room[host] // max(1, estimates.level_bytes(host)) for host in used)
     spare = max(0, min(spare, SPARE_LEVELS)) if len(used) > 1 else 0
     tightest = min(room, key=room.__getitem__)
-    return _Fit(replace(layout, spare_levels=spare), tightest, room[tightest])
+    cost = seconds * (hosts[tightest].memory - room[tightest]) ** WORTH_OF_MEMORY
+    return _Fit(replace(layout, spare_levels=spare), tightest, room[tightest], cost)
 
 
 def _ranked(
     spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizing: bool
-) -> Iterator[list[Layout]]:
+) -> Iterator[list[tuple[Layout, float]]]:
     """Layouts that grant the wishes, in groups that tie for speed, fastest first.
 
     Those that leave out a host come last, and so at the start do those that leave out any rank.
@@ -99,7 +102,7 @@ def _ranked(
     ranked.sort(key=lambda each: each[:2])
     while ranked:
         leaves_out, fastest, _ = ranked[0]
-        ties = [each[2] for each in ranked if each[:2] <= (leaves_out, fastest * TIE)]
+        ties = [(each[2], each[1]) for each in ranked if each[:2] <= (leaves_out, fastest * TIE)]
         del ranked[: len(ties)]
         yield ties
 

@@ -12,7 +12,9 @@ from samebits.state import optimizer
 
 # Measured: an interpreter with NumPy and samebits loaded, and what each fork of it comes to own.
 HOST_BYTES = 40 << 20
-RANK_BYTES = 8 << 20
+RANK_BYTES = 7 << 20
+# A rank that computes also has the kernels' scratch space, its programs, and part-used huge pages.
+COMPUTING_BYTES = 7 << 20
 
 
 class Memory(NamedTuple):
@@ -116,7 +118,8 @@ class Estimates:
             graph, tp = self.spec.graph, self.layout.tp
             rows = leaves * graph.leaf_rows
             arena = nn.activation_bytes(graph, rows, tp, self.layout.recompute)
-            self._activations[leaves] = arena + (2 * nn.group_bytes(graph, rows, tp) * (tp > 1))
+            collectives = 2 * nn.group_bytes(graph, rows, tp) if tp > 1 else 0
+            self._activations[leaves] = arena + collectives + COMPUTING_BYTES
         return self._activations[leaves]
 
     def _copy_bytes(self, host: int, trainable_only: bool) -> int:

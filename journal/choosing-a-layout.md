@@ -1,0 +1,48 @@
+# Choosing a layout, and sharing work with a slow host
+
+**Decision:** a small cost model ranks every TP degree, micro-batch size and recomputation setting,
+and the best that fits in memory wins. It is a pure function, so a resize needs no trial runs.
+
+## What the model was fitted to
+
+Milliseconds a step and all ranks' PSS in MiB: 16 ranks on an otherwise idle 32-vCPU AMD EPYC
+machine, bf16, with `experiments/step_phases.py`. S shows two runs and M one. These came before TP
+groups learned to share out the leaves between split layers.
+
+| TP | Micro-batch | S, ms | S, MiB | M, ms | M, MiB |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 1 | 694, 734 | 1,265 | 13,198 | 13,524 |
+| 1 | 2 | 698, 618 | 1,330 | 11,823 | 14,005 |
+| 1 | 4 | 721, 688 | 1,950 | | |
+| 2 | 2 | 755, 656 | 1,066 | 13,338 | 11,458 |
+| 2 | 4 | 754, 747 | 1,310 | 12,134 | 15,155 |
+| 4 | 4 | 842, 894 | 1,055 | 12,600 | 11,858 |
+| 8 | 8 | 1,115, 1,102 | 1,260 | | |
+
+- **TP costs more in a narrow model:** about 25% at TP 4 for S (256 wide), and 7% for M (768). So the
+  model charges for each TP rank in columns, over the width. TP wins when replicas don't divide the
+  batch, or memory is short.
+- **A pass costs little.** The first guess, 4 ns a weight, was three times too high, and gave S a
+  micro-batch of 4: no faster than 2, and half as much memory again.
+- **A smaller micro-batch doesn't always save memory.** A second pass needs a whole gradient for each
+  replica, where one pass needs only the ring.
+- **Ties.** Giving every tie within 3% to the leanest layout picked TP 4 for M, and then, once TP was
+  charged more, a second pass that saved almost nothing. Now 1% of speed is traded for 10% of memory.
+  TP also pays a flat 6%: with other work on the same cores, TP 2 took 1.2 to 1.8 times as long as
+  TP 1, since a group waits for its slowest member in every layer.
+- Left alone, the model dropped a one-rank host to use TP 2 on the other two. A job now starts on all
+  the ranks it was given if it can, and a resize leaves out a whole host only as a last resort.
+
+The memory estimate adds up the real buffer sizes. Its one guess is each process's own memory: 8 MiB
+was 12 to 17% short on S, so a rank that computes is now charged 14.
+
+## A slow host
+
+Each rank times its passes without its waits for weights or ring space. The slowest time a leaf on
+each host rides on the vote, so all ranks compute the same new shares and need no further message.
+A host must stand out by 25% in four steps running, and the new shares must promise 10%, because they
+usually ship more subtrees. They must also fit in the stack levels that the layout set aside.
+
+S with 32 sequences of 128 on four one-rank hosts, one sharing its core with a busy loop (a probe on
+a shared machine): shares went from 8, 8, 8, 8 to 10, 10, 8, 4 after four steps, and a step from
+0.52 s to 0.35 s.
