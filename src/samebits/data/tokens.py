@@ -161,7 +161,7 @@ def _check_range(values: NDArray[Any], limit: int, what: str, where: object, fir
 
 
 def _check_not_masks(arrays: Sequence[ArrayFile], masked: bool) -> None:
-    """A mask that is forgotten, or that a pattern takes for tokens, would pass every other check."""
+    """A mask that is forgotten, or that a pattern takes for tokens, passes every other check."""
     for array in arrays:
         path = array.extent.path
         if array.dtype.kind == "b":
