@@ -39,7 +39,7 @@ class Network(ExitStack):
 
     @staticmethod
     def ip(host):
-        return f"10.77.0.{host + 1}"
+        return f"192.0.2.{host + 1}"
 
     def inside(self, host):
         """What to put before a command to run it on `host`."""
