@@ -23,6 +23,7 @@ from samebits.transport import shared
 
 MAX_POSITIONS = 1 << 20
 _SLOTS = 32  # prompts that one replica decodes together
+_WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
 
 Prompt = str | Sequence[int]
 _News = list[tuple[int, int]]  # prompts' numbers, each with its new token
@@ -92,7 +93,7 @@ def generate(
     longest = max(len(task.prompt) for task in tasks)
     _check_length(graph, longest, max_tokens)
 
-    shape = local.arrange(graph, ranks, tp, threads, -(-len(tasks) // _SLOTS))
+    shape = local.arrange(graph, ranks, tp, threads, -(-len(tasks) // _WORTH_A_REPLICA))
     shares = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
     stops = frozenset(stop if stop is not None else coder.stops if coder else ())
     slots = min(_SLOTS, len(shares[0]))
