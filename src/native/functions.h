@@ -36,16 +36,18 @@ INLINE Floats bounded_exp(Floats x, float floor) {
     return x;
 }
 
-INLINE Floats any_exp(Floats x) { return bounded_exp(if_less(all(89), x, all(89), x), EXP_FLOOR); }
-
-// 0 under -80, so that nothing made from it is subnormal.
-INLINE Floats sigmoid(Floats x) {
-    return 1 / (1 + bounded_exp(if_less(x, all(-80), all(89), -x), EXP_FLOOR));
+// Each activation takes one exp, of this. A sigmoid is 0 under -80, so nothing is subnormal.
+INLINE Floats exponent(Floats x, long kind) {
+    if (kind == GELU) return if_less(x * x * -0.5f, all(-80), all(-88), x * x * -0.5f);
+    if (kind == TANH) x = magnitude(x) + magnitude(x);
+    if (kind == TANH || kind == EXP) return if_less(all(89), x, all(89), x);
+    if (kind == GELU_TANH) x *= fused(x * x, all(0.07135481f), all(1.5957692f));
+    return if_less(x, all(-80), all(89), -x);
 }
 
 typedef struct { Floats value, slope; } Activated;
 
-INLINE Activated activate(Floats x, long kind) {
+INLINE Activated activate(Floats x, Floats e, long kind) {
     static const float odd[] = {-0.005717045f, 0.020650588f, -0.053743497f,
                                 0.13331491f,   -0.33333284f};
     static const float tail[] = {-0.09107411f, 0.34036836f, -0.26678306f, 0.28294307f,
@@ -55,27 +57,26 @@ INLINE Activated activate(Floats x, long kind) {
     case RELU:
         return (Activated){(Floats)((Mask)x & ~(x <= 0)), if_less(all(0), x, all(1), all(0))};
     case SILU:
-        s = sigmoid(x), y = x * s;
+        s = 1 / (1 + e), y = x * s;
         return (Activated){y, fused(y, 1 - s, s)};
     case GELU: {
-        Floats e = bounded_exp(z * -0.5f, -80), t = 1 / fused(a, all(0.25f), all(1));
+        Floats t = 1 / fused(a, all(0.25f), all(1));
         s = horner(tail, 7, t) * t * e, s = if_less(x, all(0), s, 1 - s);
         return (Activated){x * s, fused(x * 0.3989423f, e, s)};
     }
     case GELU_TANH:
-        s = sigmoid(x * fused(z, all(0.07135481f), all(1.5957692f))), y = x * s;
+        s = 1 / (1 + e), y = x * s;
         return (Activated){y, fused(y * (1 - s), fused(z, all(0.21406445f), all(1.5957692f)), s)};
     case SIGMOID:
-        s = sigmoid(x);
+        s = 1 / (1 + e);
         return (Activated){s, s * (1 - s)};
     case TANH:
         s = fused(horner(odd, 5, z) * z, a, a);
-        y = if_less(a, all(0.625f), s, 1 - 2 / (any_exp(a + a) + 1));
+        y = if_less(a, all(0.625f), s, 1 - 2 / (e + 1));
         y = (Floats)((Words)y | ((Words)x & 0x80000000));
         return (Activated){y, fused(-y, y, all(1))};
     default:
-        y = any_exp(x);
-        return (Activated){y, y};
+        return (Activated){e, e};
     }
 }
 

@@ -56,31 +56,31 @@ static int scatter_add(const Job *job) {
     return 0;
 }
 
-static int activation(const Job *job) {
-    long kind = job->integer[0];
+// The exps of a strip come first, so that they can be taken together.
+INLINE int activate_rows(const Job *job, long kind, int backward) {
     ROWS(r) {
-        Row out = ROW(0, r), x = ROW(1, r), up = ROW(2, r);
-        VECTORS(i, x.size) {
-            Floats y = activate(load(x, i), kind).value;
-            store(out, i, up.at ? y * load(up, i) : y);
+        Row out = ROW(0, r), dy = ROW(1, r), x = ROW(1 + backward, r), up = ROW(2 + backward, r);
+        Row dup = backward ? ROW(4, r) : up;
+        for (long at = 0; at < x.size; at += TOGETHER * LANES) {
+            Floats e[TOGETHER];
+            UNROLLED(j, TOGETHER) e[j] = exponent(load(x, at + j * LANES), kind);
+            if (kind != RELU) exp_together(e, TOGETHER, EXP_FLOOR);
+            for (long j = 0, i = at; j < TOGETHER && i < x.size; j++, i += LANES) {
+                Activated y = activate(load(x, i), e[j], kind);
+                Floats g = backward ? load(dy, i) : y.value, gated = up.at ? g * load(up, i) : g;
+                store(out, i, backward ? gated * y.slope : gated);
+                if (backward && dup.at) store(dup, i, g * y.value);
+            }
         }
     }
     return 0;
 }
 
-static int activation_backward(const Job *job) {
-    long kind = job->integer[0];
-    ROWS(r) {
-        Row dx = ROW(0, r), dy = ROW(1, r), x = ROW(2, r), up = ROW(3, r), dup = ROW(4, r);
-        VECTORS(i, x.size) {
-            Activated y = activate(load(x, i), kind);
-            Floats g = load(dy, i);
-            store(dx, i, (up.at ? g * load(up, i) : g) * y.slope);
-            if (dup.at) store(dup, i, g * y.value);
-        }
-    }
-    return 0;
-}
+// SwiGLU is common enough for a loop of its own.
+#define ACTIVATE(backward) job->integer[0] == SILU ? activate_rows(job, SILU, backward) \
+                                                   : activate_rows(job, job->integer[0], backward)
+static int activation(const Job *job) { return ACTIVATE(0); }
+static int activation_backward(const Job *job) { return ACTIVATE(1); }
 
 // A normalized row is (x - mean) * scale.
 typedef struct { float mean, scale; } Moments;

@@ -92,7 +92,7 @@ def tanh(x: ArrayLike) -> Any:
 
 @np.errstate(all="ignore")
 def erf(x: ArrayLike) -> Any:
-    """The series 2 / sqrt(pi) * exp(-x^2) * (x + 2x^3 / 3 + 4x^5 / 15 + ...), which never cancels."""
+    """The series 2 / sqrt(pi) * exp(-x^2) * (x + 2x^3 / 3 + 4x^5 / 15 + ...): no term cancels."""
     x = np.clip(np.asarray(x, np.float64), -6.0, 6.0)
     z = x * x
     total = np.ones_like(z)
