@@ -1,0 +1,12 @@
+# The baseline: `first-cluster`
+
+The first commit that did the whole main job is tagged `first-cluster`:
+
+    01483c110dabaa4ee324f64a5b12b3729c11ddba
+
+At that commit the demo trained 3.3 million parameters on 4 ranks (TP 2 x 2 replicas), resumed on 3
+hosts over TCP, and matched the reference on 40 of 40 steps. Later versions are timed against it.
+
+It is not a naive baseline. It already had the C kernels, the traced graph on one arena, shared
+weights and background checkpoints. Its bits are not those of arithmetic version 1: the way that
+cross-entropy joins its leaves changed afterwards, before the freeze.
