@@ -136,3 +136,12 @@ def test_a_bound_call_reads_its_arrays_each_time_and_keeps_them_alive():
         x[:] = value
         call()
         assert (out == value + 2).all()
+
+
+@pytest.mark.parametrize("bf16", [False, True])
+def test_a_decoding_step_with_many_heads_for_each_key(bf16):
+    def case(d):
+        q, k, v = d.array(2, 1, 75, 16), d.array(2, 300, 3, 16), d.array(2, 300, 3, 16)
+        return d.f32(*q.shape), q, k, v, 0.25, 37, 5, bf16, True, np.int32([299, 4])
+
+    check("attention", 0, (1, 4), case=case)

@@ -17,19 +17,16 @@ class _Choice:
     isa: str
 
 
-def _product_on(isa: str) -> tuple[bytes, float]:
-    """A bfloat16 product whose bits depend on the order of its sums, and its best time."""
+def _product_on(isa: str) -> tuple[float, bytes]:
+    """The time and the result of a bfloat16 product whose bits depend on the order of its sums."""
     words = np.arange(64 * 256, dtype=np.uint32) * 0x9E3779B9
     a = ((words >> 16) & 0x87FF | 0x3800).astype(np.uint16).reshape(64, 256)
     out = np.empty((64, 64), np.float32)
     call = _native.bind("matmul", (out, a, a[::-1].T, None), (1, 0), ())
     _native.configure(_native.instruction_sets().index(isa), 1)
-    seconds = []
-    for _ in range(5):
-        start = time.perf_counter()
-        call()
-        seconds.append(time.perf_counter() - start)
-    return out.tobytes(), min(seconds)
+    start = time.perf_counter()
+    call()
+    return time.perf_counter() - start, out.tobytes()
 
 
 @cache
@@ -41,7 +38,9 @@ def instruction_sets() -> tuple[str, ...]:
     first, *rest = _native.instruction_sets()
     if first != "avx512bf16":
         return (first, *rest)
-    (bits, seconds), (fma_bits, fma_seconds) = _product_on(first), _product_on(rest[0])
+    # In turns, so that a busy moment slows both.
+    turns = [(_product_on(first), _product_on(rest[0])) for _ in range(6)]
+    (seconds, bits), (fma_seconds, fma_bits) = map(min, zip(*turns, strict=True))
     if bits != fma_bits:
         return tuple(rest)
     return (first, *rest) if seconds < fma_seconds else (rest[0], first, *rest[1:])
