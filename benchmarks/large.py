@@ -1,7 +1,7 @@
 """Trains the 2B model on one machine: four steps, a checkpoint after the second, a kill halfway
 through the next, and a resume in another layout, whose digests must be those of the first.
 
-It needs about 80 GB of memory, and 50 GB free in FOLDER.
+It takes up to 100 GiB of memory, less if it must recompute, and 50 GB in FOLDER.
 """
 
 import mmap

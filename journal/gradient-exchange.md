@@ -66,10 +66,9 @@ CPU time for each rank, from the same runs, with 16 ranks at TP 1:
 | S, bf16 | 558 ms | 7.9 ms | 1.3 ms | 2.4 ms |
 | M, bf16 | 9,903 ms | 122 ms | 26 ms | 56 ms |
 
-That is 2.0 to 2.3% in all, and under 0.6% for hashing. The passes have become faster since, and
-that machine's were slow. The larger loss was waiting: a step took 19 to 25% longer than the mean
-rank's passes, with or without the ring, since it ends with the slowest vCPU. With two to four leaves
-a replica, moving whole leaves can't even that out.
+That is 2.0 to 2.3% in all, and under 0.6% for hashing. The larger loss was waiting: a step took 19
+to 25% longer than the mean rank's passes, with or without the ring, since it ends with the slowest
+vCPU. With two to four leaves a replica, moving whole leaves can't even that out.
 
 ## Known limit
 

@@ -59,6 +59,8 @@ class Buckets:
         # Between hosts a bucket would stay in the ring for as long as the network takes.
         one_host = max(layout.ranks) == layout.size
         self.ring_size = max((stop for _, stop in taken), default=0) if one_host else 0
+        # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
+        self.move_early = not one_host or len(self.buckets) > OPEN_USES + 1
 
 
 def sparse_header(shape: tuple[int, ...]) -> int:

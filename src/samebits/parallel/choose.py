@@ -115,7 +115,7 @@ def _candidates(
         for ranks in _placements(hosts, tp, wished=wishes.tp is not None):
             shape = Layout(ranks, tp, (1,) * len(hosts), 1, isa=wishes.isa)
             busiest = max(Shares(shape, graph.leaves).subtrees, key=_leaves)
-            for micro_batch in _micro_batches(graph, busiest, wishes):
+            for micro_batch in _micro_batches(busiest, wishes):
                 threads = tuple(
                     wishes.threads or _threads(graph, tp, micro_batch, host.cores // max(1, used))
                     for host, used in zip(hosts, ranks, strict=True)
@@ -141,11 +141,11 @@ def _placements(hosts: Sequence[HostShape], tp: int, wished: bool) -> list[tuple
     return [ranks for ranks in dict.fromkeys((inside, tuple(spanning))) if sum(ranks)]
 
 
-def _micro_batches(graph: nn.Graph, busiest: list[tree.Span], wishes: LayoutWishes) -> list[int]:
+def _micro_batches(busiest: list[tree.Span], wishes: LayoutWishes) -> list[int]:
     """The sizes of the subtrees on the way down from the largest that a replica has."""
     sizes = [max(node.size for node in busiest)]
     if wishes.micro_batch is not None:
-        return [min(sizes[0], max(1, wishes.micro_batch // graph.leaf_rows))]
+        return [min(sizes[0], wishes.micro_batch)]
     while sizes[-1] > 1:
         sizes.append(-(-sizes[-1] // 2))
     return sizes

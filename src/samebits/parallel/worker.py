@@ -92,8 +92,8 @@ class Worker:
     def step(self, step: int, flags: int = 0) -> StepPart:
         """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together."""
         self._steps += 1
-        # A replica with no leaves has no backward pass for its gradients to overlap with.
-        moving = self._mover.submit(self._exchange.run, step, self._steps) if self._passes else None
+        overlap = self._passes and self._memory.buckets.move_early
+        moving = self._mover.submit(self._exchange.run, step, self._steps) if overlap else None
         computed = self._compute(step)
         self._memory.weights_used.arrive()
         squares = moving.result() if moving else self._exchange.run(step, self._steps)
@@ -154,7 +154,8 @@ class Worker:
             return Ballot(subject, self.rank, paces=paces)
         losses = tuple((span, float(loss)) for span, (loss, _) in results.items())
         count = sum(count for _, count in results.values())
-        return merge(self.shares.root, [Ballot(subject, self.rank, losses, count, paces=paces)])
+        ballot = Ballot(subject, self.rank, losses, count, paces=paces)
+        return merge(self.shares.root, [ballot]) if len(losses) > 1 else ballot
 
     def evaluate(self, dataset: Dataset, batches: int) -> float:
         """The mean loss, without dropout, over the whole leaves of the first `batches` batches."""
