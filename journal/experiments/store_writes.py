@@ -50,7 +50,15 @@ def direct(call, file, offset, parts):
 def main(base):
     state = np.random.default_rng(0).integers(0, 2**32, (10_922, 3, 16_384), np.uint32)
     blocks = [(id, list(arrays)) for id, arrays in enumerate(state)]
-    ways = (buffered, 16), (buffered, 64), (buffered, 4096), (dropping, 16), (direct, 16)
+    ways = (
+        (buffered, 16),
+        (buffered, 64),
+        (buffered, 4096),
+        (dropping, 16),
+        (dropping, 64),
+        (direct, 16),
+    )
+    directory.MOST_CACHED_BYTES = 1 << 62  # so that only `dropping` drops
     rates = {way: [] for way in ways}
     for _ in range(3):
         for write, mib in ways:

@@ -11,6 +11,7 @@ from pathlib import Path
 from samebits.errors import Refused
 
 MOST_BUFFERS = 1024  # IOV_MAX
+MOST_CACHED_BYTES = 1 << 20
 
 
 class Directory:
@@ -31,6 +32,9 @@ class Directory:
         with self._hidden(path, 0o600 if private else 0o666) as (hidden, file):
             _transfer(os.pwritev, file, 0, parts)
             os.fsync(file)
+            if sum(map(len, parts)) > MOST_CACHED_BYTES:
+                # The next shard then reuses these pages, which is faster and evicts no data.
+                os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
             created = self._link(hidden, path)
         # The loser syncs too: the name may be from its own attempt that failed at this point.
         _sync(path.parent)
