@@ -30,6 +30,10 @@ groups learned to share out the leaves between split layers.
   charged more, a second pass that saved almost nothing. Now 1% of speed is traded for 10% of memory.
   TP also pays a flat 6%: with other work on the same cores, TP 2 took 1.2 to 1.8 times as long as
   TP 1, since a group waits for its slowest member in every layer.
+- **Not between hosts.** There the same trade gave S four passes, and with the link capped so that
+  transfer took 70% as long as compute, a step took 1.59 times its uncapped time, against 1.21 with
+  one pass (a probe: two hosts in network namespaces). The link's speed is unknown when the layout is
+  chosen, so several hosts now get the largest micro-batch that fits.
 - Left alone, the model dropped a one-rank host to use TP 2 on the other two. A job now starts on all
   the ranks it was given if it can, and a resize leaves out a whole host only as a last resort.
 

@@ -63,6 +63,14 @@ def test_a_job_starts_on_all_the_ranks_that_it_was_given(ranks):
     assert choose_layout(small(), hosts_of(*ranks), ANYTHING).ranks == tuple(ranks)
 
 
+def test_one_host_saves_memory_with_small_passes_and_several_hide_transfers_behind_one():
+    shape = {"dim": 256, "layers": 4, "heads": 8, "kv_heads": 8, "head_dim": 32, "ffn": 768}
+    spec = job_of(*llama(seq=256, vocab=4096, **shape), batch=32).spec
+    together, apart = (choose_layout(spec, hosts_of(*r), ANYTHING) for r in ([2], [1, 1]))
+    assert together.tp == 1 and together.micro_batch <= 4
+    assert apart.micro_batch == 16
+
+
 def test_the_target_cluster_fits_and_keeps_its_groups_inside_hosts():
     spec = two_billion()
     for hosts in 64, 63:

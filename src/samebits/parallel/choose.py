@@ -83,7 +83,9 @@ def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape])
     spare = min(room[host] // max(1, estimates.level_bytes(host)) for host in used)
     spare = max(0, min(spare, SPARE_LEVELS)) if len(used) > 1 else 0
     tightest = min(room, key=room.__getitem__)
-    cost = seconds * (hosts[tightest].memory - room[tightest]) ** WORTH_OF_MEMORY
+    # Between hosts, no speed is traded: a smaller pass hides less of a link of unknown speed.
+    needed = hosts[tightest].memory - room[tightest]
+    cost = seconds * needed**WORTH_OF_MEMORY if len(used) == 1 else seconds
     return _Fit(replace(layout, spare_levels=spare), tightest, room[tightest], cost)
 
 
