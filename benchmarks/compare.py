@@ -5,7 +5,7 @@ Without CONFIGS it runs models S and M.
 
 import statistics
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TextIO
 
@@ -90,11 +90,11 @@ def compare(
     return Result(*facts, statistics.median(peaks), workload.flops_per_token, checked, ours, peer)
 
 
-def describe(result: Result) -> str:
-    def spread(runs: Sequence[Run], figure: Callable[[Run], float], form: str) -> str:
-        values = sorted(map(figure, runs))
-        return f"{statistics.median(values):{form}} ({values[0]:{form}}-{values[-1]:{form}})"
+def spread(values: Sequence[float], form: str) -> str:
+    return f"{statistics.median(values):{form}} ({min(values):{form}}-{max(values):{form}})"
 
+
+def describe(result: Result) -> str:
     lines = [
         f"{result.name} {result.precision}, {result.cores} cores of {result.processor}, "
         f"peak {result.peak:.0f} GFLOP/s a core"
@@ -102,10 +102,10 @@ def describe(result: Result) -> str:
     for side, runs in (("samebits", result.ours), ("PyTorch", result.peer)):
         if runs:
             lines += [
-                f"  {side:8} {spread(runs, lambda run: run.tokens_per_second, ',.0f')} tokens/s, "
+                f"  {side:8} {spread([run.tokens_per_second for run in runs], ',.0f')} tokens/s, "
                 f"{result.share_of_peak(runs):.0%} of peak, "
-                f"{spread(runs, lambda run: run.memory / 2**30, '.2f')} GiB, "
-                f"first step {spread(runs, lambda run: run.first_step, '.2f')} s",
+                f"{spread([run.memory / 2**30 for run in runs], '.2f')} GiB, "
+                f"first step {spread([run.first_step for run in runs], '.2f')} s",
                 f"  {'':8} {runs[0].how}",
             ]
     ratio = f"{result.ratio:.2f}x PyTorch. " if result.peer else ""
