@@ -1,4 +1,7 @@
+import random
 import time
+
+import pytest
 
 from samebits.parallel.pacing import RETRY_WINDOWS, WINDOW, Pacer
 from samebits.parallel.shares import Shares
@@ -9,6 +12,7 @@ from tests.parallel.harness import (
     llama,
     on_workers,
     reference,
+    sharded,
     take_steps,
 )
 
@@ -64,3 +68,22 @@ def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
     assert gather(results) == reference(job, len(steps))
     ((first, *_, last),) = set(loads)
     assert first == 4 and last < 4
+
+
+@pytest.mark.parametrize(
+    "layout",
+    [
+        layout_of([2, 1, 3], micro_batch=2, spare_levels=8),
+        layout_of([3, 1, 4], tp=2, micro_batch=3, spare_levels=8),
+    ],
+    ids=["TP 1", "TP 2 across hosts"],
+)
+def test_new_shares_at_every_step_change_no_bit(layout):
+    """Hosts go from no leaves to all of them and back."""
+    job = job_of(*llama(), batch=23)
+
+    def reshuffle(worker, step):
+        paces = random.Random(step).choices([1, 2, 5, 100], k=len(layout.ranks))
+        worker._pacer.shares = Shares(layout, 23, paces)
+
+    assert sharded(job, layout, range(1, 25), reshuffle) == reference(job, 24)

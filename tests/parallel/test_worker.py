@@ -1,5 +1,6 @@
 """Real processes in many layouts, each equal to the reference byte for byte."""
 
+import time
 from functools import cache
 
 import numpy as np
@@ -13,6 +14,7 @@ from samebits.data import as_dataset
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.parallel import local
+from samebits.parallel.exchange import DenseBucket
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.run import run_steps
 from samebits.parallel.worker import Worker
@@ -136,6 +138,17 @@ def test_frozen_parameters_keep_their_bytes(layout):
     before, after = reference(job, 0).blocks, sharded(job, layout, range(1, 4))
     assert after == reference(job, 3)
     assert 0 < sum(before[id] != after.blocks[id] for id in before) < len(before)
+
+
+def test_backward_waits_for_a_slow_owner_before_it_reuses_the_ring():
+    job = job_of(*llama(layers=3))
+
+    def slow_owner(worker, step):
+        if (worker.rank, step) == (1, 1):
+            finish = DenseBucket.finish
+            DenseBucket.finish = lambda *arguments: (time.sleep(0.02), finish(*arguments))
+
+    assert sharded(job, layout_of([3]), range(1, 3), slow_owner) == reference(job, 2)
 
 
 def test_a_sum_in_rank_order_is_caught():

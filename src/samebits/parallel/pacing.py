@@ -33,7 +33,10 @@ class Pacer:
             self.shares = self._choose()
 
     def _measure(self) -> None:
-        times = {host: [paces[host] for paces in self._window] for host in self._window[0]}
+        times: dict[int, list[float]] = {}
+        for paces in self._window:
+            for host, pace in paces.items():
+                times.setdefault(host, []).append(pace)
         typical = median_low(map(median_low, times.values()))
         for host in self._hosts:
             self._unseen[host] = 0 if host in times else self._unseen[host] + 1
