@@ -114,7 +114,7 @@ def plan(
     job, settings = resolve(job, overrides)
     wishes = settings.layout if tp is None else replace(settings.layout, tp=tp)
     wishes = config.convert(wishes, LayoutWishes, "layout")
-    spec = job._spec
+    spec = job.draft
     now = _situation(spec, choose_layout(spec, shapes, wishes), shapes[0], rates)
     after_loss: Situation | str | None = None
     if hosts > 1:

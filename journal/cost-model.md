@@ -1,0 +1,20 @@
+# The cost model in `plan`
+
+**Decision:** `plan` calls the trainer's own layout choice and estimates, and adds only times, from
+three rates that the user states. It doesn't time the machine that it runs on, which is usually a
+login node or a laptop.
+
+The obvious step time is the larger of compute and transfer. That holds only when a replica makes
+one pass. With several, gradients are finished in the last and weights are needed in the first, so
+the link hides behind one pass at most. For the 2B model with three rows a host on 10 Gbit/s, the
+obvious formula gives 26.6 s and this one 30.2 s. Neither has been checked on separate machines.
+
+Planning that model showed three things that we had wrong:
+
+- **A batch of 180 is no 12 s step.** A row is 25.5 TFLOP. Three rows on 64 cores at 60 GFLOP/s take
+  20 s, or 26.6 s with recomputation. Twelve seconds buy one row in fp32, or up to three in bf16.
+- **Slack in rows is not slack on the link.** A batch of 126 is two rows a host on 64 hosts and on 63.
+  But its tree has 64 subtrees of that size, so one of 63 hosts sends two gradients: 17.9 GiB against
+  10.8. `plan` therefore works the smaller cluster out in full, and doesn't scale the first answer.
+- **The store sets the cost of a preemption,** not the time-out. Saves are spaced by their own length,
+  so the cost is nine times the checkpoint's transfer time, plus 19 s.
