@@ -136,7 +136,8 @@ def main(isa: str | None, precision: str, only: tuple[str, ...]) -> None:
     os.sched_setaffinity(0, {core})
     limit = float("nan")
     if isa.startswith("avx"):
-        limit = peak([core], precision if isa == "avx512bf16" else "fp32", isa.removesuffix("bf16"))
+        best = precision if isa == "avx512bf16" else "fp32"
+        limit = max(peak([core], best, isa.removesuffix("bf16")) for _ in range(5))
     click.echo(f"{isa}, {precision}: the instruction peak is {limit:.0f} GFLOP/s")
     click.echo(f"{'':28} {'median ms':>10} {'best ms':>9} {'GFLOP/s':>8} {'of peak':>8}")
     for name, make in cases(precision == "bf16"):

@@ -6,11 +6,10 @@
 #pragma once
 #include "tile.h"
 
-// Processors with AVX-512 have a second-level cache of 1 MiB or more. Others may have half that.
 enum {
-    CHUNK_WORDS = LANES == 16 ? 1024 : 512,
-    LEFT_WORDS = 512 * CHUNK_WORDS,
-    RIGHT_WORDS = 96 * CHUNK_WORDS,
+    CHUNK_WORDS = 1024,
+    LEFT_WORDS = 524288,
+    RIGHT_WORDS = 98304,
     CHUNK_SLICES = 128,
     STACK_SIDE = 1024, // with several chunks, every tile of a block keeps its stack between them
     THIN_ROWS = LANES == 16 ? 16 : 4,
