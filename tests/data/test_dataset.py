@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from samebits.arithmetic import random
 from samebits.arithmetic.tree import Span
 from samebits.data import Arrays, batch_rows, hold_out, sample_order
 from samebits.errors import Refused
@@ -28,6 +29,14 @@ def test_the_order_changes_with_seed_and_epoch_and_is_well_mixed():
     for a, b in [(first, np.arange(10_000)), (first, second), (first, other)]:
         assert abs(np.corrcoef(a, b)[0, 1]) < 0.04
     assert abs(np.corrcoef(first[1:], first[:-1])[0, 1]) < 0.04
+
+
+@given(rows=st.integers(50, 9000), first=st.integers(0, 30_000), count=st.integers(1, 5000))
+def test_the_order_is_the_documented_one(rows, first, count):
+    order = sample_order(rows, 3, Span(first, first + count))
+    for index in (0, count // 2, count - 1):
+        epoch, place = divmod(first + index, rows)
+        assert order[index] == random.permute(3, "data", epoch, rows, [place])[0]
 
 
 def test_shuffling_a_trillion_rows_takes_little_memory():

@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,7 @@ from samebits.errors import Refused
 
 Batch = dict[str, NDArray[Any]]
 Indices = NDArray[np.int64]
+_WINDOW = 2048
 
 
 class Dataset(ABC):
@@ -67,12 +68,20 @@ def split_off(dataset: Dataset, rows: int) -> tuple[Dataset, Dataset]:
 
 def sample_order(rows: int, seed: int, positions: Span) -> Indices:
     """Which of `rows` rows stand at these positions of the endless, shuffled sample sequence."""
-    parts = []
-    for epoch in range(positions.lo // rows, (positions.hi - 1) // rows + 1):
-        first = epoch * rows
-        places = np.arange(max(positions.lo - first, 0), min(positions.hi - first, rows))
-        parts.append(random.permute(seed, "data", epoch, rows, places))
-    return np.concatenate(parts).astype(np.int64, copy=False)
+    parts, at = [], positions.lo
+    while at < positions.hi:
+        epoch, place = divmod(at, rows)
+        window, skip = divmod(place, _WINDOW)
+        parts.append(_permuted(rows, seed, epoch, window)[skip : skip + positions.hi - at])
+        at += len(parts[-1])
+    return np.concatenate(parts)
+
+
+@lru_cache(maxsize=8)
+def _permuted(rows: int, seed: int, epoch: int, window: int) -> Indices:
+    """Permuting a thousand places costs little more than permuting one."""
+    places = np.arange(window * _WINDOW, min((window + 1) * _WINDOW, rows))
+    return random.permute(seed, "data", epoch, rows, places)
 
 
 def batch_rows(dataset: Dataset, seed: int, step: int, batch: int, span: Span) -> Batch:
