@@ -13,11 +13,11 @@ Probes on one core of a shared machine, in bf16, with one sequence:
 
 | | Model S | Model M |
 |---|--:|--:|
-| Calls in a pass, forward and backward | 190 | 545 |
+| Calls in a pass, forward and backward | 202 | 582 |
 | Tracing | 5 ms | 22 ms |
 | Lowering, planning and binding | 8 ms | 26-34 ms |
-| A pass | 43 ms | 1,785 ms |
-| Activations | 19 MiB | 266 MiB |
+| A pass | 41 ms | 1.6-1.8 s |
+| Activations | 17 MiB | 228 MiB |
 | The same with recomputation | 7.5 MiB | 83 MiB |
 
 On M, products took 90% of a pass and attention 7%, which leaves little for more fusion to gain.
@@ -39,7 +39,7 @@ parameters and constants. No operation then has a special case, and the tree ove
 in one place. Linear layers, norms and embeddings skip the copy for each leaf, by handing over a call
 that takes the tree itself. The cost is that a large computed weight is computed once a leaf.
 
-The same axis later made [dividing the leaves](dividing-leaves.md) a change of about 80 lines.
+The same axis later made [dividing the leaves](dividing-leaves.md) a small change.
 
 ## Siblings fuse by themselves
 
@@ -63,7 +63,11 @@ all who touch it round it. Recomputation only emits a block's forward calls agai
 activations then have no reader, and the planner frees them. A test turns the passes off and
 compares bytes.
 
-The gate and up projections stay float32 in bf16, though they are about half of a block's saved
+The outputs of norms and activations are never kept. Backward keeps their inputs anyway, and makes
+them again just before the weight's gradient. That took M from 330 to 246 MiB in fp32 and from 266 to
+228 in bf16, and its cost in time was lost in the noise.
+
+The gate and up projections stay float32 in bf16, though they are over half of a block's saved
 bytes. Rounding them would add an exception to "only matrix operands are rounded", and the two
 kernels that read them take 1% of a pass on M.
 

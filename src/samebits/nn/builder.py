@@ -94,6 +94,8 @@ class Builder:
         self.run = Run()
         self.calls: list[Call] = []
         self.weights: dict[str, View] = {}
+        self._cheap: dict[Buffer, Call] = {}
+        self._remade: dict[Buffer, Buffer] = {}
 
     @property
     def first_row(self) -> int:
@@ -133,6 +135,19 @@ class Builder:
 
     def call(self, function: Function, *args: Any, **options: Any) -> None:
         self.calls.append(Call(function, args, options))
+
+    def cheap_call(self, function: Function, out: View, *args: Any, **options: Any) -> None:
+        """A call whose inputs backward keeps anyway, and whose result isn't worth keeping too."""
+        self.call(function, out, *args, **options)
+        self._cheap[out.buffer] = self.calls[-1]
+
+    def remade(self, x: View) -> View:
+        """`x` for the backward pass: computed again if a cheap call made it."""
+        if (maker := self._cheap.pop(x.buffer, None)) is not None:
+            out = self.new(maker.args[0].shape)
+            self.call(maker.function, out.result, *maker.args[1:], **maker.options)
+            self._remade[x.buffer] = out.buffer
+        return x._replace(buffer=self._remade.get(x.buffer, x.buffer))
 
     def copy(self, x: View) -> View:
         out = self.new(x.shape, x.buffer.dtype)

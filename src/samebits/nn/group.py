@@ -10,6 +10,7 @@ from samebits.arithmetic.tree import Span
 
 Array = NDArray[Any]
 Sparse = tuple[Array, Array]
+Fill = Callable[[Span, Array], None]
 
 
 class Group(Protocol):
@@ -22,12 +23,7 @@ class Group(Protocol):
     def index(self) -> int: ...
 
     def reduce(
-        self,
-        op: str,
-        leaves: int,
-        out: Array,
-        fill: Callable[[Span, Array], None],
-        addends: Sequence[Array] = (),
+        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
         """Write the tree over `leaves`, and then each addend in turn, into `out` on every member.
 
@@ -36,12 +32,7 @@ class Group(Protocol):
         """
 
     def scatter(
-        self,
-        op: str,
-        leaves: int,
-        out: Array,
-        fill: Callable[[Span, Array], None],
-        addends: Sequence[Array] = (),
+        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
         """Like `reduce`, but each member gets only its own equal run of the sum's first axis.
 
@@ -59,12 +50,7 @@ class Alone:
     index = 0
 
     def reduce(
-        self,
-        op: str,
-        leaves: int,
-        out: Array,
-        fill: Callable[[Span, Array], None],
-        addends: Sequence[Array] = (),
+        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
         fill(Span(0, leaves), out)
         for addend in addends:

@@ -224,7 +224,7 @@ class Activation(Elementwise):
         shape, name = b.shape(site.type), site.node.name
         x, *up = (b.rows(x) for x in site.inputs)
         out = b.new(x.shape)
-        b.call(kernels.activation, out.result, x, name, *up)
+        b.cheap_call(kernels.activation, out.result, x, name, *up)
 
         def backward(dy: View) -> list[Gradient]:
             dx, *dup = (b.new(x.shape) for _ in site.inputs)

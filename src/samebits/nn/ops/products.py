@@ -99,7 +99,7 @@ class Linear(Op):
             dx: Gradient = ColumnTerm(dy, weight)
             if site.type.split is None:
                 dx = _product(b, dy, weight).reshape(*site.inputs[0].shape)
-            return [dx, *_parameter_gradients(b, site, dy, x, dy)]
+            return [dx, *_parameter_gradients(b, site, dy, b.remade(x), dy)]
 
         return out.reshape(*b.shape(site.type)), backward
 
@@ -128,7 +128,7 @@ class RowLinear(Op):
         def backward(dy: View) -> list[Gradient]:
             dy = b.rows(dy)
             dx = _product(b, dy, weight.T).reshape(*site.inputs[0].shape)
-            return [dx, *_parameter_gradients(b, site, x, dy, dy)]
+            return [dx, *_parameter_gradients(b, site, b.remade(x), dy, dy)]
 
         return out.reshape(*b.shape(site.type)), backward
 
