@@ -1,9 +1,9 @@
 """`samebits join`, and what this host sent in a step. Run the same line on every machine."""
 
 import json
-import socket
-import statistics
+import math
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import click
@@ -11,34 +11,23 @@ import click
 import samebits
 from benchmarks import options
 from samebits.cluster.events import Event, Started
+from samebits.job import load
+from samebits.parallel.estimates import checkpoint_bytes
+from samebits.spec import Spec
 from samebits.state.record import StepRecord
 
-# A step is reported a little after it ends, so the last reports count the final checkpoint too.
-LAST_SECONDS = 1.0
+
+def sent_by(interface: str) -> int:
+    """The kernel's count of bytes, with TCP's headers and acknowledgements."""
+    rows = (line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines())
+    return next(int(row.split()[8]) for name, _, row in rows if name.strip() == interface)
 
 
-class Meter:
-    """An interface's count of bytes sent, TCP's headers and acknowledgements included."""
-
-    def __init__(self, interface: str) -> None:
-        self._counter = Path("/sys/class/net", interface, "statistics/tx_bytes")
-        self._samples: list[tuple[float, int, int]] = []
-
-    def __call__(self, event: Event) -> None:
-        if isinstance(event, Started):
-            self._samples.clear()
-        if isinstance(event, StepRecord):
-            self._samples.append((time.monotonic(), event.step, int(self._counter.read_text())))
-        else:
-            print(f"{time.time():.2f} {event}", flush=True)
-
-    def bytes_a_step(self) -> int | None:
-        """The slope of the count over the last generation's steps."""
-        steady = [each for each in self._samples if each[0] < self._samples[-1][0] - LAST_SECONDS]
-        if len(steady) < 3:
-            return None
-        _, steps, counts = zip(*steady, strict=True)
-        return round(statistics.linear_regression(steps, counts).slope)
+def sent_once(spec: Spec, hosts: int, to_bucket: bool) -> float:
+    """A host's share of the initial weights for every other host, and of the last checkpoint."""
+    infos = spec.graph.parameters
+    weights = sum(math.prod(info.shape) * (2 if info.rounded else 4) for info in infos)
+    return (weights * (hosts - 1) + checkpoint_bytes(spec) * to_bucket) / hosts
 
 
 @click.command(help=__doc__)
@@ -49,11 +38,25 @@ class Meter:
 @click.option("--min-hosts", type=int)
 @click.option("--until", type=int)
 @options.overrides
-def main(config: Path, run: str, interface: str, **arguments) -> None:
-    meter = Meter(interface)
-    outcome = samebits.join(config, run, address=interface, on_event=meter, **arguments)
-    result = {"host": socket.gethostname(), "step": outcome.step, "sent": meter.bytes_a_step()}
-    print(json.dumps(result))
+def main(config: Path, run: str, interface: str, overrides: Sequence[str], **arguments) -> None:
+    starts: list[Started] = []
+
+    def note(event: Event) -> None:
+        if isinstance(event, Started):
+            starts.append(event)
+        if not isinstance(event, StepRecord):
+            print(f"{time.time():.2f} {event}"[:400], flush=True)
+
+    before = sent_by(interface)
+    outcome = samebits.join(
+        config, run, address=interface, overrides=overrides, on_event=note, **arguments
+    )
+    sent = None
+    if len(starts) == 1 and outcome.step > starts[0].step:
+        spec, hosts = load(config, overrides)[0].spec, len(starts[0].hosts)
+        total = sent_by(interface) - before - sent_once(spec, hosts, run.startswith("s3://"))
+        sent = round(total / (outcome.step - starts[0].step))
+    print(json.dumps({"step": outcome.step, "sent": sent}))
 
 
 if __name__ == "__main__":
