@@ -87,6 +87,10 @@ def median(records: Sequence[StepRecord]) -> float:
     return statistics.median(record.seconds for record in records)
 
 
+def mean(records: Sequence[StepRecord]) -> float:
+    return statistics.mean(record.seconds for record in records)
+
+
 def bench_options(command):
     for option in (
         options.overrides,
@@ -134,9 +138,12 @@ def overlap(shares: Sequence[float], **arguments) -> None:
 
 @main.command()
 @bench_options
-def slow(**arguments) -> None:
+@click.option("--mbit", type=float, help="A cap on each link.")
+def slow(mbit: float | None, **arguments) -> None:
     """A busy loop takes half of one host's core, for the middle half of the run."""
     with Bench(**arguments) as bench:
+        if mbit:
+            bench.cap(mbit)
         bench.start()
         began = bench.wait_for(bench.steps // 4)
         rival = bench.spawn(1, sys.executable, "-c", "while True: pass")
@@ -147,6 +154,7 @@ def slow(**arguments) -> None:
         print(f"Calm: {spread([record.seconds for record in records[WARM_UP:began]])}")
         for name, part in ("Slowed", records[began:ended]), ("After", records[ended:]):
             print(f"{name}, over calm:", *(f"{record.seconds / calm:.2f}" for record in part))
+        print(f"Slowed, the mean: {mean(records[began:ended]) / calm:.2f}")
         print(f"If work could be cut anywhere: {hosts / (hosts - 0.5):.2f}")
 
 
