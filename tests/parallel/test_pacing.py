@@ -19,9 +19,13 @@ from tests.parallel.harness import (
 EVEN = Shares(layout_of([1, 1, 1, 1]), 32)
 
 
-def loads_after(pacer, steps, paces):
+def loads_after(pacer, steps, paces, seconds_a_gradient=0):
     for _ in range(steps):
-        pacer.observe({h: pace for h, pace in enumerate(paces) if pacer.shares.busiest(h)})
+        shares = pacer.shares
+        compute = max(shares.busiest(host) * pace for host, pace in enumerate(paces))
+        link = seconds_a_gradient * max(len(shares.shipped_by(host, 0)) for host in range(4))
+        working = {host: pace for host, pace in enumerate(paces) if shares.busiest(host)}
+        pacer.observe(working, max(compute, link))
     return [pacer.shares.busiest(host) for host in range(4)]
 
 
@@ -30,6 +34,15 @@ def test_a_slow_host_gets_less_and_then_its_share_back():
     loads = loads_after(pacer, WINDOW, [1, 1, 2, 1])
     assert loads[2] <= 5 and max(loads) <= 10
     assert loads_after(pacer, WINDOW, [1, 1, 1.1, 1]) == [8] * 4
+
+
+def test_shares_that_a_slow_link_makes_worse_are_undone_and_tried_again_later():
+    pacer, paces = Pacer(EVEN, levels=8), [1, 1, 2, 1]
+    assert loads_after(pacer, WINDOW, paces, seconds_a_gradient=10)[2] < 8
+    for _ in range(RETRY_WINDOWS):
+        assert loads_after(pacer, WINDOW, paces, seconds_a_gradient=10) == [8] * 4
+    for _ in range(RETRY_WINDOWS):
+        assert loads_after(pacer, WINDOW, paces)[2] < 8
 
 
 def test_a_few_late_steps_change_nothing():

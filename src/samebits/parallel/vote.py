@@ -30,6 +30,7 @@ class Ballot(msgspec.Struct, frozen=True, array_like=True):
     squares: str | None = "0"  # an integer too large for MessagePack, so in decimal
     flags: int = 0
     paces: dict[int, float] = {}  # each host's seconds for one leaf
+    seconds: float = 0.0  # the longest that a rank took to get to this vote, waits included
     lanes: bytes = b""
     dissent: str = ""
 
@@ -71,6 +72,7 @@ def merge(root: Span, ballots: Sequence[Ballot]) -> Ballot:
         None if squares is None else str(squares),
         reduce(or_, (ballot.flags for ballot in ballots)),
         paces,
+        max(ballot.seconds for ballot in ballots),
         digest.add(lanes).tobytes() if lanes else b"",
     )
 

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from samebits import nn
 from samebits.arithmetic import kernels, selftest
@@ -92,6 +92,7 @@ class Worker:
     def step(self, step: int, flags: int = 0) -> StepPart:
         """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together."""
         self._steps += 1
+        whole = Stopwatch()
         overlap = self._passes and self._memory.buckets.move_early
         moving = self._mover.submit(self._exchange.run, step, self._steps) if overlap else None
         computed = self._compute(step)
@@ -103,7 +104,8 @@ class Worker:
 
         buckets = self._copies.expect(step)
         squared = None if squares is None else str(squares)
-        total = self._poll.vote(msgspec.structs.replace(computed, squares=squared, flags=flags))
+        ballot = replace(computed, squares=squared, flags=flags, seconds=whole.seconds())
+        total = self._poll.vote(ballot)
         squares = None if total.squares is None else int(total.squares)
         if squares is not None and math.isfinite(total.loss):
             decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
@@ -114,7 +116,7 @@ class Worker:
             self._poll.vote(Ballot(f"the check after step {step}", self.rank))
             decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
 
-        self._pacer.observe(total.paces)
+        self._pacer.observe(total.paces, total.seconds)
         if self._pacer.shares is not self.shares:
             self._adopt(self._pacer.shares)
         loss, norm, finite = decision.loss, decision.grad_norm, decision.finite
