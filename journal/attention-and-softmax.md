@@ -22,8 +22,8 @@ key head in the lanes, with the same bits. With up to 430 keys, attention is abo
 step of SmolLM2-135M in bf16. For long contexts it will matter more.
 
 **A wrong guess.** The exp loop was 22% of the backward pass, at about 30 cycles a vector for 13
-operations. Taking eight vectors through each step together was expected to halve that. It gave 1 to
-3 points of the peak (S, fp32, backward: 38% to 41%; bf16: 29% to 29%). The same change made SwiGLU
+operations. Taking eight vectors through each step together was expected to halve that. It gave up to
+5 points of the peak (S, fp32, backward: 38% to 41%; bf16: 29% to 29%). The same change made SwiGLU
 no faster on AVX-512 until it also got a loop of its own (0.57 to 0.40 ms backward, in bf16).
 
 Attention stays the weakest kernel, at 43 to 64% of the peak on S. Heads of 32 give its products
