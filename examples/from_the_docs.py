@@ -1,0 +1,457 @@
+"""Train a Llama to the same bits as samebits, with nothing but its manual, NumPy and BLAKE3.
+
+    python examples/from_the_docs.py examples/from_the_docs.toml
+    samebits reference examples/from_the_docs.toml --run runs/docs && samebits log runs/docs
+
+The sections and names are those of the manual. It covers Llama, zipf data and AdamW in both
+precisions, with no rope_scaling, held_out or groups. It is written to be read, and is very slow.
+"""
+
+import math
+import struct
+import sys
+import tomllib
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+from blake3 import blake3
+
+f32, f64 = np.float32, np.float64
+
+# docs/arithmetic.md: float32. NumPy rounds a Python number to float32 when it meets one.
+
+
+def fma(a, b, c):
+    a, b, c = (np.asarray(x, f32).astype(f64) for x in (a, b, c))
+    p = a * b
+    s = np.asarray(p + c)
+    error = (p - (s - (s - p))) + (c - (s - p))
+    inexact = np.abs(error) > 0
+    odd = (s.view(np.int64) - (inexact & ((error < 0) != (s < 0)))) | inexact
+    return np.asarray(odd).view(f64).astype(f32)
+
+
+def horner(x, p, *others):
+    for c in others:
+        p = fma(p, x, c) if x.dtype == f32 else p * x + c
+    return p
+
+
+def bf(x):
+    bits = x.view(np.uint32)
+    y = ((bits + 0x7FFF + (bits >> 16 & 1)) & 0xFFFF0000).view(f32)
+    return np.where(abs(y) < 2**-56, 0, y)
+
+
+def tree(leaves):
+    mid = (len(leaves) + 1) // 2
+    return leaves[0] if len(leaves) == 1 else tree(leaves[:mid]) + tree(leaves[mid:])
+
+
+def chain(a, b, s=0):
+    """One chain for each element of a @ b."""
+    for k in range(a.shape[-1]):
+        s = fma(a[..., :, k, None], b[..., None, k, :], s)
+    return s
+
+
+def rowsum(x, y=1):
+    x, y = np.broadcast_arrays(x, f32(y))
+    lane = np.zeros((*x.shape[:-1], 16), f32)
+    for i in range(0, x.shape[-1], 16):
+        n = min(16, x.shape[-1] - i)
+        lane[..., :n] = fma(x[..., i : i + n], y[..., i : i + n], lane[..., :n])
+    for h in 8, 4, 2, 1:
+        lane = lane[..., :h] + lane[..., h : 2 * h]
+    return lane + 0
+
+
+def top(x):
+    return x.max(-1, keepdims=True, initial=np.finfo(f32).min) + 0
+
+
+def exp(x, floor=-87):
+    clipped = np.clip(x, floor, 89)
+    t = fma(clipped, 1.442695, 12583039)
+    n = t - 12583039
+    r = fma(n, 2.1219444e-4, fma(n, -0.693359375, clipped))
+    p = horner(r, 0.0013814559, 0.008368735, 0.04166839, 0.16666521, 0.49999994, 1, 1)
+    return np.where(x < floor, 0, p * (t.view(np.uint32) << 23).view(f32))
+
+
+def silu(x):
+    """The value and the slope."""
+    s = 1 / (1 + exp(np.where(x < -80, np.inf, -x)))
+    return x * s, fma(x * s, 1 - s, s)
+
+
+def rotary(x, c, s):
+    first, second = np.split(x, 2, -1)
+    return np.concatenate([first * c - second * s, second * c + first * s], -1)
+
+
+def flush(x):
+    return np.where(abs(x) < 2**-100, 0, x)
+
+
+# docs/arithmetic.md: float64 functions, for the arguments that training gives them.
+
+LOG2E, L1, L2 = map(float.fromhex, ["1.71547652b82fep+0", "1.62e42feep-1", "1.a39ef35793c76p-33"])
+H1, H2, H3 = map(float.fromhex, ["1.921fb544p+0", "1.0b4611a6p-34", "1.3198a2e037073p-69"])
+
+
+def exp64(x):
+    n = np.rint(x * LOG2E)
+    r = (x - n * L1) - n * L2
+    p = horner(r, *(1 / math.factorial(k) for k in range(13, 0, -1))) * r
+    return np.where(x < -708, 0, np.ldexp(p + 1, n.astype(int)))
+
+
+def log(x):
+    m, n = np.frexp(f64(x))
+    m, n = np.where(m < 0.70703125, m + m, m), n - (m < 0.70703125)
+    s = (m - 1) / (m + 1)
+    return n * L1 + (horner(s * s, *(2 / k for k in range(21, 0, -2))) * s + n * L2)
+
+
+def power(b, y):
+    return np.where(y == 0, 1, exp64(y * log(b)) if b else 0)
+
+
+def sin_cos(x):
+    n = np.rint(x * (2 / math.pi))
+    r = ((x - n * H1) - n * H2) - n * H3
+    terms = [(-1) ** (k // 2) / math.factorial(k) for k in range(17, -1, -1)]
+    s, c = horner(r * r, *terms[::2]) * r, horner(r * r, *terms[1::2])
+    odd, even, sign = n % 2, 1 - n % 2, np.where(n % 4 < 2, 1, -1)
+    return (s * even + c * odd) * sign, (c * even - s * odd) * sign
+
+
+# docs/arithmetic.md: random numbers. A stream is (seed, name, step).
+
+
+def key_words(seed, name, step):
+    return np.frombuffer(blake3(f"{seed}:{step}:{name}".encode()).digest(64), "<u8")
+
+
+def words(stream, n, start=0):
+    philox = np.random.Philox(key=key_words(*stream)[:2], counter=start // 8)
+    return philox.random_raw(n // 2 + 5).view(np.uint32)[start % 8 :][:n]
+
+
+def uniform(stream, shape):
+    return f32(words(stream, math.prod(shape)) >> 8).reshape(shape) * 2**-24
+
+
+def normal(stream, shape):
+    n = math.prod(shape)
+    u = (words(stream, n + n % 2) + 0.5) * 2**-32
+    radius, (sin, cos) = np.sqrt(log(u[::2]) * -2), sin_cos(u[1::2] * (2 * math.pi))
+    return f32(np.stack([radius * cos, radius * sin], -1)).ravel()[:n].reshape(shape)
+
+
+def permute(seed, name, epoch, n, i):
+    bits = max(2, (n - 1).bit_length())
+    while True:
+        lo_bits, hi_bits = bits // 2, bits - bits // 2
+        hi, lo = divmod(i, 2**lo_bits)
+        for key in key_words(seed, name, epoch).tolist():
+            z = (lo + key) * 0xBF58476D1CE4E5B9 % 2**64
+            z = (z ^ z >> 32) * 0x94D049BB133111EB % 2**64
+            hi, lo = lo, (hi + (z >> 32)) % 2**hi_bits
+            hi_bits, lo_bits = lo_bits, hi_bits
+        i = hi << lo_bits | lo
+        if i < n:
+            return i
+
+
+# docs/reference.md: the config and its defaults. docs/operations.md: the grain.
+
+DEFAULTS = {
+    "model": dict(tied=0, qkv_bias=0, dropout=0, norm_eps=1e-5, init_std=0.02, rope_theta=10_000),
+    "data": dict(seed=0),
+    "train": dict(seed=0, precision="fp32", max_tp=16, leaf_rows=1),
+    "optimizer": dict(lr=0.001, beta1=0.9, beta2=0.95, eps=1e-8, weight_decay=0.1, clip=1),
+    "schedule": dict(kind="cosine", warmup=0, final=0.1),
+}
+if len(sys.argv) != 2:
+    sys.exit(__doc__)
+config = tomllib.loads(Path(sys.argv[1]).read_text("utf-8-sig"))
+model, data, train, optimizer, schedule = (
+    SimpleNamespace(**defaults | config.get(section, {})) for section, defaults in DEFAULTS.items()
+)
+kinds = model.kind, data.kind, getattr(optimizer, "kind", "adamw")
+extras = hasattr(model, "rope_scaling") or hasattr(optimizer, "groups") or hasattr(data, "held_out")
+if kinds != ("llama", "zipf", "adamw") or extras:
+    sys.exit("This covers Llama, zipf data and AdamW, with no rope_scaling, held_out or groups.")
+
+kv_heads = getattr(model, "kv_heads", model.heads)
+head_dim = getattr(model, "head_dim", model.dim // model.heads)
+Q, K = model.heads * head_dim, kv_heads * head_dim
+divisible = math.gcd(model.heads, K, model.ffn)
+grain = math.lcm(*(degree for degree in range(1, train.max_tp + 1) if divisible % degree == 0))
+V = math.ceil(model.vocab / grain) * grain
+L = train.batch // train.leaf_rows
+op = bf if train.precision == "bf16" else np.asarray
+
+# docs/data.md: the sample order.
+
+
+def batch(step):
+    c = np.cumsum([2**40 // i for i in range(1, model.vocab + 1)], dtype=np.uint64)
+    rows = []
+    for position in range((step - 1) * train.batch, step * train.batch):
+        r = permute(train.seed, "data", position // 2**30, 2**30, position % 2**30)
+        x = words((data.seed, "zipf", 0), 2 * (data.seq + 1), 2 * r * (data.seq + 1)).view("<u8")
+        rows.append(np.searchsorted(c, x % c[-1], side="right"))
+    return np.array(rows)[:, :-1].reshape(L, -1), np.array(rows)[:, 1:].reshape(L, -1)
+
+
+# docs/operations.md: layers. Activations are [leaf, token, feature]. A layer returns its result and
+# its backward pass, which adds each use of a parameter to `gradient` as step.md says.
+
+weight, gradient = {}, {}
+
+
+def use(name, leaves):
+    gradient[name] = gradient[name] + tree(leaves)
+
+
+def joint(pairs, n):
+    leaves = [0] * n
+    for a, b in pairs:
+        leaves = list(map(chain, np.split(op(a), n, -1), np.split(op(b), n, -2), leaves))
+    return tree(leaves) + 0
+
+
+def product(a, b, n=1):
+    return joint([(a, b)], n)
+
+
+def columns(dy):
+    return sum(dy.swapaxes(0, 1))
+
+
+def linear(x, *names):
+    """All the column-parallel layers that read x."""
+
+    def forward(name):
+        y = product(x, weight[f"{name}.weight"].T)
+        return y + weight[f"{name}.bias"] + 0 if f"{name}.bias" in weight else y
+
+    def backward(*dys):
+        for name, dy in zip(names, dys, strict=True):
+            use(f"{name}.weight", product(dy.mT, x))
+            if f"{name}.bias" in weight:
+                use(f"{name}.bias", columns(dy))
+        return joint(zip(dys, (weight[f"{name}.weight"] for name in names), strict=True), grain)
+
+    return *map(forward, names), backward
+
+
+def row_linear(x, name):
+    def backward(dy):
+        use(f"{name}.weight", product(x.mT, dy))
+        return product(dy, weight[f"{name}.weight"].T)
+
+    return product(x, weight[f"{name}.weight"], grain), backward
+
+
+def embedding(ids, name):
+    def backward(dy):
+        leaves = np.zeros((L, V, model.dim), f32)
+        for leaf, token in np.ndindex(ids.shape):
+            leaves[leaf, ids[leaf, token]] += dy[leaf, token]
+        use(f"{name}.weight", leaves)
+
+    return op(weight[f"{name}.weight"])[ids] + 0, backward
+
+
+def norm(x, name):
+    gain, n = weight[f"{name}.weight"], model.dim
+    scale = 1 / np.sqrt(rowsum(x, x) / n + model.norm_eps)
+    unit = x * scale
+
+    def backward(dy):
+        use(f"{name}.weight", columns(dy * unit))
+        g = dy * gain
+        return fma(unit, -(rowsum(g, unit) / n), g) * scale
+
+    return unit * gain, backward
+
+
+def attention(q, k, v):
+    def by_head(x):
+        """[row, key head, query head of its group, position, feature]"""
+        return x.reshape(train.batch, data.seq, kv_heads, -1, head_dim).transpose(0, 2, 3, 1, 4)
+
+    def by_leaf(x):
+        return x.transpose(0, 3, 1, 2, 4).reshape(L, train.leaf_rows * data.seq, -1)
+
+    def group(x):
+        return tree(np.split(x, x.shape[2], 2)) + 0
+
+    f = f32(power(model.rope_theta, -2 * np.arange(head_dim // 2) / head_dim))
+    sin, cos = map(f32, sin_cos(np.arange(data.seq)[:, None] * f64(f)))
+    q, k, v = op(rotary(by_head(q), cos, sin)), op(rotary(by_head(k), cos, sin)), op(by_head(v))
+    scale = f32(1 / math.sqrt(head_dim))
+    s = np.where(np.tri(data.seq, dtype=bool), chain(q, k.mT), -np.inf)
+    e = exp((s - top(s)) * scale, -38)
+    inv = 1 / np.add.accumulate(e, -1)[..., -1:]
+
+    def backward(dout):
+        dout = op(by_head(dout))
+        dp = chain(dout, v.mT)
+        mean = chain(e[..., None, :], dp[..., None])[..., 0] * inv
+        p = e * inv
+        ds = op(p * (dp - mean) * scale)
+        dq, dk, dv = chain(ds, k) + 0, chain(ds.mT, q) + 0, chain(op(p).mT, dout) + 0
+        return map(by_leaf, (rotary(dq, cos, -sin), rotary(group(dk), cos, -sin), group(dv)))
+
+    return by_leaf(chain(op(e), v) * inv + 0), backward
+
+
+def cross_entropy(logits, targets):
+    """The losses, and the gradient of their sum."""
+    ids, target = np.arange(V), np.arange(V) == targets[..., None]
+    x = np.stack(np.split(np.where(ids < model.vocab, logits, -np.inf), grain, -1))
+    m = top(x)
+    e = exp(x - m, -38)
+    share = exp(m - m.max(0), -38)
+    total = tree(rowsum(e) * share)
+    losses = (m.max(0) - logits[target].reshape(L, -1, 1)) + f32(log(total)) + 0
+    return losses[..., 0], np.concatenate(e * (share * (1 / total)), -1) - target
+
+
+def dropout(shape, step, number):
+    kept = uniform((train.seed, f"dropout.{number}", step), shape) >= f32(model.dropout)
+    return np.where(kept, f32(1 / (1 - model.dropout)), 0)
+
+
+# docs/operations.md: Llama.
+
+
+def parameters():
+    """Each parameter's name, stored shape, and whether it is split."""
+    yield "embed.weight", (V, model.dim), True
+    for block in (f"blocks.{n}" for n in range(model.layers)):
+        yield f"{block}.attention_norm.weight", (model.dim,), False
+        for name, rows in ("query", Q), ("key", K), ("value", K), ("out", Q):
+            yield f"{block}.attention.{name}.weight", (rows, model.dim), True
+            if model.qkv_bias and name != "out":
+                yield f"{block}.attention.{name}.bias", (rows,), True
+        yield f"{block}.mlp_norm.weight", (model.dim,), False
+        for name in "gate", "up", "down":
+            yield f"{block}.mlp.{name}.weight", (model.ffn, model.dim), True
+    yield "norm.weight", (model.dim,), False
+    if not model.tied:
+        yield "head.weight", (V, model.dim), True
+
+
+def initial(name, shape):
+    if len(shape) == 1:
+        return np.full(shape, 0 if name.endswith(".bias") else 1, f32)
+    w = normal((train.seed, name, 0), shape) * f32(model.init_std)
+    if name in ("embed.weight", "head.weight"):
+        w[model.vocab :] = 0
+    return w
+
+
+def block(x, number, step):
+    name = f"blocks.{number}"
+    first, second = (dropout(x.shape, step, 2 * number + i) for i in (0, 1))
+    h, back_h = norm(x, f"{name}.attention_norm")
+    *qkv, back_qkv = linear(h, *(f"{name}.attention.{part}" for part in ("query", "key", "value")))
+    a, back_a = attention(*qkv)
+    out, back_out = row_linear(a, f"{name}.attention.out")
+    m = x + out * first + 0
+    n, back_n = norm(m, f"{name}.mlp_norm")
+    g, u, back_gu = linear(n, f"{name}.mlp.gate", f"{name}.mlp.up")
+    y, slope = silu(g)
+    down, back_down = row_linear(y * u, f"{name}.mlp.down")
+
+    def backward(dx):
+        ds = back_down(dx * second)
+        dm = dx + back_n(back_gu(ds * u * slope, ds * y)) + 0
+        return dm + back_h(back_qkv(*back_a(back_out(dm * first)))) + 0
+
+    return m + down * second + 0, backward
+
+
+def forward_and_backward(step):
+    """Fill `gradient`, and return the summed loss."""
+    gradient.update(dict.fromkeys(weight, 0))
+    inputs, targets = batch(step)
+    x, back_x = embedding(inputs, "embed")
+    passes = [back_x]
+    for number in range(model.layers):
+        x, back_x = block(x, number, step)
+        passes.append(back_x)
+    z, back_z = norm(x, "norm")
+    logits, back_logits = linear(z, "embed" if model.tied else "head")
+    losses, dy = cross_entropy(logits, targets)
+    for backward in reversed([*passes, back_z, back_logits]):
+        dy = backward(dy)
+    return tree(rowsum(losses)).item()
+
+
+# docs/step.md
+
+
+def blocks():
+    """Each block's parameter, index and rows."""
+    for name, shape, split in parameters():
+        size = max(1, 16384 // math.prod(shape[1:]))
+        slices = np.split(np.arange(shape[0]), grain if split else 1)
+        cut = [rows[first : first + size] for rows in slices for first in range(0, len(rows), size)]
+        yield from ((name, index, rows) for index, rows in enumerate(cut))
+
+
+def learning_rate(step):
+    if step <= schedule.warmup:
+        return optimizer.lr * (step / schedule.warmup)
+    if schedule.kind == "constant":
+        return optimizer.lr
+    p = (step - schedule.warmup) / (train.steps - schedule.warmup)
+    left = 1 - p if schedule.kind == "linear" else 0.5 * (1 + sin_cos(math.pi * p)[1])
+    return optimizer.lr * (schedule.final + (1 - schedule.final) * left)
+
+
+def adamw(w, m, v, g, step):
+    beta1, beta2, lr = optimizer.beta1, optimizer.beta2, learning_rate(step)
+    correction1, correction2 = 1 - power(beta1, step), 1 - power(beta2, step)
+    decay = optimizer.weight_decay if w.ndim > 1 else 0
+    v[:] = flush(v * f32(beta2) + g * g * f32(1 - beta2))
+    m[:] = np.where(v == 0, 0, flush(m * f32(beta1) + g * f32(1 - beta1)))
+    divisor = np.sqrt(v) * f32(1 / np.sqrt(correction2)) + f32(optimizer.eps)
+    w[:] = w * f32(1 - lr * decay) - m * f32(lr / correction1) / divisor
+
+
+def digest(state):
+    total = np.zeros(1024, "<u2")
+    for name, index, rows in blocks():
+        content = state[name][:, rows].astype("<f4").tobytes()
+        label = name.encode() + struct.pack("<II", len(name.encode()), index)
+        total += np.frombuffer(blake3(content + label).digest(2048), "<u2")
+    return blake3(total.tobytes()).hexdigest()
+
+
+def main():
+    state = {name: np.zeros((3, *shape), f32) for name, shape, _ in parameters()}
+    for name, (w, _, _) in state.items():
+        w[:] = initial(name, w.shape)
+        weight[name] = w
+    n = train.batch * data.seq
+    for step in range(1, train.steps + 1):
+        loss = forward_and_backward(step)
+        parts = [gradient[name][rows].ravel() for name, _, rows in blocks()]
+        norm = math.sqrt(math.fsum(rowsum(g, g).item() for g in parts)) / n
+        scale = min(1, optimizer.clip / (norm + 1e-6)) / n if optimizer.clip else 1 / n
+        for name in state:
+            adamw(*state[name], gradient[name] * f32(scale), step)
+        print(step, f32(loss / n), f32(norm), digest(state), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,61 @@
+"""A program written from the manual alone gives samebits' bits."""
+
+import ast
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import samebits
+
+PROGRAM = Path(__file__).parents[1] / "examples" / "from_the_docs.py"
+TIED = PROGRAM.with_suffix(".toml").read_text()
+# Each half of the vocabulary has two blocks. The dropout's factor and the attention's scale would
+# both be other numbers if they were worked out in float32.
+UNTIED = """
+data = { kind = "zipf", seq = 5 }
+train = { steps = 20, batch = 6, leaf_rows = 2, seed = 9, max_tp = 3, precision = "fp32" }
+optimizer = { beta2 = 0.999, clip = 0 }
+schedule = { kind = "linear" }
+
+[model]
+kind = "llama"
+dim = 24
+layers = 1
+heads = 4
+ffn = 20
+vocab = 1401
+dropout = 0.15
+init_std = 0.7
+rope_theta = 123456.789
+"""
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("text", [TIED, UNTIED], ids=["tied", "untied"])
+def test_every_step_has_the_same_bits(tmp_path, text, precision):
+    config = tmp_path / "job.toml"
+    assert text.count('"fp32"') == 1
+    config.write_text(text.replace('"fp32"', f'"{precision}"'))
+    printed = subprocess.check_output([sys.executable, "-W", "error", PROGRAM, config], text=True)
+    theirs = [
+        (int(step), float(np.float32(loss)), float(np.float32(norm)), digest)
+        for step, loss, norm, digest in map(str.split, printed.splitlines())
+    ]
+
+    samebits.train_reference(config, tmp_path / "run")
+    records = samebits.committed_steps(tmp_path / "run")
+    assert theirs == [(r.step, r.loss, r.grad_norm, r.digest) for r in records]
+    assert len(theirs) == 20
+
+
+def test_it_imports_nothing_of_ours():
+    imported = set()
+    for node in ast.walk(ast.parse(PROGRAM.read_text())):
+        if isinstance(node, ast.Import):
+            imported |= {alias.name for alias in node.names}
+        elif isinstance(node, ast.ImportFrom):
+            imported.add(node.module)
+    assert imported == {"blake3", "math", "numpy", "pathlib", "struct", "sys", "tomllib", "types"}
