@@ -119,23 +119,19 @@ class Lowering:
 
     def _known_gradient(self, index: int) -> View | None:
         """If a node is the loss, but for the mask, its gradient needn't wait for backward."""
-        b, graph = self.b, self.graph
-        last = graph.nodes[graph.loss]
-        if not (b.training and graph.types[index].learns):
+        b, graph, kind = self.b, self.graph, self.graph.types[index]
+        if not (b.training and kind.learns):
             return None
         if index == graph.loss:
-            return b.packed(b.filled(b.shape(graph.types[index]), 1.0))
-        masked = (
-            last.op == "where" and last.inputs[:2] == (graph.mask, index) and graph.mask < index
+            return b.packed(b.filled(b.shape(kind), 1.0))
+        last, mask = graph.nodes[graph.loss], graph.types[graph.mask]
+        known = (
+            (last.op, last.inputs[:2]) == ("where", (graph.mask, index))
+            and graph.mask < index
+            and (kind.shape, kind.batch) == (mask.shape, mask.batch)
+            and sum(node.inputs.count(index) for node in graph.nodes) == 1
         )
-        if (
-            not masked
-            or graph.types[index]._replace(dtype="bool", learns=False) != graph.types[graph.mask]
-        ):
-            return None
-        if sum(node.inputs.count(index) for node in graph.nodes) > 1:
-            return None
-        return b.map(np.multiply, self._value(graph.mask), 1.0)
+        return b.map(np.multiply, self._value(graph.mask), 1.0) if known else None
 
     def _value(self, index: int) -> View:
         return self._with_leaves(self._values[index], self.b.leaves, self._label(index))
