@@ -49,9 +49,9 @@ def names(hosts):
 
 def goes_on_undisturbed(world, seconds):
     promises = world.promises
-    generations, steps = len(promises.generations), len(promises.logged)
+    generations, step = len(promises.generations), promises.step
     world.run(seconds)
-    return len(promises.generations) == generations and len(promises.logged) > steps + seconds
+    return len(promises.generations) == generations and promises.step > step + seconds
 
 
 def errors(hosts):
@@ -75,11 +75,12 @@ roles = pytest.mark.parametrize("role", ["leader", "member"])
 
 
 @pytest.mark.parametrize("hosts", [1, 8, 64, 256])
-def test_a_fresh_start_waits_only_for_its_hosts(hosts):
+@pytest.mark.parametrize(("latency", "limit"), [(0.001, 0.1), (0.01, 0.2)])
+def test_a_fresh_start_waits_only_for_its_hosts(hosts, latency, limit):
     world = World()
-    world.latency = world.store_latency = 0.001
+    world.latency = world.store_latency = latency
     world.launch(hosts)
-    assert world.run(0.1, lambda: world.promises.generations)
+    assert world.run(limit, lambda: world.promises.generations)
     assert len(last_hosts(world)) == hosts
     assert goes_on_undisturbed(world, 3)
 
@@ -175,6 +176,27 @@ def test_a_job_that_no_longer_fits_waits_for_hosts_and_one_that_never_did_is_ref
     assert recovery_time(world) < 2
 
 
+@pytest.mark.parametrize("joining", [True, False])
+def test_the_first_host_back_waits_for_the_rest_if_it_was_started_alone(joining):
+    def needs_three(hosts, resizing):
+        if len(hosts) < 3:
+            raise Refused("The job needs 3 GB.")
+        return place(hosts, resizing)
+
+    world = training(3, place=needs_three)
+    world.excuses.add(Refused)
+    for host in world.hosts:
+        host.kill()
+    first = Host(world, joining=joining)
+    world.run(5 * TIMEOUT)
+    if not joining:
+        assert errors([first]) == {(Refused, "The job needs 3 GB.")}
+        return
+    assert first.alive and m.Notice("Waiting for more hosts: The job needs 3 GB.") in first.shown
+    Host(world, joining=True), Host(world, joining=True)
+    assert recovery_time(world) < TIMEOUT
+
+
 # Crashes, pauses and cuts.
 
 
@@ -259,7 +281,7 @@ def test_a_firewall_that_refuses_one_host_leaves_the_rest_training(seed, role, d
     world.cut(*ends, ENDLESS, direction == "both", how="reject")
     world.run(2 * TIMEOUT)
     assert last_hosts(world) == names(world.hosts) - {alone.name}
-    assert goes_on_undisturbed(world, 4 * TIMEOUT)
+    assert goes_on_undisturbed(world, 10 * TIMEOUT)
 
 
 def test_a_host_that_the_leader_cannot_reach_names_the_addresses_and_the_option():
@@ -281,16 +303,16 @@ def test_a_minority_goes_on_when_the_rest_never_come_back(seed):
 
 
 def test_of_two_hosts_that_cannot_reach_each_other_one_is_left_out_ever_longer():
-    world = training(4, checkpoint=Checkpoints(seconds=10))
+    world = training()
     pair = members(world)[:2]
     world.cut(pair[:1], pair[1:], 40 * TIMEOUT)
     world.run(3 * TIMEOUT)
-    assert len(last_hosts(world)) == 3 and len(last_hosts(world) & names(pair)) == 1
+    assert len(last_hosts(world)) == 7 and len(last_hosts(world) & names(pair)) == 1
     world.run(37 * TIMEOUT)
     causes = [g.cause for g in world.promises.generations if "left out" in g.cause]
     assert [cause.split()[-2] for cause in causes] == ["60", "120", "240", "480"]
     world.run(40 * TIMEOUT)
-    assert len(last_hosts(world)) == 4
+    assert len(last_hosts(world)) == 8
 
 
 def test_the_watchdog_halts_ranks_that_are_alive_but_stuck():
@@ -303,11 +325,12 @@ def test_the_watchdog_halts_ranks_that_are_alive_but_stuck():
 @pytest.mark.parametrize("hosts", [64, 256])
 def test_many_hosts_elect_with_a_few_store_calls_each_and_one_generation(hosts):
     world = training(hosts, checkpoint=Checkpoints(seconds=100))
-    calls = world.disk.calls
+    calls, step = world.disk.calls, world.promises.step
     world.leader.kill()
     assert recovery_time(world) < 1
     assert world.disk.calls - calls < 8 * hosts
     assert len(world.promises.generations) == 2 and len(last_hosts(world)) == hosts - 1
+    assert world.run(6, lambda: world.promises.step > step)  # nothing was saved, so all is redone
     calls = world.disk.calls
     assert goes_on_undisturbed(world, 4)
     assert world.disk.calls - calls < 30
@@ -505,16 +528,20 @@ def test_an_error_that_would_repeat_ends_every_host_after_the_steps_before_it(se
     assert recovery_time(world) < 1
 
 
+@seeds
 @pytest.mark.parametrize(("kind", "generations"), [("crashed", 3), ("killed", 20)])
-def test_generations_that_fail_at_the_same_point_end_the_job(kind, generations):
-    world = training()
+def test_generations_that_fail_at_the_same_point_end_the_job(seed, kind, generations):
+    world = training(seed=seed)
     world.excuses.add(SamebitsError)
     sabotage_at(world, 20, kind)
     world.finish()
     ((_, text),) = errors(world.hosts)
     assert "SIGSEGV" in text and f"{generations} generations" in text
-    assert f"past step {world.promises.step}," in text
-    assert sum("SIGSEGV" in g.cause for g in world.promises.generations) >= generations - 1
+    assert world.promises.step == 19 and "past step 19," in text
+    # A kill halts at once, so step 19 may first be logged by a retry. The streak starts there.
+    first = min(generation for generation, step in world.promises.logged if step == 19)
+    assert first == 1 or kind == "killed"
+    assert len(world.promises.generations) == first + generations - 1
 
 
 def test_a_soak_of_random_kills_never_ends_the_job():

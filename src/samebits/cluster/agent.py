@@ -76,8 +76,7 @@ class Agent:
             if not isinstance(body, m.Bye):
                 context.send(sender, envelope.address, m.Bye(), sender=envelope.to)
             return
-        if election.leader:
-            election.leader.on_message(envelope)
+        election.on_message(envelope)
         if isinstance(body, m.Probe):
             election.look_now()
         if sender != self._member.leader:

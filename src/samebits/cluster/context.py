@@ -24,7 +24,8 @@ class Setup(Struct, frozen=True):
 
     `expected` hosts were launched together with this one, itself included. `place(hosts, resizing)`
     gives a layout and the ranks that it uses on each host, or raises `Refused`. `differences`
-    describes how two encoded specs differ.
+    describes how two encoded specs differ. A host that is `joining` was started on its own, so
+    more may follow it.
     """
 
     me: m.Peer
@@ -37,6 +38,7 @@ class Setup(Struct, frozen=True):
     place: Callable[[Sequence[m.Peer], bool], tuple[dict[str, Any], tuple[int, ...]]]
     differences: Callable[[bytes, bytes], list[str]]
     versions: dict[str, str] = {}
+    joining: bool = False
 
     @property
     def last_step(self) -> int:

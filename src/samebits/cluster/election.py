@@ -32,6 +32,14 @@ class Election:
         self._hold_until = 0.0
         self._yielded_in: int | None = None  # this host's last generation when it gave way
         self._wary = False
+        self._callers: dict[str, m.Envelope] = {}
+
+    def on_message(self, envelope: m.Envelope) -> None:
+        """Others can read this host's lease, and call, before it hears that its write has won."""
+        if self.leader:
+            self.leader.on_message(envelope)
+        elif isinstance(envelope.body, m.Hello):
+            self._callers[envelope.sender] = envelope
 
     def on_gone(self, address: str) -> None:
         """A refusal usually means a death, but a firewall refuses too.
@@ -110,6 +118,7 @@ class Election:
         """Take the lease after `last`, or renew it."""
         context, renewing, began = self._context, self.leader, self._context.clock
         mine = Lease(last.number + 1, context.name, context.setup.me.address)
+        self._callers.clear()
 
         def written(lease: Lease) -> None:
             self._note(lease)
@@ -130,6 +139,8 @@ class Election:
         cause = f"the leader {deposed} fell silent" if lapsed else self._cause
         self.leader = Leader(context, cause, deposed, self._yielded_in == context.generation)
         self._member.follow(context.name, context.setup.me.address)
+        for hello in self._callers.values():
+            self.leader.on_message(hello)
 
     def _step_down(self, resignation: m.Resign) -> None:
         context = self._context

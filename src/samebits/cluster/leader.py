@@ -126,7 +126,9 @@ class Leader:
             return
         pongs = [seat.pong for _, seat in sorted(roster.seats.items())]
         able = [p for p in pongs if not self._blame.benched(p.host.name, context.now)] or pongs
-        resizing = any(pong.veteran for pong in pongs)
+        # Hosts come back one by one after all were lost, and the first must not refuse the job.
+        returning = self._setup.joining and self._state.generation > 0
+        resizing = returning or any(pong.veteran for pong in pongs)
         outnumbered = len(roster.absent) > len(pongs)
         needed = self._setup.settings.cluster.min_hosts
         quiet = context.now - roster.last_arrival
@@ -205,7 +207,11 @@ class Leader:
     def _wait_for(self, reason: str) -> None:
         if reason != self._waiting_for:
             self._waiting_for = reason
-            self.roster.tell_all(m.Notice(f"Waiting for more hosts: {reason}"))
+            notice = m.Notice(f"Waiting for more hosts: {reason}")
+            # This host may stop following itself before a message to itself would arrive.
+            self._context.actions.append(m.Show(notice))
+            for name in sorted(self.roster.seats.keys() - {self._context.name}):
+                self.roster.tell(name, notice)
 
     def _mismatch(self, pongs: list[m.Pong]) -> m.Failure:
         sides: dict[bytes, list[str]] = {}

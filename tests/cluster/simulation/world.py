@@ -6,6 +6,7 @@ import random
 from collections import Counter
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from samebits.cluster import messages as m
 from samebits.cluster.agent import Agent, Setup
@@ -109,7 +110,7 @@ class World:
 class Host:
     """Stands in for the agent's I/O loop."""
 
-    def __init__(self, world, expected=1, spec=World.spec, until=None, address=None):
+    def __init__(self, world, expected=1, spec=World.spec, until=None, address=None, joining=False):
         self.world, self.spec = world, spec
         self.name = f"h{len(world.hosts):03d}"
         self.address = address or f"at-{self.name}"
@@ -119,7 +120,7 @@ class Host:
             me, spec, hash, world.steps, until, world.settings, expected, world.place, differences
         )
         self.last_step = setup.last_step
-        self.agent = Agent(setup)
+        self.agent = Agent(replace(setup, joining=joining))
         self.store = Mount(world.disk, self._store_fault, world.rng).store
         self.clerk = Clerk(self.store, spec, {}, BLOCKS)
         self.alive, self.told_to_leave = True, False
