@@ -168,13 +168,13 @@ def permute(seed, name, epoch, n, i):
 
 # docs/reference.md: the config and its defaults. docs/operations.md: the grain.
 
-DEFAULTS = {
-    "model": dict(tied=0, qkv_bias=0, dropout=0, norm_eps=1e-5, init_std=0.02, rope_theta=10_000),
-    "data": dict(seed=0),
-    "train": dict(seed=0, precision="fp32", max_tp=16, leaf_rows=1),
-    "optimizer": dict(lr=0.001, beta1=0.9, beta2=0.95, eps=1e-8, weight_decay=0.1, clip=1),
-    "schedule": dict(kind="cosine", warmup=0, final=0.1),
-}
+DEFAULTS = tomllib.loads("""
+model = { tied = false, qkv_bias = false, dropout = 0, norm_eps = 1e-5, init_std = 0.02 }
+data = { seed = 0 }
+train = { seed = 0, precision = "fp32", max_tp = 16, leaf_rows = 1 }
+optimizer = { lr = 0.001, beta1 = 0.9, beta2 = 0.95, eps = 1e-8, weight_decay = 0.1, clip = 1 }
+schedule = { kind = "cosine", warmup = 0, final = 0.1 }
+""")
 if len(sys.argv) != 2:
     sys.exit(__doc__)
 config = tomllib.loads(Path(sys.argv[1]).read_text("utf-8-sig"))
@@ -188,6 +188,7 @@ if kinds != ("llama", "zipf", "adamw") or extras:
 
 kv_heads = getattr(model, "kv_heads", model.heads)
 head_dim = getattr(model, "head_dim", model.dim // model.heads)
+rope_theta = getattr(model, "rope_theta", 10_000)
 Q, K = model.heads * head_dim, kv_heads * head_dim
 divisible = math.gcd(model.heads, K, model.ffn)
 grain = math.lcm(*(degree for degree in range(1, train.max_tp + 1) if divisible % degree == 0))
@@ -292,7 +293,7 @@ def attention(q, k, v):
     def group(x):
         return tree(np.split(x, x.shape[2], 2)) + 0
 
-    f = f32(power(model.rope_theta, -2 * np.arange(head_dim // 2) / head_dim))
+    f = f32(power(rope_theta, -2 * np.arange(head_dim // 2) / head_dim))
     sin, cos = map(f32, sin_cos(np.arange(data.seq)[:, None] * f64(f)))
     q, k, v = op(rotary(by_head(q), cos, sin)), op(rotary(by_head(k), cos, sin)), op(by_head(v))
     scale = f32(1 / math.sqrt(head_dim))

@@ -1,4 +1,5 @@
 import shutil
+import sys
 
 import numpy as np
 import pytest
@@ -120,6 +121,26 @@ def test_a_users_own_model_needs_only_its_data(tmp_path):
         script.write_text(SCRIPT.replace(old, new))
         done = command("replay", run, "--script", script)
         assert done.returncode == code and words in done.stderr
+
+
+def test_a_script_does_not_get_our_arguments(tmp_path, monkeypatch):
+    script = tmp_path / "mine.py"
+    script.write_text("import sys; data = sys.argv[1:]")
+    monkeypatch.setattr(sys, "argv", ["samebits", "replay", "run"])
+    assert from_script(script) == {"data": []}
+    assert sys.argv == ["samebits", "replay", "run"]
+
+
+def test_a_mask_that_moved_is_asked_for_by_its_own_option(tmp_path):
+    np.save(tmp_path / "tokens.npy", np.arange(3000) % 50)
+    np.save(tmp_path / "mask.npy", np.arange(3000) % 3 > 0)
+    config, run = tmp_path / "job.toml", tmp_path / "run"
+    config.write_text(CONFIG)
+    samebits.train_reference(config, run, until=2, overrides={"data.mask": "mask.npy"})
+    moved = (tmp_path / "mask.npy").rename(tmp_path / "moved.npy")
+    with pytest.raises(Refused, match=r"--set data\.mask=PATH"):
+        samebits.replay(run)
+    assert samebits.replay(run, overrides={"data.mask": str(moved)}).ok
 
 
 def test_starting_weights_are_needed_only_from_the_start(run, config, tmp_path):

@@ -91,6 +91,8 @@ class Inputs:
             return build(table)
         except Refused as error:
             option = "--data PATH" if section == "data" else "--set model.pretrained=FOLDER"
+            if table.get("mask"):
+                option += ", and for masks with --set data.mask=PATH"
             raise Refused(f"{error} If it has moved, say where with {option}.") from None
 
 
@@ -110,8 +112,13 @@ def from_script(path: str | PathLike[str]) -> dict[str, Any]:
     """Runs a file that the user named, and returns the `job` or `data` that it sets."""
     if not Path(path).is_file():
         raise Refused(f"There is no script {path}.")
-    sys.path.insert(0, str(Path(path).absolute().parent))  # As `python FILE` would.
-    names = runpy.run_path(str(path))
+    # As `python FILE` would. The script must not take our arguments for its own.
+    sys.path.insert(0, str(Path(path).absolute().parent))
+    arguments, sys.argv = sys.argv, [str(path)]
+    try:
+        names = runpy.run_path(str(path))
+    finally:
+        sys.argv = arguments
     if isinstance(names.get("job"), Job):
         return {"job": names["job"]}
     if "data" in names:
