@@ -57,9 +57,10 @@ registers. The estimate was a gain of 4%. GFLOP/s for a whole pass in bf16:
 | M, two layers | 176 | 174-178 |
 
 **Block sizes** (`experiments/block_sizes.py`). They hardly matter. With AVX2, a block of B three
-times as large, which overflows the second-level cache, cost 1 to 2%. Halving the blocks for processors with a
-small cache was committed and then taken back: it cut M's sums of 768 in two, and its forward
-products lost up to 8% on Zen 4.
+times as large, which overflows the second-level cache, cost 1 to 2%. Halving the blocks for
+processors with a small cache was committed and then taken back: it cut M's sums of 768 in two, and
+its forward products lost up to 8% on Zen 4. The experiment has not been run on a processor with a
+small cache.
 
 Prefetching outputs into the first-level cache, and a cheaper bfloat16 store, changed nothing.
 
