@@ -165,7 +165,11 @@ class Leader:
         except Refused as error:
             if resizing:
                 self._wait_for(str(error))
-                self._give_way(len(hosts))
+                # Hosts that each gave way at once would never hold the lease long enough to meet.
+                context = self._context
+                self._start_at = context.now + context.beat
+                if context.now - self.roster.last_arrival >= context.timeout:
+                    self._give_way(len(hosts))
             else:
                 self._end(m.Failure.of(error))
             return

@@ -1,0 +1,44 @@
+"""Records real jobs under faults, and checks each record against the documented promises.
+
+Needs root for network namespaces, and `minio` on PATH. Exits with 1 if a promise is broken.
+"""
+
+import gzip
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+import click
+
+from tests.promises.check import broken_promises, summary
+from tests.promises.storm import Storm
+
+
+@click.command(help=__doc__)
+@click.option("--seed", default=0)
+@click.option("--minutes", default=6.0, help="Shared between the stores.")
+@click.option("--store", "stores", multiple=True, type=click.Choice(["directory", "bucket"]))
+@click.option("--timeout", default=4.0, help="The jobs' cluster.timeout.")
+@click.option("--records", type=Path, help="A folder to keep the records in. [default: if broken]")
+def main(seed, minutes, stores, timeout, records):
+    stores, failed = stores or ("directory", "bucket"), False
+    for index, store in enumerate(stores):
+        with tempfile.TemporaryDirectory() as folder:
+            record = Storm(Path(folder), seed + index, store, timeout).run(
+                60 * minutes / len(stores)
+            )
+        broken = broken_promises(record)
+        print(summary(record), *broken[:30], f"{len(broken)} broken promises.", sep="\n")
+        if broken or records:
+            path = (records or Path(tempfile.mkdtemp())) / f"{store}-{seed + index}.json.gz"
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with gzip.open(path, "wt", compresslevel=1) as file:
+                json.dump(record, file)
+            print(f"The record is in {path}.", flush=True)
+        failed |= bool(broken)
+    sys.exit(failed)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,324 @@
+"""The documented promises, as pure tests of a record. Nothing here imports samebits."""
+
+import json
+import math
+import re
+from collections import Counter, defaultdict
+from functools import cache
+
+parse = cache(json.loads)
+BITS = ("digest", "loss", "grad_norm", "tokens", "skipped")
+SCREEN = {
+    "Step": r"step (?P<step>\d+)/\d+  loss (?P<loss>\S+) .* digest (?P<digest>\w+)  "
+    r"saved (?P<saved>\d+)",
+    "Started": r"Generation (?P<generation>\d+) from step (?P<step>\d+)\b.*",
+    "Outcome": r"\w+ at step (?P<step>\d+)\. (?:Step (?P<saved>\d+)|Nothing) is saved.*",
+}
+
+
+def told(text):
+    """What a line of the CLI or of the API client says, as the API's event."""
+    if text.startswith('{"event"'):
+        return parse(text)
+    for event, pattern in SCREEN.items():
+        if match := re.fullmatch(pattern, text):
+            facts = match.groupdict("0").items()
+            return {"event": event} | {k: v if k in BITS else int(v) for k, v in facts}
+    return {"event": "Notice", "text": text}
+
+
+class History:
+    """A record, indexed. `entries` is the run's log, as the last reader saw it."""
+
+    def __init__(self, record):
+        self.of = defaultdict(list)
+        for event in record:
+            self.of[event["kind"]].append(event)
+        self.job, self.over = self.of["job"][0], self.of["over"][0]["at"]
+        self.said = [line | told(line["text"]) for line in self.of["line"]]
+        self.reference = {row["step"]: row for row in self.last("reference")}
+        self.entries = [row["entry"] | {"index": row["index"]} for row in self.last("entries")]
+        self.damaged = {key(fault["checkpoint"]): fault for fault in self.faults("damage")}
+
+    def calls(self, *names):
+        return [call for call in self.of["call"] if call["name"] in names and call["code"] == 0]
+
+    def last(self, name):
+        return [parse(line) for call in self.calls(name)[-1:] for line in call["lines"]]
+
+    def faults(self, *names):
+        return [fault for fault in self.of["fault"] if fault["name"] in names]
+
+    def logged(self, kind):
+        return [entry for entry in self.entries if entry["type"] == kind]
+
+    def output(self, client):
+        return "\n".join(line["text"] for line in self.of["line"] if line["client"] == client)
+
+    def store_failed(self, began, ended):
+        """Whether the store was out in a round that overlaps that time."""
+        return any(
+            fault["at"] <= ended and began <= self.after(fault["at"], "recovered")
+            for fault in self.faults("store")
+        )
+
+    def after(self, at, kind):
+        return next((event["at"] for event in self.of[kind] if event["at"] > at), math.inf)
+
+
+def key(checkpoint):
+    return checkpoint and (checkpoint["generation"], checkpoint["step"])
+
+
+def every_step_equals_the_reference(history):
+    """README, promises 1 and 3: on the screen, in callbacks, in the log, and redone ones too."""
+    rows = [(f"client {e['client']}", e) for e in history.said if e["event"] == "Step"]
+    rows += [("the log", r) for entry in history.logged("steps") for r in entry["records"]]
+    rows += [("a checkpoint", entry["checkpoint"]) for entry in history.logged("saved")]
+    lines = {line for call in history.calls("log") for line in call["lines"]}
+    rows += [("`log`", parse(line)) for line in lines]
+    rows += [("`status`", parse(call["lines"][0])["last"]) for call in history.calls("status")]
+    held_out = {}  # The reference doesn't measure it, but every layout must agree.
+    for where, row in rows:
+        if (
+            row
+            and (loss := row.get("eval_loss"))
+            and held_out.setdefault(row["step"], loss) != loss
+        ):
+            yield f"{where} has another held-out loss for step {row['step']}"
+        if row:
+            true = history.reference.get(row["step"], {})
+            if true and isinstance(row.get("loss"), str):
+                true = {"loss": f"{true['loss']:.4f}", "digest": true["digest"][:8]}
+            if wrong := [n for n in BITS if n in row and row[n] != true.get(n)]:
+                yield f"{where} has another {wrong[0]} for step {row['step']}"
+
+
+def only_what_is_committed_is_shown(history):
+    """protocol.md: each generation, step and save that a host was told of is in the log."""
+    starts = {
+        e["number"]: (key(e["checkpoint"]) or (0, 0))[1] for e in history.logged("generation")
+    }
+    steps = {(e["generation"], r["step"]) for e in history.logged("steps") for r in e["records"]}
+    saves = {0, *(entry["checkpoint"]["step"] for entry in history.logged("saved"))}
+    places = {}
+    for line in history.said:
+        who, event = line["client"], line["event"]
+        if event == "Started":
+            places[who] = line["generation"], line["step"]
+            if starts.get(line["generation"]) != line["step"]:
+                yield f"client {who} saw a start that isn't in the log: {line['text']}"
+        elif event == "Step":
+            generation, before = places.get(who, (None, None))
+            places[who] = generation, line["step"]
+            if places[who] not in steps:
+                yield f"client {who} saw step {line['step']}, which {generation=} never logged"
+            elif line["step"] != before + 1:
+                yield f"client {who} saw step {line['step']} after {before} in {generation=}"
+        if (line["step"] if event == "Saved" else line.get("saved") or 0) not in saves:
+            yield f"client {who} saw a save that isn't in the log: {line['text']}"
+
+
+def nothing_shown_is_lost(history):
+    """A reader sees each step and save that anyone saw before it began, unless it was voided."""
+    seen = [(e["at"], "step", e["step"]) for e in history.said if e["event"] == "Step"]
+    seen += [(e["at"], "saved", e["step"]) for e in history.said if e["event"] == "Saved"]
+    seen += [(e["at"], "saved", e["saved"]) for e in history.said if e.get("saved")]
+    reads = []
+    for call in history.calls("log", "status"):
+        if call["name"] == "status":
+            status = parse(call["lines"][0])
+            facts = {"step": status["step"], "saved": status["saved"] or 0}
+        else:
+            facts = {"step": len(call["lines"])}
+            if any(parse(line)["step"] != n for n, line in enumerate(call["lines"], 1)):
+                yield f"`log` at {call['at']:.1f} s doesn't list each step once, in order"
+        reads.append((call, facts))
+        seen += [(call["at"], what, step) for what, step in facts.items()]
+    for call, facts in reads:
+        for what, step in facts.items():
+            # News from before a rewind may still be on its way until the hosts have recovered.
+            voiding = history.faults("rewind", *["damage"] * (what == "saved"))
+            voids = [
+                (history.after(f["at"], "recovered"), f["step"] if what == "step" else 0)
+                for f in voiding
+                if f["at"] < call["at"]
+            ]
+            for at, kind, shown in seen:
+                late = kind == what and at < call["began"] and shown > step
+                if late and all(floor > step for end, floor in voids if at < end):
+                    yield f"`{call['name']}` at {call['at']:.1f} s has {what} {step}, not {shown}"
+                    break
+
+
+def there_is_one_history(history):
+    """formats.md: entries never change, and only the live generation adds steps and saves."""
+    final = [line for call in history.calls("entries")[-1:] for line in call["lines"]]
+    for call in history.calls("entries"):
+        if call["lines"] != final[: len(call["lines"])]:
+            yield f"the log at {call['at']:.1f} s is no prefix of the final one"
+    live, position, newest = None, 0, 0
+    for index, entry in enumerate(history.entries):
+        fits = entry["index"] == index
+        match entry["type"]:
+            case "generation":
+                fits &= entry["number"] == newest + 1
+                live = newest = entry["number"]
+                position = (key(entry["checkpoint"]) or (0, 0))[1]
+            case "steps":
+                steps = [record["step"] for record in entry["records"]]
+                fits &= entry["generation"] == live
+                fits &= steps == list(range(position + 1, position + 1 + len(steps)))
+                position += len(steps)
+            case "saved":
+                generation, step = key(entry["checkpoint"])
+                fits &= generation == live and step <= position
+            case "ended" | "rewound":
+                live = None
+        if not fits:
+            yield f"entry {index} ({entry['type']}) doesn't follow from those before it"
+
+
+def resumes_use_the_last_sound_checkpoint(history):
+    """README, promises 2 and 4, and the rules for what is kept."""
+    kept, every = [], history.job["keep_every"]
+    for entry in history.entries:
+        where = f"entry {entry['index']}"
+        match entry["type"]:
+            case "saved":
+                kept.append(key(entry["checkpoint"]))
+            case "rewound":
+                kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
+            case "generation":
+                loaded = key(entry["checkpoint"])
+                later = kept[kept.index(loaded) + 1 :] if loaded in kept else kept
+                if (loaded and loaded not in kept) or set(later) - set(history.damaged):
+                    yield f"{where} resumes from {loaded}, but {kept[-3:]} were kept"
+            case "steps" if loaded in history.damaged and loaded == kept[-1]:
+                fault = history.damaged[loaded]
+                before = [c for c in history.calls("entries") if c["at"] < fault["at"]][-1]
+                if entry["index"] >= len(before["lines"]):
+                    yield f"{where} builds on the damaged {fault['file']}"
+            case "retired":
+                gone = {key(checkpoint) for checkpoint in entry["checkpoints"]}
+                needed = set(kept[-history.job["keep"] :])
+                kept = [checkpoint for checkpoint in kept if checkpoint not in gone]
+                needed |= {c for c in gone if c[1] % every == 0 and c[1] not in dict(kept).values()}
+                if wrong := gone & needed - set(history.damaged):
+                    yield f"{where} retires {wrong}, which had to be kept"
+    if history.of["until"]:
+        due = set(range(every, history.of["until"][0]["step"] + 1, every))
+        if missing := due - {step for _, step in [*kept, *history.damaged]}:
+            yield f"no checkpoint is kept of steps {sorted(missing)}"
+
+
+def damage_is_named_and_nothing_else_is(history):
+    """audit.md: the readers work while the run trains, and `verify` names all damage."""
+    for call in history.of["call"]:
+        named = any(f["file"].split("/")[1] in call["error"] for f in history.damaged.values())
+        fine = call["code"] == 0 or (call["name"] == "verify" and call["code"] == 3 and named)
+        if not fine and not (
+            call["code"] == 75 and history.store_failed(call["began"], call["at"])
+        ):
+            yield f"`{call['name']}` at {call['at']:.1f} s: code {call['code']}, {call['error']}"
+    for fault in history.damaged.values():
+        file, calm = fault["file"].rpartition("/")[2], history.after(fault["at"], "calm")
+        calls = [c for c in history.of["call"] if fault["at"] < c["began"] < c["at"] < calm]
+        if not any(call["name"] == "verify" and file in call["error"] for call in calls):
+            yield f"`verify` didn't name {fault['file']}"
+        end = history.after(calm, "round")
+        if not any(calm < line["at"] < end and file in line["text"] for line in history.of["line"]):
+            yield f"no host named {fault['file']}"
+
+
+def hosts_end_as_documented(history):
+    """cluster.md: exit codes, clear refusals (README, promise 5), and no process left behind."""
+    for end in history.of["exit"]:
+        who, code = end["client"], end["code"]
+        start, output = history.of["start"][who], history.output(who)
+        hits = {(f["name"], f["part"]) for f in history.of["fault"] if f.get("client") == who}
+        allowed = {"misfit": {2}, "finisher": {0}}.get(start["role"], set())
+        if hits & {("SIGKILL", "launcher"), ("SIGKILL", "host")} or end["at"] > history.over:
+            allowed.add(-9)
+        if hits & {("SIGKILL", "sb-agent"), ("SIGTERM", "launcher"), ("SIGINT", "launcher")}:
+            allowed.add(75)
+        if history.store_failed(end["at"], end["at"]):
+            allowed.add(75)
+        if code not in allowed:
+            yield f"{start['role']} {who} ended with {code} at {end['at']:.1f} s: {output[-300:]}"
+        if code == 2 and start["field"] and start["field"] not in output:
+            yield f"misfit {who} wasn't told of {start['field']}: {output[-300:]}"
+        if "Traceback" in output:
+            yield f"client {who} showed a traceback: {output[output.index('Traceback') :][:999]}"
+        if end["left"]:
+            yield f"client {who} left processes {end['left']} behind"
+    for line in history.said:
+        role = history.of["start"][line["client"]]["role"]
+        if role == "misfit" and line["event"] == "Step":
+            yield f"misfit {line['client']} trained"
+        if role == "finisher" and line["event"] == "Outcome":
+            until = history.of["until"][0]["step"]
+            if (line["step"], line["saved"]) != (until, until):
+                yield f"client {line['client']} was to stop at step {until}: {line['text']}"
+
+
+def gentle_changes_lose_no_step(history):
+    """cluster.md: joins, SIGTERM, refused hosts and short pauses or cuts redo nothing."""
+    statuses = [(call, parse(call["lines"][0])) for call in history.calls("status")]
+    for turn in history.of["round"]:
+        if turn["name"] in ("gentle", "end"):
+            known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
+            end = history.after(turn["at"], "round")
+            after = [s for call, s in statuses if call["at"] < end][-1]["generations"]
+            for new in after[len(known) :]:
+                if new["redone"]:
+                    yield f"generation {new['generation']} redid steps: {new['cause']}"
+
+
+def training_goes_on(history):
+    """protocol.md: once faults stop, all hosts train and save new steps, and can be stopped."""
+    for stuck in history.of["stuck"]:
+        yield f"gave up at {stuck['at']:.1f} s on waiting for {stuck['what']}"
+    statuses = [(call["at"], parse(call["lines"][0])) for call in history.calls("status")]
+    for calm in history.of["calm"]:
+        end = history.after(calm["at"], "recovered")
+        seen = [status for at, status in statuses if calm["at"] < at < end]
+        if not seen or max(s["saved"] or 0 for s in seen) <= min(s["step"] for s in seen):
+            yield f"no new step was saved in the calm at {calm['at']:.1f} s"
+    if [len(history.last("log"))] != [until["step"] for until in history.of["until"]]:
+        yield "the run didn't reach its last step"
+
+
+PROMISES = [
+    every_step_equals_the_reference,
+    only_what_is_committed_is_shown,
+    nothing_shown_is_lost,
+    there_is_one_history,
+    resumes_use_the_last_sound_checkpoint,
+    damage_is_named_and_nothing_else_is,
+    hosts_end_as_documented,
+    gentle_changes_lose_no_step,
+    training_goes_on,
+]
+
+
+def broken_promises(record):
+    history = History(record)
+    return [f"{promise.__name__}: {text}" for promise in PROMISES for text in promise(history)]
+
+
+def summary(record):
+    history = History(record)
+    faults = Counter(
+        " ".join(filter(None, (f["name"], f.get("part"), f.get("how"))))
+        for f in history.of["fault"]
+    )
+    waits = [history.after(calm["at"], "recovered") - calm["at"] for calm in history.of["calm"]]
+    return (
+        f"Seed {history.job['seed']}, {history.job['store']}, {history.job['name']}: "
+        f"{faults.total()} faults, {len(history.of['start'])} clients, "
+        f"{len(history.logged('generation'))} generations, {len(history.reference)} steps, "
+        f"{sum(line['event'] == 'Step' for line in history.said)} deliveries, "
+        f"{len(history.of['call'])} calls. The longest calm took {max(waits, default=0):.1f} s.\n"
+        + ", ".join(f"{name}: {count}" for name, count in sorted(faults.items()))
+    )

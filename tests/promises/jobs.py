@@ -1,0 +1,47 @@
+"""Small jobs that differ in all that could matter. Each can be split 1, 2 or 4 ways."""
+
+import numpy as np
+
+COMMON = """
+[train]
+steps = 1000000
+batch = {batch}
+seed = {seed}
+precision = "{precision}"
+
+[schedule]
+warmup = 300
+"""
+JOBS = {
+    "tied llama with dropout": """
+model = {kind="llama", dim=32, layers=2, heads=4, kv_heads=2, ffn=64, vocab=257, tied=true, \
+dropout=0.1}
+data = {kind="pydoc", seq=16}
+optimizer = {clip=0.1}
+""",
+    "gpt2 with sgd": """
+model = {kind="gpt2", dim=32, layers=2, heads=4, vocab=301, positions=12, attention_dropout=0.1}
+data = {kind="zipf", seq=12}
+optimizer = {kind="sgd", lr=0.05}
+""",
+    "masked llama with short epochs and held-out rows": """
+model = {kind="llama", dim=48, layers=1, heads=4, kv_heads=1, ffn=96, vocab=99, qkv_bias=true}
+data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
+eval = {every=7, batches=2}
+""",
+}
+
+
+def write_job(folder, name, random):
+    """The path of a config for the job `name`."""
+    numbers = np.random.default_rng(random.getrandbits(32))
+    np.save(folder / "tokens.npy", numbers.integers(99, size=(131, 17), dtype=np.uint16))
+    lengths = numbers.integers(-3, 18, size=(131, 1))  # some rows have no target at all
+    np.save(folder / "mask.npy", np.arange(17) < lengths)
+    common = COMMON.format(
+        batch=random.choice([7, 12, 15]),
+        seed=random.randrange(1000),
+        precision=random.choice(["fp32", "bf16"]),
+    )
+    (folder / "job.toml").write_text(JOBS[name] + common)
+    return folder / "job.toml"

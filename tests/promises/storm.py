@@ -1,0 +1,394 @@
+"""One job's life on real processes: refusals, rounds of faults with calms between, and an end.
+
+The seed fixes the job and the kinds of fault. Where each one lands is up to the machine.
+"""
+
+import json
+import random
+import subprocess
+import sys
+import threading
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
+
+import msgspec
+import pytest
+
+import samebits
+from samebits.store import open_store
+from tests.cluster.network import Network
+from tests.cluster.real import agent_of
+from tests.cluster.test_full_disk import fill
+from tests.processes import PATIENCE
+from tests.promises.jobs import JOBS, write_job
+from tests.promises.recorder import SAMEBITS, Recorder
+from tests.store.servers import Minio
+
+MACHINES, MOST_HOSTS, KEEP, KEEP_EVERY = 4, 4, 3, 100
+PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a whole host
+ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "rough", "twice"]
+PROBES = {
+    "status": ["status", "--json"],
+    "log": ["log", "--json"],
+    "entries": ["log", "--entries"],
+    "verify": ["verify"],
+}
+MISMATCHES = {"train.seed": 1000, "optimizer.lr": 0.5, "model.layers": 3, "train.batch": 5}
+
+
+class Stuck(Exception):
+    """The story can't go on. The record shows why."""
+
+
+class Storm(Recorder):
+    """`store` is "directory", on a small disk with hosts in network namespaces, or "bucket"."""
+
+    def __init__(self, folder, seed, store, timeout):
+        super().__init__()
+        self.folder, self.store, self.timeout = folder, store, timeout
+        self.random, self._choice = random.Random(seed), random.Random(seed).choice
+        job = list(JOBS)[seed % len(JOBS)]
+        self.config = write_job(folder, job, self.random)
+        self.settings = {"cluster.timeout": timeout, "checkpoint.keep_every": KEEP_EVERY}
+        self.settings |= self.random.choice(
+            [{}, {"checkpoint.every": 3}, {"checkpoint.every": 20}, {"checkpoint.seconds": 0.2}]
+        )
+        self._undo, self._machines, self._over = [], {}, threading.Event()
+        facts = {"config": self.config.read_text(), "keep": KEEP, "keep_every": KEEP_EVERY}
+        self.note("job", name=job, store=store, seed=seed, settings=self.settings, **facts)
+
+    def run(self, seconds, rounds=()):
+        """Plays `rounds`, then random ones until `seconds` have passed. Returns the record."""
+        with ExitStack() as stack:
+            self._build(stack)
+            stack.callback(self.close)
+            probes = threading.Thread(target=self._probe)
+            with suppress(Stuck):
+                self._open()
+                probes.start()
+                rounds = list(rounds)
+                while rounds or self.now() < seconds:
+                    rounds = rounds or self.random.sample(ROUNDS, len(ROUNDS))[:3]
+                    self.note("round", name=rounds[0])
+                    getattr(self, f"_{rounds.pop(0)}")()
+                    self._calm()
+                self._finish()
+            self._over.set()
+            self._mend()
+            self.note("over")
+            self.close()
+            if probes.ident:
+                probes.join()
+            self._audit()
+        return self.events
+
+    def _build(self, stack):
+        self.network = self.minio = None
+        if self.store == "bucket":
+            self.minio = Minio(self.folder / "minio").start()
+            stack.callback(self.minio.stop)
+            self.url = self.minio.use(stack.enter_context(pytest.MonkeyPatch.context()))
+        else:
+            self.network = stack.enter_context(Network(self.folder, MACHINES))
+            hub, disk = self.network.inside("hub"), self.folder / "disk"
+            disk.mkdir()
+            subprocess.run([*hub, "mount", "-t", "tmpfs", "-o", "size=256m", "x", disk], check=True)
+            self.disk = Path(f"/proc/{hub[1].removeprefix('--target=')}/root{disk}")
+            self.url = str(self.disk / "run")
+        stack.callback(self._over.set)
+
+    # Clients
+
+    def _host(self, role="host", field=None, settings=(), **options):
+        """Starts a host, by the CLI or the API, of any size and with any wishes for the layout."""
+        pick = self._choice
+        options = {"ranks": pick([1, 2, 3]), "threads": 1, "tp": pick([None, 1, 2, 4])} | options
+        options = {name: value for name, value in options.items() if value is not None}
+        wishes = [{}, {"layout.micro_batch": 1}, {"layout.recompute": True}]
+        settings = self.settings | pick(wishes) | dict(settings)
+        used = [self._machines[client] for client in self.running("host", "twin")]
+        machine = min(range(MACHINES), key=used.count)
+        if self.minio and role != "twin":
+            options["address"] = "127.0.0.1"
+        if role != "twin" and pick([True, False]):
+            command = [sys.executable, "-m", "tests.promises.client", self.config, self.url]
+            command.append(json.dumps(options | {"overrides": settings}))
+        else:
+            command = [*SAMEBITS, "train" if role == "twin" else "join", self.config]
+            command += [f"--run={self.url}"]
+            command += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+            command += [f"--set={key}={json.dumps(value)}" for key, value in settings.items()]
+        prefix = self.network.inside(machine) if self.network else []
+        client = self.start(role, prefix + command, field=field)
+        self._machines[client] = machine
+        return client
+
+    def _status(self):
+        began = self.now()
+        try:
+            status = samebits.status(self.url)
+        except samebits.SamebitsError:
+            return None
+        facts = {"code": 0, "lines": [msgspec.json.encode(status).decode()], "error": ""}
+        self.note("call", name="status", began=began, words=[], **facts)
+        return status
+
+    def _ask(self, name, *more):
+        return self.call(name, *PROBES[name], self.url, *more)
+
+    def _probe(self):
+        while not self._over.is_set():
+            for name in PROBES:
+                self._over.wait(0.3) or self._ask(name)
+            self._follow()
+
+    def _follow(self):
+        """Has the reference go as far as the run has ever been."""
+        reports = [e for e in self.events if e.get("name") in ("status", "entries") and e["lines"]]
+        steps = [json.loads(e["lines"][0])["step"] for e in reports if e["name"] == "status"]
+        for line in next((e["lines"] for e in reports[::-1] if e["name"] == "entries"), []):
+            steps += [record["step"] for record in json.loads(line)["entry"].get("records", [])]
+        where = ["--run", self.folder / "reference", "--until", max([1, *steps])]
+        self.call("follow", "reference", self.config, *where)
+
+    def _until(self, condition, what):
+        deadline = time.monotonic() + PATIENCE
+        while not (value := condition()):
+            if time.monotonic() > deadline:
+                self.note("stuck", what=what)
+                raise Stuck
+            time.sleep(0.2)
+        return value
+
+    def _ended(self, clients):
+        what = f"clients {[client.number for client in clients]} to end"
+        self._until(lambda: all(client.ended.is_set() for client in clients), what)
+
+    # Faults
+
+    def _signal(self, client, number, part, pids=None):
+        self.note("fault", name=number.name, part=part or "host", client=client.number)
+        client.send(number, pids)
+
+    def _victim(self, part, leader=False):
+        """A host whose agent is up, and the ids of one `part` of it."""
+        found = {client: client.processes() for client in self.running("host")}
+        found = {c: names for c, names in found.items() if "sb-agent-0" in names.values()}
+        if leader and self._leader:
+            found = {c: names for c, names in found.items() if self._leader in names} or found
+        if not found:
+            return None, []
+        client = self._choice(list(found))
+        pids = [pid for pid, name in found[client].items() if name.startswith(part)]
+        return client, [self._choice(pids)] if part and pids else pids
+
+    def _strike(self, number, part, seconds=None):
+        client, pids = self._victim(part, leader=self.random.random() < 0.5)
+        if pids:
+            self._signal(client, number, part, pids)
+        if pids and seconds:
+            self._later(seconds, lambda: client.send(SIGCONT, pids))
+        return client
+
+    def _kill_everything(self):
+        clients = self.running("host")
+        for client in clients:
+            self._signal(client, SIGKILL, "")
+        self._ended(clients)
+
+    def _cut(self, seconds):
+        one, other = self.random.sample(range(MACHINES), 2)
+        rest = set(range(MACHINES)) - {one}
+        out, back = [(one, r) for r in rest], [(r, one) for r in rest]
+        halves = [(a, b) for a in range(MACHINES) for b in range(MACHINES) if (a < 2) != (b < 2)]
+        lost = self.random.choice([out + back, out, back, [(one, other)], halves])
+        self.note("fault", name="cut", lost=lost)
+        for pair in lost:
+            self.network.cut(*pair)
+        self._later(seconds, self.network.heal)
+
+    def _break_store(self, seconds):
+        if self.network:
+            name, mend = "full", lambda: (self.disk / "filler").unlink(missing_ok=True)
+            self.note("fault", name="store", how=name)
+            fill(self.disk / "filler")
+        elif self.random.random() < 0.5:
+            self.note("fault", name="store", how="stopped")
+            self.minio.process.send_signal(SIGSTOP)
+            mend = lambda: self.minio.process.send_signal(SIGCONT)  # noqa: E731
+        else:
+            self.note("fault", name="store", how="killed")
+            self.minio.stop()
+            mend = lambda: self.minio.process.poll() is None or self.minio.start()  # noqa: E731
+        self._later(seconds, lambda: (mend(), self.note("store mended")))
+
+    def _misfit(self):
+        field = self.random.choice(list(MISMATCHES))
+        return self._host("misfit", field, {field: MISMATCHES[field]})
+
+    def _later(self, seconds, undo):
+        self._undo.append((self.now() + seconds, undo))
+
+    def _idle(self, seconds):
+        end = self.now() + seconds
+        while self.now() < end:
+            for pair in [pair for pair in self._undo if pair[0] <= self.now()]:
+                self._undo.remove(pair)
+                pair[1]()
+            time.sleep(0.02)
+
+    def _mend(self):
+        while self._undo:
+            self._idle(0.1)
+
+    # Rounds
+
+    def _open(self):
+        self.note("round", name="refusals")
+        both = {"min_hosts": 2, "ranks": 2, "tp": 4}
+        self._ended([self._host("misfit", "3 ranks", ranks=3, tp=3) for _ in range(2)])
+        seeds = [{}, {"train.seed": 1000}]
+        self._ended([self._host("misfit", "train.seed", seed, **both) for seed in seeds])
+        self._host(**both), self._host(**both)  # one TP group, across two hosts
+        self._calm(least=2)
+
+    def _rough(self):
+        """Faults that overlap each other, and the recoveries from them."""
+        for _ in range(self.random.randint(3, 7)):
+            part, seconds = self.random.choice(PARTS), self.random.uniform(0.2, 2.2) * self.timeout
+            kinds = ["kill", "pause", "signal", "join", "cut", "store", "everything", "misfit"]
+            match self.random.choices(kinds, [6, 5, 2, 3, 5 * bool(self.network), 2, 1, 1])[0]:
+                case "kill":
+                    self._strike(SIGKILL, part)
+                case "pause":
+                    self._strike(SIGSTOP, part, seconds)
+                case "signal":
+                    self._strike(self.random.choice([SIGTERM, SIGINT]), "launcher")
+                case "join" if len(self.running("host")) < MOST_HOSTS:
+                    self._host()
+                case "cut":
+                    self._cut(seconds)
+                case "store":
+                    self._break_store(seconds / 2)
+                case "everything":
+                    self._kill_everything()
+                    self._host(), self._host()
+                case "misfit":
+                    self._misfit()
+            self._idle(self.random.expovariate(1.0))
+
+    def _gentle(self):
+        """What must lose no step: a short pause or cut, a refused host, a join, and SIGTERM."""
+        self._strike(SIGSTOP, self.random.choice(PARTS), self.timeout / 5)
+        self._mend()
+        self._ended([self._misfit()])
+        if self.network:
+            self._cut(self.timeout / 8)
+            self._mend()
+        self._host()
+        self._idle(self.random.uniform(0, 2))
+        everyone = self.random.random() < 0.3
+        if everyone:
+            self._calm()
+            leaving = self.running("host")
+            for client in leaving:
+                self._signal(client, SIGTERM, "launcher", [client.pid])
+        else:
+            leaving = [self._strike(SIGTERM, "launcher")]
+        self._ended(leaving)
+
+    def _outage(self):
+        """The store is out for long enough that hosts may give up."""
+        self._break_store(self.random.uniform(1.5, 4.5) * self.timeout)
+        self._idle(self.random.uniform(0, self.timeout))
+        self._strike(SIGKILL, "sb-rank")
+
+    def _damage(self):
+        self._until(lambda: len(self._status().checkpoints) > 1, "two checkpoints")
+        self._kill_everything()
+        entries = [json.loads(line)["entry"] for line in self._ask("entries")]
+        last = [entry["checkpoint"] for entry in entries if entry["type"] == "saved"][-1]
+        folder = f"checkpoints/step-{last['step']:09}-gen-{last['generation']:06}"
+        store = open_store(self.url)
+        name = f"{folder}/{self._choice(sorted(store.list(folder))).rpartition('/')[2]}"
+        data = bytearray(store.read(name))
+        how = self.random.choice(["flipped", "short", "missing"])
+        data[self._choice(range(len(data)))] ^= how == "flipped"
+        self.note("fault", name="damage", how=how, file=name, checkpoint=last)
+        store.delete(name)
+        if how != "missing":
+            store.create(name, [data[:-1] if how == "short" else data])
+        self._ask("verify")
+
+    def _rewind(self):
+        step = self._status().step
+        if self.random.random() < 0.3:
+            self._kill_everything()
+        step = max(step - self.random.randrange(1, 150), 0)
+        self.note("fault", name="rewind", step=step)
+        self.call("rewind", "rewind", self.url, "--to", step)
+
+    def _twice(self):
+        """`train` on the same store. In a namespace, it and the others can't reach each other."""
+        self.note("fault", name="twice")
+        twin = self._host("twin", hosts=2, ranks=2, tp=None)
+        self._until(lambda: "sb-agent-1" in twin.processes().values(), "the twin to start")
+        self._idle(self.timeout)
+        self._progress(lambda hosts: True)
+        self._signal(twin, SIGTERM, "launcher", [twin.pid])
+        self._ended([twin])
+
+    def _progress(self, complete):
+        before = self._until(self._status, "a status")
+
+        def saved():
+            status = self._status()
+            hosts = status.generations[-1].hosts if status and status.generations else ()
+            fresh = complete(hosts) and status and (status.saved or 0) > before.step
+            return status if fresh else None
+
+        status = self._until(saved, "new steps to be saved by all hosts")
+        self._leader = agent_of(status.generations[-1].leader)
+
+    def _calm(self, least=3):
+        """Ends every fault, replaces hosts as a scheduler would, and waits for new saved steps."""
+        self._mend()
+        self._ended(self.running("misfit"))
+        doomed = {e["client"] for e in self.events if e.get("name") in ("SIGTERM", "SIGINT")}
+        self._ended([client for client in self.running("host") if client.number in doomed])
+        self.note("calm")
+
+        def complete(hosts):
+            while len(self.running("host")) < least and len(self.clients) < limit:
+                self._host()
+            agents, clients = {agent_of(host.name) for host in hosts}, self.running("host")
+            return len(agents) == len(clients) and all(agents & set(c.processes()) for c in clients)
+
+        limit = len(self.clients) + 3 * MOST_HOSTS
+        self._progress(complete)
+        self.note("recovered")
+
+    def _finish(self):
+        self.note("round", name="end")
+        hosts = self.running("host")
+        for client in hosts:
+            self._signal(client, SIGTERM, "launcher", [client.pid])
+        self._ended(hosts)
+        until = self._status().step + 10
+        self.note("until", step=until)
+        self._ended([self._host("finisher", until=until, min_hosts=2) for _ in range(2)])
+        self._ended([self._host("finisher", until=until)])
+
+    def _audit(self):
+        reports = [e for e in self.events if e.get("name") == "status" and e["code"] == 0]
+        status = self._status()
+        if status:
+            head = json.loads(self._choice(reports)["lines"][0])["head"] if reports else status.head
+            self._ask("verify", "--head", head)
+            self._ask("log")
+            self._ask("entries")
+            self.call("replay", "replay", self.url, "--from", max(status.step - 30, 1), "--ranks=2")
+        self._follow()
+        self.call("reference", "log", "--json", self.folder / "reference")
