@@ -59,6 +59,14 @@ def test_hosts_wait_for_min_hosts_and_can_be_stopped_meanwhile(run):
     run.check()
 
 
+def test_the_first_host_back_resumes_though_its_ranks_make_no_tp_group(run):
+    for host in [run.join(1, "--tp=2", "--min-hosts=2", "--until=5") for _ in range(2)]:
+        host.ends_with(0)
+    assert "can't form groups of 2" in run.train(1, 1, "--tp=2", "--until=10").ends_with(2)
+    run.join(1, "--tp=2", "--until=10").ends_with(0)
+    run.check()
+
+
 def test_the_same_job_started_twice_leaves_one_history(run):
     twins = [run.train(2, 2, "--until=150") for _ in range(2)]
     for twin in twins:

@@ -85,6 +85,7 @@ def join(
         until=until,
         address=address,
         secret_file=None if secret_file is None else Path(secret_file),
+        joining=True,
         on_event=listener(on_step, on_event),
     )
 

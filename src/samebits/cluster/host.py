@@ -68,6 +68,7 @@ class Launch(msgspec.Struct, frozen=True):
     address: Address
     secret: bytes | None
     memory: int
+    joining: bool
 
 
 class Broken(msgspec.Struct, frozen=True):
@@ -157,6 +158,7 @@ class Host:
             until=launch.until,
             settings=launch.settings,
             expected=len(launch.ranks_per_host),
+            joining=launch.joining,
             place=self._place,
             differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),
             versions={

@@ -39,6 +39,7 @@ def run_hosts(
     until: int | None = None,
     address: str | None = LOOPBACK,
     secret_file: Path | None = None,
+    joining: bool = False,
     on_event: Callable[[Event], None] = lambda _: None,
 ) -> Outcome:
     """Run an agent for each entry of `ranks_per_host`, until all have ended.
@@ -61,6 +62,7 @@ def run_hosts(
         resolve(address),
         None if secret_file is None else read_secret_file(Path(secret_file)),
         machine.available_memory(),
+        joining,
     )
     return processes.run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
 
