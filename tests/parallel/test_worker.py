@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from samebits.arithmetic import kernels, tree
 from samebits.config import Optimizer
 from samebits.data import as_dataset
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.parallel import local
 from samebits.parallel.exchange import DenseBucket
@@ -138,6 +138,16 @@ def test_frozen_parameters_keep_their_bytes(layout):
     before, after = reference(job, 0).blocks, sharded(job, layout, range(1, 4))
     assert after == reference(job, 3)
     assert 0 < sum(before[id] != after.blocks[id] for id in before) < len(before)
+
+
+@pytest.mark.timeout(120)
+def test_an_exception_in_the_gradient_thread_ends_a_backward_pass_that_waits_for_it():
+    def break_the_exchange(worker, step):
+        if worker.rank == 1:
+            worker._exchange.run = lambda *_: 1 // 0
+
+    with pytest.raises(SamebitsError, match=r"(?s)^Rank 1 raised.*ZeroDivisionError"):
+        sharded(job_of(*llama(layers=3), batch=2), layout_of([2]), [1], break_the_exchange)
 
 
 def test_backward_waits_for_a_slow_owner_before_it_reuses_the_ring():

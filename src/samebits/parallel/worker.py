@@ -94,7 +94,7 @@ class Worker:
         self._steps += 1
         whole = Stopwatch()
         overlap = self._passes and self._memory.buckets.move_early
-        moving = self._mover.submit(self._exchange.run, step, self._steps) if overlap else None
+        moving = self._mover.submit(self._move_gradients, step) if overlap else None
         computed = self._compute(step)
         self._memory.weights_used.arrive()
         squares = moving.result() if moving else self._exchange.run(step, self._steps)
@@ -131,6 +131,13 @@ class Worker:
             lanes.append(self.owned.update(bucket, decision))
             self._copies.publish(bucket, step)
         return digest.add(lanes)
+
+    def _move_gradients(self, step: int) -> int | None:
+        try:
+            return self._exchange.run(step, self._steps)
+        except BaseException as error:
+            self.mesh.fail(error)  # backward may be waiting for this thread, and would never ask
+            raise
 
     def _compute(self, step: int) -> Ballot:
         """Forward and backward for this replica's leaves."""

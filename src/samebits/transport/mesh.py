@@ -75,7 +75,7 @@ class Mesh:
         generation: int = 0,
         timeout: float = 60.0,
         spin: bool = False,
-        on_failure: Callable[[PeerLost], None] | None = None,
+        on_failure: Callable[[BaseException], None] | None = None,
     ) -> None:
         self.rank, self.spin = rank, spin
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
@@ -86,7 +86,7 @@ class Mesh:
         self._posted: dict[tuple[int, Tag], deque[Transfer]] = {}
         self._early: dict[tuple[int, Tag], deque[bytearray]] = {}
         self._pending: set[Transfer] = set()
-        self._failure: PeerLost | None = None
+        self._failure: BaseException | None = None
         Listener(loop, listener, self._key(rank), timeout, self._welcome)
 
     def send(self, peer: int, step: int, op: str, buffers: Sequence[object]) -> Transfer:
@@ -142,7 +142,7 @@ class Mesh:
         return views([data]), partial(self._arrived, key, data)
 
     def closed(self, link: Link, reason: str) -> None:
-        self._fail(PeerLost(link.peer, reason))
+        self.fail(PeerLost(link.peer, reason))
 
     def _key(self, listener: int) -> bytes:
         return derive_key(self._secret, f"generation {self._generation} rank {listener}")
@@ -193,7 +193,8 @@ class Mesh:
                 self._pending.remove(transfer)
                 transfer.finish()
 
-    def _fail(self, failure: PeerLost) -> None:
+    def fail(self, failure: BaseException) -> None:
+        """End every transfer, and report `failure` if it is the first. For any thread."""
         with self._lock:
             if self._failure:
                 return
