@@ -1,0 +1,49 @@
+# Where a step's time goes
+
+The goal was twice the speed of tuned PyTorch. It is missed, except under tensor parallelism.
+[docs/performance.md](../docs/performance.md) has the figures; this is why.
+
+## The goal was set on a machine with more room
+
+On the Zen 5 machine where the goal was set, PyTorch trained S at about 28% of the fp32 instruction
+peak and 20% of the bf16 one. Zen 3 and Zen 4 have half that peak a core, and PyTorch loses much less
+than half its speed there: it reaches 45 to 55% of the peak in fp32, and in bf16 about 30% on S and
+47% on M. Twice that is 90% or more of the peak for a whole step, in all but bf16 on S.
+
+## A profile
+
+S in bf16, 16 ranks on 16 Zen 4 cores, `perf record`, in a quiet moment of a shared machine. The run
+made 73,287 tokens/s, 56% of the peak that was measured just after it.
+
+| Share of the busy samples | Where |
+|--:|---|
+| 69% | the product's inner loop |
+| 9% | packing operands, and the rest of the product |
+| 8% | attention, outside that loop |
+| 7% | activations, norms, rotary, cross-entropy and adding gradients |
+| 4% | Python and NumPy |
+| under 1% each | BLAKE3, AdamW, the operating system |
+
+The inner loop runs near the instruction peak, and nothing else is over a tenth. Removing all of the
+packing and all of Python would gain 15%.
+
+## Noisy cores cost more than any of these
+
+The same layout gave 63,891 tokens/s and, a minute later, 43,545. M gave 4,085 in a quiet moment and
+2,219 while other work shared the machine; PyTorch, as one process with 16 threads, went from 2,917
+to 1,969. Ranks are pinned and their shares are equal, so a step takes as long as the slowest core.
+Shares adapt to a slow host, but not to a slow core inside one. Letting an idle replica take a
+subtree from a busy one would change no bit, and is the next thing to try.
+
+## Memory
+
+In bf16 the fastest PyTorch set-up is one process, with one copy of everything: 4.7 GiB for M. We
+take 13.6, mostly the activations of 16 replicas with two rows each, so the goal of half is missed by
+far. In fp32 its fastest set-up has 8 processes and takes 28 GiB, against our 17 or 18.
+
+## The automatic layout
+
+It first chose TP 2 wherever that halved the passes' fixed cost. Timing every degree on an idle Zen 3
+machine (fp32, single runs) showed TP 1 ahead each time: 2,468 against 2,216 tokens/s for M on 32
+cores, and 43,141 against 41,304 for S. The [cost model](choosing-a-layout.md) was refitted, and now
+picks TP 1 for both.
