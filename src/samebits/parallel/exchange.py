@@ -1,7 +1,11 @@
-"""Gradients on their way to their owners, bucket by bucket, while backward still runs."""
+"""Gradients on their way to their owners, bucket by bucket, while backward still runs.
+
+A host with several subtrees sends a gradient for each. Those that are finished before the final
+passes go early, in messages of their own, so that the link has the whole step to carry them.
+"""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -17,6 +21,7 @@ from samebits.state.optimizer import add_squares
 from samebits.transport.mesh import Mesh, Transfer
 
 Sparse = tuple[Array, Array]
+Source = tuple[int, bool]  # a relay, and whether the message is its early one
 
 
 class Routes:
@@ -41,9 +46,18 @@ class Routes:
         relayed = memory.relayed[rank] if self.parts else []
         self.owners = [owner for owner in relayed if owner % layout.tp == column]
         self.arriving: dict[int, list[Span]] = {}
+        self.early = set(shares.shipped_early(memory.host, column))
         for host in range(len(layout.ranks) if owned.gradients else 0):
             if host != memory.host and (nodes := shares.shipped_by(host, column)):
                 self.arriving[relay_for(layout, rank, host)] = nodes
+                self.early.update(shares.shipped_early(host, column))
+
+    def by_time(self, nodes: Iterable[Span]) -> dict[bool, list[Span]]:
+        """The nodes of the early message and of the other, for each that has any."""
+        groups: dict[bool, list[Span]] = {}
+        for node in nodes:
+            groups.setdefault(node in self.early, []).append(node)
+        return groups
 
     def pieces(self, uses: range, owner: int) -> list[tuple[int, Piece]]:
         pieces = (self.memory.ownership.piece(self.graph.uses[u].parameter, owner) for u in uses)
@@ -60,12 +74,15 @@ class DenseBucket:
 
     def __init__(self, routes: Routes, uses: range) -> None:
         self._routes = routes
-        self._sends = [
-            (owner, *self._plan_send(pieces))
-            for owner in routes.owners
-            if (pieces := routes.pieces(uses, owner))
-        ]
-        self.inboxes: dict[int, list[Array] | None] = {}
+        self._sends = {
+            early: [
+                (owner, *self._plan_send(pieces, nodes))
+                for owner in routes.owners
+                if (pieces := routes.pieces(uses, owner))
+            ]
+            for early, nodes in routes.by_time(routes.leaving).items()
+        }
+        self.inboxes: dict[Source, list[Array] | None] = {}
         self._finishes: list[Call] = []
         if pieces := routes.pieces(uses, routes.rank):
             self._plan_finish(pieces)
@@ -76,10 +93,13 @@ class DenseBucket:
         whole = memory.stacks[part.rank].dense(use, level)
         return whole[piece.local_rows(self._routes.tp)].reshape(-1)
 
-    def _plan_send(self, pieces: list[tuple[int, Piece]]) -> tuple[list[Call], list[Array]]:
+    def _plan_send(
+        self, pieces: list[tuple[int, Piece]], nodes: list[Span]
+    ) -> tuple[list[Call], list[Array]]:
         calls, buffers = [], []
         for use, piece in pieces:
-            for node, parts in self._routes.leaving.items():
+            for node in nodes:
+                parts = self._routes.leaving[node]
                 values = [self._local(part, use, piece) for part in parts]
                 if len(parts) > 1:
                     merges = tree.merges(node, [part.leaves for part in parts])
@@ -92,30 +112,34 @@ class DenseBucket:
     def _plan_finish(self, pieces: list[tuple[int, Piece]]) -> None:
         routes = self._routes
         size = sum(math.prod(piece.shape) for _, piece in pieces)
-        unread = {
-            relay: np.empty(len(nodes) * size, np.float32)
+        sources = {
+            (relay, early): group
             for relay, nodes in routes.arriving.items()
+            for early, group in routes.by_time(nodes).items()
         }
-        self.inboxes = {relay: [inbox] for relay, inbox in unread.items()}
+        unread = {
+            source: np.empty(len(nodes) * size, np.float32) for source, nodes in sources.items()
+        }
+        self.inboxes = {source: [inbox] for source, inbox in unread.items()}
         for use, piece in pieces:
             out = routes.owned.gradients[piece.info.name].reshape(-1)
             values = {part.leaves: self._local(part, use, piece) for part in routes.parts}
-            for relay, nodes in routes.arriving.items():
+            for source, nodes in sources.items():
                 for node in nodes:
-                    values[node], unread[relay] = np.split(unread[relay], [out.size])
+                    values[node], unread[source] = np.split(unread[source], [out.size])
             order = sorted(values)
             terms, merges = [values[node] for node in order], tree.merges(routes.root, order)
             if not routes.is_first(use):
                 terms, merges = [*terms, out], (*merges, 1)
             self._finishes.append(kernels.add.bind(out, terms, merges))
 
-    def messages(self) -> Iterator[tuple[int, list[Array]]]:
-        for owner, calls, buffers in self._sends:
+    def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
+        for owner, calls, buffers in self._sends.get(early, ()):
             for call in calls:
                 call()
             yield owner, buffers
 
-    def finish(self, arrived: dict[int, Transfer]) -> None:
+    def finish(self, arrived: dict[Source, Transfer]) -> None:
         for call in self._finishes:
             call()
 
@@ -123,7 +147,8 @@ class DenseBucket:
 class SparseBucket:
     """An embedding's gradient: for each subtree, only the rows that it looked up.
 
-    A message is each subtree's count of rows, then each subtree's row numbers and values.
+    A message is each subtree's count of rows, then each subtree's row numbers and values. It is
+    small, so none goes early.
     """
 
     def __init__(self, routes: Routes, uses: range) -> None:
@@ -132,9 +157,9 @@ class SparseBucket:
         self._first = routes.is_first(self._use)
         self._sent = [piece for owner in routes.owners for _, piece in routes.pieces(uses, owner)]
         self._own = [piece for _, piece in routes.pieces(uses, routes.rank)]
-        self.inboxes: dict[int, list[Array] | None] = dict.fromkeys(
-            routes.arriving if self._own else ()
-        )
+        self.inboxes: dict[Source, list[Array] | None] = {
+            (relay, False): None for relay in routes.arriving if self._own
+        }
 
     def _local(self, parts: list[Part], piece: Piece) -> dict[Span, Sparse]:
         stacks, rows = self._routes.memory.stacks, piece.local_rows(self._routes.tp)
@@ -143,8 +168,8 @@ class SparseBucket:
             for part in parts
         }
 
-    def messages(self) -> Iterator[tuple[int, list[Array]]]:
-        for piece in self._sent:
+    def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
+        for piece in () if early else self._sent:
             sums = [
                 tree.fold(node, self._local(parts, piece), _add_sparse)
                 for node, parts in self._routes.leaving.items()
@@ -154,12 +179,12 @@ class SparseBucket:
                 buffers += [rows.astype(np.int32), values] if len(rows) else []
             yield piece.owner, buffers
 
-    def finish(self, arrived: dict[int, Transfer]) -> None:
+    def finish(self, arrived: dict[Source, Transfer]) -> None:
         routes = self._routes
         for piece in self._own:
             out = routes.owned.gradients[piece.info.name]
             sums = self._local(routes.parts, piece)
-            for relay, transfer in arrived.items():
+            for (relay, _), transfer in arrived.items():
                 nodes = routes.arriving[relay]
                 counts, rest = np.split(np.frombuffer(transfer.data, np.int32), [len(nodes)])
                 for node, count in zip(nodes, counts.tolist(), strict=True):
@@ -183,6 +208,8 @@ class Exchange:
     def __init__(self, routes: Routes, mesh: Mesh) -> None:
         self._mesh = mesh
         self._owned = routes.owned
+        self._has_early = bool(routes.owners and routes.early & routes.leaving.keys())
+        self._early = routes.memory.early_written[routes.rank % routes.tp]
         self._written = routes.memory.gradients_written[routes.rank % routes.tp]
         self._read = routes.memory.gradients_read[routes.rank % routes.tp]
         self._buckets = [
@@ -194,16 +221,18 @@ class Exchange:
         """Finish this rank's gradients for `step`, its nth, and return their sum of squares."""
         arriving = [
             {
-                relay: self._mesh.receive(relay, step, f"gradients {index}", inbox)
-                for relay, inbox in bucket.inboxes.items()
+                (relay, early): self._mesh.receive(relay, step, _operation(index, early), inbox)
+                for (relay, early), inbox in bucket.inboxes.items()
             }
             for index, bucket in enumerate(self._buckets)
         ]
+        for index in range(len(self._buckets) if self._has_early else 0):
+            self._early.wait(index, steps)
+            self._send(index, step, early=True)
         squares: list[int | None] = []
-        for index, bucket in enumerate(self._buckets):
+        for index in range(len(self._buckets)):
             self._written.wait(index, steps)
-            for owner, buffers in bucket.messages():
-                self._mesh.send(owner, step, f"gradients {index}", buffers)
+            self._send(index, step, early=False)
             # Waiting here for another host would hold up the next bucket's sends.
             while (next_up := len(squares)) <= index and (
                 index == len(self._buckets) - 1 or all(t.done for t in arriving[next_up].values())
@@ -211,10 +240,18 @@ class Exchange:
                 squares.append(self._finish(next_up, arriving[next_up]))
         return add_squares(squares)
 
-    def _finish(self, index: int, arriving: dict[int, Transfer]) -> int | None:
+    def _send(self, index: int, step: int, early: bool) -> None:
+        for owner, buffers in self._buckets[index].messages(early):
+            self._mesh.send(owner, step, _operation(index, early), buffers)
+
+    def _finish(self, index: int, arriving: dict[Source, Transfer]) -> int | None:
         for transfer in arriving.values():
             transfer.wait()
         with np.errstate(all="ignore"):  # what isn't finite is for the vote to report
             self._buckets[index].finish(arriving)
         self._read.arrive(index)
         return self._owned.squares(index)
+
+
+def _operation(bucket: int, early: bool) -> str:
+    return f"{'early ' * early}gradients {bucket}"

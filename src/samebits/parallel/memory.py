@@ -113,6 +113,7 @@ class HostMemory:
             column: [len(layout.column_on(host, column))] * len(self.buckets.buckets)
             for column in {rank % layout.tp for rank in ranks}
         }
+        self.early_written = {column: Gates(each) for column, each in parties.items()}
         self.gradients_written = {column: Gates(each) for column, each in parties.items()}
         self.gradients_read = {column: Gates(each) for column, each in parties.items()}
 

@@ -16,6 +16,9 @@ class Pass(NamedTuple):
     level: int
     merges: int
     last: bool
+    last_early: (
+        bool  # it finishes the last of the subtrees that come before the replica's final one
+    )
 
     @property
     def addends(self) -> range:
@@ -34,6 +37,7 @@ class Part(NamedTuple):
     rank: int
     level: int
     alone_at_end: bool
+    early: bool  # its rank has another subtree still to compute
 
 
 class Shares:
@@ -95,7 +99,8 @@ class Shares:
             spans = tree.split(node, self.layout.micro_batch)
             for span, merges in zip(spans, tree.merges(node, spans), strict=True):
                 last = span.hi == self.subtrees[replica][-1].hi
-                passes.append(Pass(span, depth - merges, merges, last))
+                last_early = span.hi == node.hi and [node] == self.subtrees[replica][-2:-1]
+                passes.append(Pass(span, depth - merges, merges, last, last_early))
                 depth += 1 - merges
         return passes
 
@@ -111,12 +116,18 @@ class Shares:
             nodes = self.subtrees[rank // self.layout.tp]
             for level, node in enumerate(nodes):
                 alone = node == nodes[-1] and node.size <= self.layout.micro_batch
-                parts.append(Part(node, rank, level, alone))
+                parts.append(Part(node, rank, level, alone, node != nodes[-1]))
         return sorted(parts)
 
     def shipped_by(self, host: int, column: int) -> list[Span]:
         """What leaves `host` for that column's owners: its parts, with siblings merged."""
         return tree.join(self.root, (part.leaves for part in self.parts_on(host, column)))
+
+    def shipped_early(self, host: int, column: int) -> list[Span]:
+        """Those of them that can leave while every replica is still at its final subtree."""
+        late = [part.leaves.lo for part in self.parts_on(host, column) if not part.early]
+        nodes = self.shipped_by(host, column)
+        return [node for node in nodes if not any(node.lo <= leaf < node.hi for leaf in late)]
 
 
 def _deal(subtrees: Iterable[Span], quotas: Sequence[int]) -> list[list[Span]]:

@@ -16,6 +16,7 @@ class Sink:
 
     def __init__(self, layout: Layout, rank: int, memory: HostMemory, clock: Stopwatch) -> None:
         self._stack = memory.stacks[rank]
+        self._early = memory.early_written[rank % layout.tp]
         self._written = memory.gradients_written[rank % layout.tp]
         self._read = memory.gradients_read[rank % layout.tp]
         self._buckets = memory.buckets.buckets
@@ -34,6 +35,11 @@ class Sink:
         """Sit a step out: this rank's replica has no leaves."""
         for bucket in range(len(self._buckets)):
             self._written.arrive(bucket)
+
+    def skip_early(self) -> None:
+        """This rank's replica has no subtree before its final one in this step."""
+        for bucket in range(len(self._buckets)):
+            self._early.arrive(bucket)
 
     def dense(self, use: int) -> tuple[Array, Sequence[Array]]:
         if self._in_ring:
@@ -55,5 +61,8 @@ class Sink:
 
     def done(self, use: int) -> None:
         bucket = self._bucket_of[use]
-        if self._pass.last and use == self._buckets[bucket].uses[-1]:
-            self._written.arrive(bucket)
+        if use == self._buckets[bucket].uses[-1]:
+            if self._pass.last:
+                self._written.arrive(bucket)
+            elif self._pass.last_early:
+                self._early.arrive(bucket)

@@ -142,6 +142,8 @@ class Worker:
     def _compute(self, step: int) -> Ballot:
         """Forward and backward for this replica's leaves."""
         subject = f"step {step}"
+        if not any(each.last_early for each in self._passes):
+            self._sink.skip_early()
         if not self._passes:
             self._sink.skip()
             return Ballot(subject, self.rank)
