@@ -43,7 +43,8 @@ rows = np.lib.stride_tricks.sliding_window_view(text, 33)
 data = {"inputs": rows[:, :-1], "targets": rows[:, 1:]}
 job = samebits.Job(model, data, samebits.Train(steps=150, batch=16), samebits.Optimizer(lr=5e-3))
 
-start = samebits.join if sys.argv[2:] == ["join"] else samebits.train
-start(job, sys.argv[1], ranks=4, tp=2)
-(completion,) = samebits.generate(sys.argv[1], "The same", tokenizer="bytes", max_tokens=24)
-print(f"The same{completion.text}")
+if __name__ == "__main__":
+    start = samebits.join if sys.argv[2:] == ["join"] else samebits.train
+    start(job, sys.argv[1], ranks=4, tp=2)
+    (completion,) = samebits.generate(sys.argv[1], "The same", tokenizer="bytes", max_tokens=24)
+    print(f"The same{completion.text}")

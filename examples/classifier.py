@@ -34,5 +34,7 @@ data, held_out = samebits.hold_out({"point": point, "spiral": spiral}, 512)
 
 train = samebits.Train(steps=300, batch=256, leaf_rows=16)
 job = samebits.Job(Classifier(), data, train, samebits.Optimizer(lr=3e-3))
-samebits.train(job, sys.argv[1], ranks=6, tp=3)
-print(f"held-out loss {samebits.evaluate(sys.argv[1], held_out).loss:.4f}")
+
+if __name__ == "__main__":
+    samebits.train(job, sys.argv[1], ranks=6, tp=3)
+    print(f"held-out loss {samebits.evaluate(sys.argv[1], held_out).loss:.4f}")

@@ -64,6 +64,8 @@ def test_the_classifier_learns(tmp_path):
     shown = run(tmp_path, sys.executable, "examples/classifier.py", "run")
     assert float(shown.split()[-1]) < 0.05
     assert jobs.samebits("verify", tmp_path / "run").returncode == 0
+    script = ROOT / "examples" / "classifier.py"
+    assert jobs.samebits("replay", tmp_path / "run", "--to", 5, "--script", script).returncode == 0
 
 
 def test_the_changed_block_learns_its_sentence(tmp_path):

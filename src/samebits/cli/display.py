@@ -70,7 +70,8 @@ class _Display:
         rate = sum(recent.tokens for recent in self._recent) / max(seconds, 1e-9)
         loss = "skipped: not finite" if record.skipped else f"loss {record.loss:.4f}"
         facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
-        if not sys.stdout.isatty():
+        # While a bar shows, an older rich replaces stdout with something that is no terminal.
+        if self._bar is None and not sys.stdout.isatty():
             click.echo(f"step {record.step}/{self._steps}  {facts}")
         else:
             self._draw(record.step, facts)
