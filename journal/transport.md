@@ -39,7 +39,15 @@ encryption is left to the network, and docs/cluster.md says so.
 
 ## Spinning and pinning
 
-SPINPIN
+A rank spins for about 0.4 ms before it sleeps, and only if every thread on its computer has a CPU.
+It is pinned to an equal share of all the allowed CPUs. Two other ways were considered. Giving rank i
+the i-th CPU puts every job on a machine on the same first CPUs. Claiming CPUs with locks fixes that,
+but not between containers, which don't see each other's locks. Shares need no coordination at all.
+
+`experiments/waits_and_pinning.py` times these. Its one run so far was cut short, and shared the
+machine: model S at TP 8 on a Zen 3 took 1,732 ms a step with no spinning and 1,505 ms with 2,000
+spins, and with two such jobs on 16 CPUs, 2,022 and 2,079 ms. The 20,000 spins in use, and the choice
+of pinning, rest on the reasoning above and not yet on a measurement.
 
 ## What went wrong
 

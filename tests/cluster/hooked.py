@@ -57,6 +57,7 @@ def install(traps):
 
     hook(Job, "batch", batch)
     hook(optimizer, "decide", lambda *_, **__: "vote")
+    hook(optimizer, "update", lambda *_, **__: "update")
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
     hook(Directory, "read_into", lambda _, name, *__: name.endswith(".shard") and "load")

@@ -9,7 +9,7 @@ import pytest
 from tests.cluster.real import agent_of, kill, ranks_of, session
 from tests.processes import descendants, wait_for
 
-PLACES = ["batch", "vote", "shard", "manifest", "log", "prune", "load"]
+PLACES = ["batch", "vote", "update", "shard", "manifest", "log", "prune", "load"]
 
 
 @pytest.mark.parametrize("place", PLACES)

@@ -34,6 +34,7 @@ Tell = Callable[[Any], None]
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 _SET_DEATH_SIGNAL, _SET_NAME = 1, 15  # PR_SET_PDEATHSIG and PR_SET_NAME in linux/prctl.h
+_CLOSE_ON_EXEC = 1  # MFD_CLOEXEC in linux/memfd.h
 _BOOT = (
     "import sys; sys.path[:] = sys.argv[5:]; from samebits.transport.processes import serve; "
     "serve(sys.argv[1], *map(int, sys.argv[2:5]))"
@@ -181,7 +182,7 @@ def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
 def spawn(name: str, main: Callable[[socket.socket], object], keep: Sequence[int] = ()) -> Child:
     """Like `fork`, but in a new interpreter, which inherits only the descriptors in `keep`."""
     ours, theirs = socket.socketpair()
-    with theirs, open(os.memfd_create("samebits"), "w+b") as work:
+    with theirs, open(_memory_file(), "w+b") as work:
         try:
             cloudpickle.dump(main, work)
         except (pickle.PicklingError, TypeError) as error:
@@ -277,6 +278,14 @@ def raise_file_limit() -> None:
     """The usual limit of 1,024 open files is too few for a rank with 256 peers."""
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def _memory_file() -> int:
+    """`os.memfd_create`, which a Python built for an old C library lacks, as conda-forge's does."""
+    fd: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"samebits", _CLOSE_ON_EXEC)
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return fd
 
 
 def _may_fork() -> bool:
