@@ -190,14 +190,14 @@ def resumes_use_the_last_sound_checkpoint(history):
             case "rewound":
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
             case "generation":
-                loaded = key(entry["checkpoint"])
+                loaded, began = key(entry["checkpoint"]), entry["index"]
                 later = kept[kept.index(loaded) + 1 :] if loaded in kept else kept
                 if (loaded and loaded not in kept) or set(later) - set(history.damaged):
                     yield f"{where} resumes from {loaded}, but {kept[-3:]} were kept"
-            case "steps" if loaded in history.damaged and loaded == kept[-1]:
+            case "steps" if loaded in history.damaged:
                 fault = history.damaged[loaded]
                 before = [c for c in history.calls("entries") if c["at"] < fault["at"]][-1]
-                if entry["index"] >= len(before["lines"]):
+                if began >= len(before["lines"]):
                     yield f"{where} builds on the damaged {fault['file']}"
             case "retired":
                 gone = {key(checkpoint) for checkpoint in entry["checkpoints"]}

@@ -106,7 +106,7 @@ class Storm(Recorder):
         pick = self._choice
         options = {"ranks": pick([1, 2, 3]), "threads": 1, "tp": pick([None, 1, 2, 4])} | options
         options = {name: value for name, value in options.items() if value is not None}
-        wishes = [{}, {"layout.micro_batch": 1}, {"layout.recompute": True}]
+        wishes = [{}, {"layout.micro_batch": 3}, {"layout.recompute": True}]
         settings = self.settings | pick(wishes) | dict(settings)
         used = [self._machines[client] for client in self.running("host", "twin")]
         machine = min(range(MACHINES), key=used.count)

@@ -1,0 +1,1 @@
+from tests.cluster.conftest import run  # noqa: F401

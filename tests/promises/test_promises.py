@@ -1,0 +1,123 @@
+"""Two short storms. Each record must keep every promise, and must break one when doctored."""
+
+import json
+
+from tests.promises import check
+from tests.promises.storm import Storm
+
+TIMEOUT = 8.0  # long enough that a loaded machine doesn't look like a pause
+
+
+def test_a_job_in_a_bucket_keeps_its_promises(tmp_path):
+    record = Storm(tmp_path, 2, "bucket", TIMEOUT).run(0, ["rough", "twice"])
+    assert check.broken_promises(record) == []
+
+
+def test_a_job_across_namespaces_keeps_its_promises_and_no_doctored_record_does(tmp_path):
+    record = Storm(tmp_path, 3, "directory", TIMEOUT).run(
+        0, ["gentle", "damage", "rewind", "rough"]
+    )
+    assert check.broken_promises(record) == []
+    text, missed = json.dumps(record), []
+    for doctor, promise, words in DOCTORS:
+        doctored = json.loads(text)
+        doctor(doctored)
+        if not any(words in complaint for complaint in promise(check.History(doctored))):
+            missed.append(words)
+    assert missed == []
+
+
+def events(record, kind, **facts):
+    return [e for e in record if e["kind"] == kind and facts.items() <= e.items()]
+
+
+def show(*lines):
+    """The first host that trains, which is client 4, says more."""
+
+    def doctor(record):
+        record.extend({"kind": "line", "at": 0, "client": 4, "text": line} for line in lines)
+
+    return doctor
+
+
+def edit(name, change, index=-1):
+    """Changes the rows that a successful call printed."""
+
+    def doctor(record):
+        call = events(record, "call", name=name, code=0)[index]
+        rows = [json.loads(line) for line in call["lines"]]
+        change(rows)
+        call["lines"] = [json.dumps(row, separators=(",", ":")) for row in rows]
+
+    return doctor
+
+
+def edit_entry(kind, change):
+    """Changes the last entry of a kind, given all of that kind."""
+    return edit("entries", lambda rows: change([r["entry"] for r in rows if is_a(r, kind)]))
+
+
+def is_a(row, kind):
+    return row["entry"]["type"] == kind
+
+
+def put(kind, where, **facts):
+    return lambda record: [event.update(facts) for event in events(record, kind, **where)]
+
+
+def forget_the_damage(record):
+    record.remove(*events(record, "fault", name="damage"))
+
+
+def load_the_damaged_checkpoint(record):
+    (fault,) = events(record, "fault", name="damage")
+
+    def change(generations):
+        after = [g for g in generations if g["checkpoint"] == fault["checkpoint"]][-1]
+        generations[after["number"]]["checkpoint"] = fault["checkpoint"]
+
+    edit_entry("generation", change)(record)
+
+
+def retire_the_newest(rows):
+    newest = [row["entry"]["checkpoint"] for row in rows if is_a(row, "saved")][-1]
+    rows.append({"index": len(rows), "entry": {"type": "retired", "checkpoints": [newest]}})
+
+
+def stall(record):
+    for call in events(record, "call", name="status", code=0):
+        call["lines"] = [json.dumps(json.loads(call["lines"][0]) | {"saved": None})]
+
+
+START = "Generation 1 from step 0: 4 ranks"
+STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
+BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE = check.PROMISES
+DOCTORS = [
+    (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
+    (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
+    (show(START, STEP(999999)), SHOWN, "never logged"),
+    (show(START, STEP(2)), SHOWN, "saw step 2 after 0"),
+    (show("Generation 1 from step 7: 4 ranks"), SHOWN, "a start that isn't in the log"),
+    (show('{"event": "Saved", "step": 999999}'), SHOWN, "a save that isn't in the log"),
+    (edit("log", list.pop), LOST, "has step"),
+    (edit("log", list.reverse), LOST, "each step once, in order"),
+    (edit("status", lambda rows: rows[0].update(saved=None)), LOST, "has saved 0"),
+    (edit("entries", lambda rows: rows[0].update(writer=""), 0), ONE, "no prefix"),
+    (edit_entry("steps", lambda all: all[-1].update(generation=1)), ONE, "(steps) doesn't follow"),
+    (edit_entry("saved", lambda all: all[0]["checkpoint"].update(step=10**6)), ONE, "(saved)"),
+    (edit_entry("generation", lambda all: all[-1].update(checkpoint=None)), RESUME, "from None"),
+    (forget_the_damage, RESUME, "resumes from"),
+    (load_the_damaged_checkpoint, RESUME, "builds on the damaged"),
+    (edit("entries", retire_the_newest), RESUME, "had to be kept"),
+    (forget_the_damage, DAMAGE, "code 3"),
+    (put("call", {"name": "verify"}, code=0, error=""), DAMAGE, "`verify` didn't name"),
+    (put("line", {}, text=""), DAMAGE, "no host named"),
+    (put("exit", {"client": 4}, code=1), ENDS, "host 4 ended with 1"),
+    (put("exit", {"client": 0}, code=75), ENDS, "misfit 0 ended with 75"),
+    (put("line", {"client": 2}, text="refused"), ENDS, "wasn't told of train.seed"),
+    (put("exit", {"client": 4}, left=[7]), ENDS, "left processes"),
+    (show("Traceback (most recent call last):"), ENDS, "traceback"),
+    (edit("status", lambda rows: rows[0]["generations"][-1].update(redone=1)), GENTLE, "redid"),
+    (stall, LIVE, "no new step was saved"),
+    (edit("log", list.pop), LIVE, "last step"),
+]
