@@ -86,3 +86,4 @@ def test_a_step_that_is_not_finite_ends_every_host_as_it_ends_the_reference(run,
     run.url = str(tmp_path / "reference")
     assert run.start("reference", optimizer__lr=1e30).ends_with(5).splitlines()[-1] == message
     assert f"step {len(steps) + 1} is not finite" in message
+    assert [r.digest for r in samebits.committed_steps(run.url)] == [r.digest for r in steps]

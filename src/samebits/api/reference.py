@@ -12,7 +12,7 @@ from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.launch import Outcome
 from samebits.config import Checkpoints, Overrides
-from samebits.errors import Damaged, Diverged, Refused
+from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job, resolve
 from samebits.reference import Reference
 from samebits.spec import Spec, differences
@@ -81,7 +81,13 @@ class _Writer:
 
     def step(self, final: bool) -> list[events.Event]:
         """Take a step, and return what has been committed."""
-        record, now = self.reference.step(), time.monotonic()
+        try:
+            record, now = self.reference.step(), time.monotonic()
+        except NonFinite as error:  # The steps just before it are the ones that will be looked at.
+            if self._pending:
+                self._append(store.Steps(self._generation, tuple(self._pending)))
+            self._append(store.Ended(self._generation, "failed", str(error), error.exit_code))
+            raise
         if record.digest != self._logged.get(record.step, record).digest:
             raise Diverged(
                 f"Step {record.step} has digest {record.digest[:16]} in the reference, but "
