@@ -41,6 +41,8 @@ class Inputs:
 
     def __post_init__(self) -> None:
         for section, table in config.override({}, self.overrides).items():
+            if not isinstance(table, dict):
+                raise Refused(f"Can't set {section}. Name a key in a section, as in data.files.")
             if section != "data" and (section, list(table)) != ("model", ["pretrained"]):
                 raise Refused(
                     "A replay computes the run's own spec, so it can set only data.* and "

@@ -1,6 +1,6 @@
 """The command line. Each command is a module here, imported only when it is used."""
 
-import importlib.util
+import importlib
 import os
 import sys
 from typing import Any
@@ -8,7 +8,7 @@ from typing import Any
 import click
 
 from samebits import __version__
-from samebits.errors import SamebitsError
+from samebits.errors import Refused, SamebitsError
 
 COMMANDS = (
     *("init", "prepare", "plan", "train", "join", "reference"),
@@ -20,7 +20,7 @@ COMMANDS = (
 
 class _Commands(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return [name for name in COMMANDS if importlib.util.find_spec(f"{__name__}.{name}")]
+        return list(COMMANDS)
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMANDS:
@@ -36,6 +36,11 @@ class _Commands(click.Group):
         except SamebitsError as error:
             click.echo(f"samebits: {error}", err=True)
             sys.exit(error.exit_code)
+        except OSError as error:  # Even asking whether a path exists can fail.
+            if error.filename is None:
+                raise
+            click.echo(f"samebits: Can't use {error.filename}: {error.strerror}.", err=True)
+            sys.exit(Refused.exit_code)
 
 
 @click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"]})
