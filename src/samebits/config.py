@@ -18,6 +18,7 @@ import msgspec
 from msgspec import Meta
 
 from samebits.errors import Refused
+from samebits.userfiles import read_text
 
 Count = Annotated[int, Meta(ge=1, lt=2**31)]
 Whole = Annotated[int, Meta(ge=0, lt=2**31)]
@@ -27,7 +28,7 @@ NonNegative = Annotated[float, Meta(ge=0)]
 Decay = Annotated[float, Meta(ge=0, lt=1)]
 Precision = Literal["fp32", "bf16"]
 
-MAX_CONFIG_BYTES = 1 << 20
+MAX_CONFIG_MIB = 1
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -119,15 +120,7 @@ Typed = TypeVar("Typed", bound=msgspec.Struct)
 def read_tables(path: Path, overrides: Overrides = ()) -> Table:
     """The tables of a TOML file, with the overrides applied."""
     try:
-        with path.open("rb") as file:
-            raw = file.read(MAX_CONFIG_BYTES + 1)
-        if len(raw) > MAX_CONFIG_BYTES:
-            raise Refused(f"{path} is over 1 MiB, the limit for a config file.")
-        tables = tomllib.loads(raw.decode("utf-8-sig"))
-    except OSError as error:
-        raise Refused(f"Can't read the config {path}: {error.strerror}.") from None
-    except UnicodeDecodeError:
-        raise Refused(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
+        tables = tomllib.loads(read_text(path, MAX_CONFIG_MIB))
     except tomllib.TOMLDecodeError as error:
         raise Refused(f"{path} is not valid TOML: {error}.") from None
     return override(tables, overrides)

@@ -9,8 +9,6 @@ import numpy as np
 
 from samebits.config import Table
 from samebits.data import hub
-from samebits.data.chunks import opened
-from samebits.data.output import written
 from samebits.data.tokenizer import BYTES, find_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.models import LanguageModel
@@ -19,6 +17,7 @@ from samebits.models.hf import gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS, Place
 from samebits.models.hf.load import WEIGHTS, published_shape
 from samebits.trained import Trained
+from samebits.userfiles import opened, written
 
 
 class Exported(msgspec.Struct, frozen=True):

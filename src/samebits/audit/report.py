@@ -9,6 +9,7 @@ from samebits.audit.facts import Report, gather
 from samebits.audit.page import render
 from samebits.audit.status import Run
 from samebits.errors import Refused
+from samebits.userfiles import written
 
 
 def report(run: Run, out: str | PathLike[str] | None = None, *, head: str | None = None) -> Report:
@@ -18,10 +19,8 @@ def report(run: Run, out: str | PathLike[str] | None = None, *, head: str | None
         raise Refused(f"The report's name must end in .html, unlike {page}.")
     facts = gather(run, head)
     if page:
-        try:
-            page.parent.mkdir(parents=True, exist_ok=True)
-            page.write_text(render(facts), "utf-8")
-            page.with_suffix(".json").write_bytes(msgspec.json.encode(facts) + b"\n")
-        except OSError as error:
-            raise Refused(f"Can't write {error.filename or page}: {error.strerror}.") from None
+        with written(page) as file:
+            file.write(render(facts).encode())
+        with written(page.with_suffix(".json")) as file:
+            file.write(msgspec.json.encode(facts) + b"\n")
     return facts

@@ -16,6 +16,7 @@ from samebits.data.chunks import CheckedFiles, Memo, digest
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.errors import Refused
+from samebits.userfiles import expanded
 
 _TYPES: Mapping[str, Literal["float32", "int32", "bool"]] = {
     "f": "float32",
@@ -102,7 +103,7 @@ class _Held:
 
 class _Mapped:
     def __init__(self, name: str, path: Path) -> None:
-        self._file = open_npy(path.expanduser().absolute())
+        self._file = open_npy(expanded(path).absolute())
         self._bytes = CheckedFiles([self._file.extent])
         self.shape, self.dtype = self._file.shape, _TYPES[self._file.dtype.kind]
 

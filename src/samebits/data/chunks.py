@@ -8,7 +8,6 @@ import mmap
 import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, Protocol
@@ -17,6 +16,7 @@ import numpy as np
 from blake3 import blake3
 
 from samebits.errors import Refused
+from samebits.userfiles import opened
 
 CHUNK = 1 << 16
 HASH = 16
@@ -43,16 +43,6 @@ class Extent(NamedTuple):
     path: Path
     offset: int
     size: int
-
-
-@contextmanager
-def opened(path: Path) -> Iterator[BinaryIO]:
-    """`path` for reading, with any failure to open or read it as a refusal."""
-    try:
-        with path.open("rb") as file:
-            yield file
-    except OSError as error:
-        raise Refused(f"Can't read {path}: {error.strerror or error}.") from None
 
 
 def digest(*parts: object) -> str:

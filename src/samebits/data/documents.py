@@ -11,9 +11,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.data.chunks import opened
 from samebits.data.tokenizer import Bytes, Tokenizer
 from samebits.errors import Refused
+from samebits.userfiles import opened
 
 MAX_LINE = 64 << 20
 _PASSAGE = 1 << 14

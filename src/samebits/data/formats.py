@@ -12,9 +12,10 @@ from typing import Any, BinaryIO, NamedTuple
 import numpy as np
 from numpy.lib import format as npy
 
-from samebits.data.chunks import Extent, opened
+from samebits.data.chunks import Extent
 from samebits.data.documents import is_text
 from samebits.errors import Refused
+from samebits.userfiles import opened
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 

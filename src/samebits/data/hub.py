@@ -10,10 +10,10 @@ from typing import Any
 import msgspec
 
 from samebits.config import Table
-from samebits.data.chunks import opened
 from samebits.errors import Refused, Unavailable
+from samebits.userfiles import expanded, read_text
 
-MAX_JSON_BYTES = 64 << 20
+MAX_JSON_MIB = 64
 TOKENIZER_FILES = (
     *("tokenizer.json", "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
     *("vocab.json", "merges.txt", "tokenizer.model", "chat_template.jinja"),
@@ -23,7 +23,7 @@ TOKENIZER_FILES = (
 
 def resolve(source: str, base: Path) -> str:
     """`source` as an absolute path if it is a path from `base`, or else the name that it is."""
-    local = base / os.path.expanduser(source)
+    local = base / expanded(source)
     return str(local.absolute()) if local.exists() or source.startswith((".", "~")) else source
 
 
@@ -31,7 +31,7 @@ def fetch(
     source: str | os.PathLike[str], patterns: Sequence[str], revision: str | None = None
 ) -> Path:
     """The folder `source`, or the cache's folder with those files of the model of that name."""
-    path = Path(source).expanduser()
+    path = expanded(source)
     if path.is_dir():
         return path.absolute()
     if path.exists():
@@ -60,14 +60,8 @@ def fetch(
 
 def read_json(path: Path) -> Table:
     """The JSON object in a file."""
-    with opened(path) as file:
-        raw = file.read(MAX_JSON_BYTES + 1)
-    if len(raw) > MAX_JSON_BYTES:
-        raise Refused(f"{path} is over the limit of {MAX_JSON_BYTES >> 20} MiB.")
     try:
-        return msgspec.json.decode(raw.decode("utf-8-sig"), type=dict[str, Any])
-    except UnicodeDecodeError:
-        raise Refused(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
+        return msgspec.json.decode(read_text(path, MAX_JSON_MIB), type=dict[str, Any])
     except (msgspec.MsgspecError, RecursionError) as error:
         raise Refused(f"{path} is not a JSON object: {error}.") from None
 

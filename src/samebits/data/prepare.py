@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 
 from samebits.data.documents import Piece, pieces
 from samebits.data.formats import Paths, find, mask_beside
-from samebits.data.output import written
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
+from samebits.userfiles import written
 
 MAX_SEQ = 1 << 24
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from samebits.data import hub
 from samebits.errors import Refused
+from samebits.userfiles import expanded
 
 BYTES = "bytes"
 
@@ -33,7 +34,7 @@ def load_tokenizer(source: str | os.PathLike[str], revision: str | None = None) 
 
 def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
     """Where the `tokenizer.json` of `source` would be."""
-    if (path := Path(source).expanduser()).is_file():
+    if (path := expanded(source)).is_file():
         return path
     return hub.fetch(source, [*hub.TOKENIZER_FILES, "config.json"], revision) / "tokenizer.json"
 

@@ -14,13 +14,14 @@ from numpy.typing import NDArray
 from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo, hub
-from samebits.data.chunks import CheckedFiles, digest, opened
+from samebits.data.chunks import CheckedFiles, digest
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import Place, Settings
 from samebits.models.hf.tensors import TYPES, Entry, read_header, transposed, widened
 from samebits.models.llama import Llama
+from samebits.userfiles import opened
 
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"

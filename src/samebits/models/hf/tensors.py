@@ -14,8 +14,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.data.chunks import Extent, opened
+from samebits.data.chunks import Extent
 from samebits.errors import Refused
+from samebits.userfiles import opened
 
 MAX_HEADER = 100_000_000  # the format's own limit
 TYPES: Mapping[str, np.dtype[Any]] = {

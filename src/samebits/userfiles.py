@@ -1,0 +1,54 @@
+"""Files that a user names. Any failure is a refusal, and output appears whole or not at all."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO
+
+from samebits.errors import Refused
+
+
+def expanded(path: str | os.PathLike[str]) -> Path:
+    """`path` with `~` replaced. Unlike `Path.expanduser`, it leaves an unknown `~name` alone."""
+    return Path(os.path.expanduser(path))
+
+
+@contextmanager
+def opened(path: Path) -> Iterator[BinaryIO]:
+    """`path` for reading, with any failure to open or read it as a refusal."""
+    try:
+        with path.open("rb") as file:
+            yield file
+    except OSError as error:
+        raise Refused(f"Can't read {path}: {error.strerror or error}.") from None
+
+
+def read_text(path: Path, most_mib: int) -> str:
+    """A UTF-8 file's text, without any byte order mark."""
+    with opened(path) as file:
+        raw = file.read((most_mib << 20) + 1)
+    if len(raw) > most_mib << 20:
+        raise Refused(f"{path} is over {most_mib} MiB, the limit for such a file.")
+    try:
+        return raw.decode("utf-8-sig")
+    except UnicodeDecodeError:
+        raise Refused(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
+
+
+@contextmanager
+def written(path: Path) -> Iterator[BinaryIO]:
+    """A file to write, which takes the name `path` once it is complete and on the disk."""
+    partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with partial.open("wb", buffering=1 << 20) as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+        partial.replace(path)
+    except OSError as error:
+        raise Refused(f"Can't write {path}: {error.strerror or error}.") from None
+    finally:
+        with suppress(OSError):
+            partial.unlink()
