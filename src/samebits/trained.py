@@ -18,8 +18,9 @@ from samebits.errors import Refused, SamebitsError
 from samebits.spec import Spec
 from samebits.state.blocks import blocks_of
 from samebits.state.optimizer import Floats
-from samebits.store import RunLog, Store
+from samebits.store import RunLog
 from samebits.store.contents import Contents
+from samebits.store.memo import StoreMemo
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)
 _PUBLISHED_SEQ = 1024
@@ -65,7 +66,7 @@ class Trained:
         weights = _Masters(Contents(log.store, spec, checkpoint), spec.graph)
         sources = log.sources()
         known = checkpoint.step, spec.train, spec.graph, _built_in(spec), sources
-        return Trained(os.fspath(run), *known, weights, _KeptHashes(log.store))
+        return Trained(os.fspath(run), *known, weights, StoreMemo(log.store, read_only=True))
 
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else models.from_table(self.table, Path())[0]
@@ -137,19 +138,6 @@ def _built_in(spec: Spec) -> Table | None:
     same = (plain.nodes, plain.constants) == (spec.graph.nodes, spec.graph.constants)
     shapes = [[info.shape for info in graph.parameters] for graph in (plain, spec.graph)]
     return spec.model if same and shapes[0] == shapes[1] else None
-
-
-class _KeptHashes:
-    """The chunk hashes that a run has kept. Nothing is added to them."""
-
-    def __init__(self, store: Store) -> None:
-        self._store = store
-
-    def get(self, key: str) -> bytes | None:
-        return self._store.read(f"hashes/{key}", 1 << 32)
-
-    def put(self, key: str, value: bytes) -> None:
-        pass
 
 
 class _Masters:

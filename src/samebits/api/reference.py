@@ -6,7 +6,6 @@ from os import PathLike
 from typing import Literal
 
 from samebits import store
-from samebits.api.memo import StoreMemo
 from samebits.api.training import OnEvent, OnStep, listener, require_counts
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
@@ -17,6 +16,7 @@ from samebits.job import Job, resolve
 from samebits.reference import Reference
 from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
+from samebits.store.memo import StoreMemo
 
 _LOG_SECONDS = 0.25
 _SAVE_SECONDS = 300.0
@@ -35,7 +35,7 @@ def train_reference(
     """Start or resume `job` in this process alone. The arguments are as in `train`."""
     require_counts(threads=threads, until=until)
     job, settings = resolve(job, overrides)
-    spec, deliver = job.seal(StoreMemo(run)), listener(on_step, on_event)
+    spec, deliver = job.seal(StoreMemo(store.open_store(run))), listener(on_step, on_event)
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
     writer = _Writer(job, run, settings.checkpoint)

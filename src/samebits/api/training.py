@@ -7,13 +7,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.api.memo import StoreMemo
 from samebits.cluster.events import Event
 from samebits.cluster.launch import Outcome, run_hosts
 from samebits.config import Overrides, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
 from samebits.state.record import StepRecord
+from samebits.store import open_store
+from samebits.store.memo import StoreMemo
 from samebits.transport import machine
 
 OnStep = Callable[[StepRecord], object]
@@ -117,7 +118,7 @@ def _prepare(
     layout = config.convert(replace(settings.layout, **given), config.LayoutWishes, "layout")
     if layout.tp is not None:
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.
-    job.seal(StoreMemo(run))
+    job.seal(StoreMemo(open_store(run)))
     return job, replace(settings, layout=layout)
 
 
