@@ -76,8 +76,8 @@ def test_bad_arguments_are_refused(arguments, message):
 def test_the_command_plans_the_target_and_starts_nothing(tmp_path):
     command = "plan", TARGET, "--hosts", 64, "--ranks", 1024, "--memory", 64e9 / 2**30
     shown, found = (jobs.samebits(*command, *more, cwd=tmp_path) for more in ([], ["--json"]))
-    assert "1024 ranks on 64 hosts" in shown.stdout
-    assert "1008 ranks on 63 hosts" in shown.stdout
+    assert "1,024 ranks on 64 hosts" in shown.stdout
+    assert "1,008 ranks on 63 hosts" in shown.stdout
     found = json.loads(found.stdout)
     assert found["checkpoint_bytes"] == 12 * found["parameters"] > 24e9
     assert sum(found["after_loss"]["memory"].values()) < 64e9

@@ -64,7 +64,7 @@ def test_shared_memory_has_no_name_to_leak():
 
 def test_too_little_memory_is_refused_with_both_sizes():
     shared.require_memory(1, "A byte")
-    with pytest.raises(Refused, match=r"The model needs 1048576.0 GiB .* has [\d.]+ GiB free"):
+    with pytest.raises(Refused, match=r"The model needs 1,048,576.0 GiB .* [\d.,]+ GiB free"):
         shared.require_memory(2**50, "The model")
     with pytest.raises(Refused, match="Can't map"):
         shared.array(2**62, np.uint8)

@@ -7,7 +7,6 @@ from os import PathLike
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.status import Run
-from samebits.audit.text import printable
 from samebits.errors import Damaged, Refused
 from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats, slots
@@ -25,6 +24,7 @@ from samebits.store import (
     write_shards,
 )
 from samebits.store.contents import Contents
+from samebits.text import printable
 
 
 def rewind(run: Run, step: int, reason: str = "") -> int:

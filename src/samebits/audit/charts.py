@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from samebits.audit import text
+from samebits import text
 from samebits.audit.facts import Event
 
 WIDTH, HEIGHT = 520, 230

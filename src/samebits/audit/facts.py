@@ -9,8 +9,8 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from samebits.audit import text
-from samebits.audit.status import Period, Run, period_of
+from samebits import text
+from samebits.audit.status import Period, Run, describe_layout, period_of
 from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
 from samebits.spec import Spec
@@ -129,7 +129,7 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
             cause = f" ({entry.cause})" if entry.cause and not after_fault else ""
             redone = record.state.step - record.state.position if record.state else 0
             redo = f"; {text.count(redone, 'step')} to redo" if redone else ""
-            layout = text.layout(entry.layout, entry.hosts)
+            layout = describe_layout(entry.layout, entry.hosts)
             return "generation", f"Generation {entry.number}{cause}: {layout}{redo}."
         case Saved():
             return "checkpoint", f"Saved, with digest {entry.checkpoint.digest[:16]}."

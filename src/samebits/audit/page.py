@@ -9,7 +9,8 @@ from typing import Any
 
 import msgspec
 
-from samebits.audit import charts, text
+from samebits import text
+from samebits.audit import charts
 from samebits.audit.facts import Event, Report
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"

@@ -1,14 +1,18 @@
 """Where a run stands and what it has committed, from its log alone."""
 
+from collections.abc import Sequence
 from os import PathLike
 from typing import Any, Literal
 
+import msgspec
 from msgspec import Struct
 
+from samebits.parallel.layout import Layout
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import Generation, Host, Parent, Record, RunLog
 from samebits.store.records import read_record
+from samebits.text import count
 
 Run = str | PathLike[str]
 _RATE_STEPS = 20
@@ -95,3 +99,11 @@ def period_of(record: Record) -> Period | None:
         entry.layout,
         entry.versions,
     )
+
+
+def describe_layout(stored: dict[str, Any], hosts: Sequence[Host]) -> str:
+    try:
+        return msgspec.convert(stored, Layout).describe()
+    except (msgspec.ValidationError, ArithmeticError, LookupError, ValueError):
+        # The reference has no layout, and another release may have another kind.
+        return f"{count(len(hosts), 'host')}, {count(sum(host.ranks for host in hosts), 'rank')}"

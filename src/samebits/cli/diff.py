@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from samebits.audit.diff import Diff, diff
-from samebits.audit.text import count, printable
+from samebits.text import count, printable
 
 
 @click.command()

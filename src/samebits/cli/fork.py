@@ -6,8 +6,8 @@ from pathlib import Path
 import click
 
 from samebits.audit.branch import fork
-from samebits.audit.text import printable
 from samebits.cli import options
+from samebits.text import printable
 
 
 @click.command()

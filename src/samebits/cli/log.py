@@ -5,8 +5,8 @@ import sys
 import click
 import msgspec
 
-from samebits.audit.text import printable
 from samebits.store import RunLog
+from samebits.text import printable
 
 
 @click.command()

@@ -7,7 +7,7 @@ from typing import Any
 import click
 import msgspec
 
-from samebits.audit import text
+from samebits import text
 from samebits.cli import options
 from samebits.planning import Plan, Rates, Situation, plan
 
@@ -40,8 +40,8 @@ def command(config: Path, as_json: bool, **arguments: Any) -> None:
 def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     hosts, rates = len(found.now.layout.ranks), found.rates
     yield "job", f"{found.parameters:,} parameters, {text.count(found.batch, 'row')} a step"
-    yield "each host", f"{text.count(found.host.cores, 'core')}, {_size(found.host.memory)}"
-    yield "checkpoint", _size(found.checkpoint_bytes)
+    yield "each host", f"{text.count(found.host.cores, 'core')}, {text.size(found.host.memory)}"
+    yield "checkpoint", text.size(found.checkpoint_bytes)
     yield from _needs(found.now)
     if found.after_loss is not None:
         yield "slack", f"{text.count(found.spare_hosts, 'host')} can be lost at no cost in balance"
@@ -66,13 +66,16 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
 
 def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
     yield "layout", situation.layout.describe()
-    yield "memory", f"{_size(sum(situation.memory.values()))} a host"
-    yield "", ", ".join(f"{part} {_size(size)}" for part, size in situation.memory.items() if size)
+    yield "memory", f"{text.size(sum(situation.memory.values()))} a host"
+    yield (
+        "",
+        ", ".join(f"{part} {text.size(size)}" for part, size in situation.memory.items() if size),
+    )
     if situation.traffic:
-        least = _size(situation.least_traffic)
+        least = text.size(situation.least_traffic)
         yield (
             "traffic",
-            f"{_size(situation.traffic)} from a host each step; ZeRO's least is {least}",
+            f"{text.size(situation.traffic)} from a host each step; ZeRO's least is {least}",
         )
     rows = text.count(situation.busiest_rows, "row")
     yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}"
@@ -82,7 +85,3 @@ def _speed(situation: Situation) -> str:
     seconds = situation.step_seconds
     parts = f" (compute {situation.compute_seconds:.3g} s, link {situation.transfer_seconds:.3g} s)"
     return f"{seconds:.3g} s{parts * bool(situation.traffic)}, {3600 / seconds:,.0f} steps an hour"
-
-
-def _size(size: int) -> str:
-    return f"{size / 2**30:,.1f} GiB" if size >= 2**30 else f"{size / 2**20:,.1f} MiB"

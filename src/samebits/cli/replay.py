@@ -8,10 +8,10 @@ import click
 
 from samebits.audit.inputs import from_script
 from samebits.audit.replay import replay
-from samebits.audit.text import count, printable
 from samebits.cli import options
 from samebits.errors import Diverged
 from samebits.state.record import StepRecord
+from samebits.text import count, printable
 
 _FILE = click.Path(dir_okay=False, path_type=Path)
 

@@ -5,8 +5,8 @@ from pathlib import Path
 import click
 
 from samebits.audit.report import report
-from samebits.audit.text import printable
 from samebits.errors import Damaged
+from samebits.text import printable
 
 
 @click.command()

@@ -3,7 +3,7 @@
 import click
 
 from samebits.audit.branch import rewind, skip_damaged
-from samebits.audit.text import printable
+from samebits.text import printable
 
 
 @click.command()

@@ -6,8 +6,8 @@ from collections.abc import Iterator
 import click
 import msgspec
 
-from samebits.audit import text
-from samebits.audit.status import Status, status
+from samebits import text
+from samebits.audit.status import Status, describe_layout, status
 
 
 @click.command()
@@ -37,7 +37,7 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
     if run.rate is not None:
         yield "rate", f"{run.rate:,.0f} tokens/s"
     for current in run.generations[-1:]:
-        yield "layout", text.layout(current.layout, current.hosts)
+        yield "layout", describe_layout(current.layout, current.hosts)
         for index, host in enumerate(current.hosts):
             role = "leader" * (host.name == current.leader)
             facts = (host.name, text.count(host.ranks, "rank"), host.address, host.machine, role)

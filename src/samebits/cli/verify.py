@@ -2,9 +2,9 @@
 
 import click
 
-from samebits.audit.text import count, printable
 from samebits.audit.verify import verify
 from samebits.errors import Damaged
+from samebits.text import count, printable
 
 
 @click.command()

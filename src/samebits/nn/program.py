@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from samebits import text
 from samebits.errors import Refused
 from samebits.nn.builder import Builder, Call
 from samebits.nn.graph import Graph, needed_nodes
@@ -27,7 +28,7 @@ class Arena:
             pages = mmap.mmap(-1, nbytes + _HUGE_PAGE, flags=mmap.MAP_PRIVATE)
         except (OSError, OverflowError):
             raise Refused(
-                f"This machine can't give {nbytes / 2**30:.1f} GiB for activations. Set a smaller "
+                f"This machine can't give {text.size(nbytes)} for activations. Set a smaller "
                 "layout.micro_batch, or layout.recompute = true."
             ) from None
         memory = np.frombuffer(pages, np.uint8)

@@ -5,6 +5,8 @@ from itertools import accumulate
 
 import msgspec
 
+from samebits.text import count
+
 
 class HostShape(msgspec.Struct, frozen=True):
     """What a host offers: ranks, and the cores and bytes of memory that they share."""
@@ -54,12 +56,9 @@ class Layout(msgspec.Struct, frozen=True):
         return ranks[(column - ranks.start) % self.tp :: self.tp]
 
     def describe(self) -> str:
-        def some(count: int, noun: str) -> str:
-            return f"{count} {noun}{'' if count == 1 else 's'}"
-
         return (
-            f"{some(self.size, 'rank')} on {some(sum(map(bool, self.ranks)), 'host')}: "
-            f"TP {self.tp} x {some(self.replicas, 'replica')}, "
-            f"{some(max(self.threads), 'thread')} a rank, micro-batch {self.micro_batch}"
+            f"{count(self.size, 'rank')} on {count(sum(map(bool, self.ranks)), 'host')}: "
+            f"TP {self.tp} x {count(self.replicas, 'replica')}, "
+            f"{count(max(self.threads), 'thread')} a rank, micro-batch {self.micro_batch}"
             f"{', recomputing' if self.recompute else ''}"
         )

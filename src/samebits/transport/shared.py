@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from samebits import text
 from samebits.arithmetic import wait
 from samebits.errors import Refused
 from samebits.transport import machine
@@ -30,7 +31,7 @@ def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         memory = mmap.mmap(-1, size, flags=mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE)
     except (OSError, OverflowError) as error:
         raise Refused(
-            f"Can't map {size / 2**30:.1f} GiB of shared memory: {error}. "
+            f"Can't map {text.size(size)} of shared memory: {error}. "
             "Raise `ulimit -v`, or use more hosts."
         ) from None
     with suppress(OSError):  # a kernel built without huge pages
@@ -42,8 +43,8 @@ def require_memory(nbytes: int, what: str) -> None:
     """Refuse now, where touching the pages later would get a rank killed."""
     if nbytes > (available := machine.available_memory()):
         raise Refused(
-            f"{what} needs {nbytes / 2**30:.1f} GiB of memory, and this host has "
-            f"{available / 2**30:.1f} GiB free. Use more hosts, or free some memory."
+            f"{what} needs {text.size(nbytes)} of memory, and this host has "
+            f"{text.size(available)} free. Use more hosts, or free some memory."
         )
 
 

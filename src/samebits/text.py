@@ -1,13 +1,6 @@
-"""Words for what a log holds, shared by the command line and the report."""
+"""Counts, sizes and times in words, for messages, the command line and the report."""
 
-from collections.abc import Sequence
 from datetime import UTC, datetime
-from typing import Any
-
-import msgspec
-
-from samebits.parallel.layout import Layout
-from samebits.store import Host
 
 
 def printable(text: str) -> str:
@@ -17,6 +10,10 @@ def printable(text: str) -> str:
 
 def count(number: int, noun: str, plural: str = "") -> str:
     return f"{number:,} {noun if number == 1 else plural or noun + 's'}"
+
+
+def size(nbytes: int) -> str:
+    return f"{nbytes / 2**30:,.1f} GiB" if nbytes >= 2**30 else f"{nbytes / 2**20:,.1f} MiB"
 
 
 def moment(time: float) -> str:
@@ -32,11 +29,3 @@ def time_unit(seconds: float) -> tuple[int, str]:
 def duration(seconds: float) -> str:
     unit, name = time_unit(seconds)
     return f"{seconds / unit:.1f} {name}"
-
-
-def layout(stored: dict[str, Any], hosts: Sequence[Host]) -> str:
-    try:
-        return msgspec.convert(stored, Layout).describe()
-    except (msgspec.ValidationError, ArithmeticError, LookupError, ValueError):
-        # The reference has no layout, and another release may have another kind.
-        return f"{count(len(hosts), 'host')}, {count(sum(host.ranks for host in hosts), 'rank')}"
