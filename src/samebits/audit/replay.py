@@ -19,7 +19,7 @@ from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import Parent, Record, RunLog, read_manifest
 from samebits.store.log import committed
-from samebits.transport import machine
+from samebits.transport import machine, processes
 
 
 class Difference(Struct, frozen=True):
@@ -74,6 +74,7 @@ def replay(
     Steps before a fork are replayed in its parent; `parents` are their places if they have moved,
     nearest first. `on_step` gets each step that matched.
     """
+    processes.require_ranks(ranks)
     log = RunLog.open(run)
     first = log.state.first_step + 1 if first is None else first
     last = log.state.step if last is None else last

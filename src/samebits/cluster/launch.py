@@ -25,7 +25,6 @@ from samebits.transport.processes import Child, Pipe
 
 __all__ = ["Outcome", "run_hosts"]
 
-MAX_RANKS = 4096  # on one machine
 STRAGGLER_SECONDS = 3.0
 ECHO_SECONDS = 0.3  # one Ctrl-C can arrive twice: from the terminal, and passed on by a parent
 
@@ -47,11 +46,9 @@ def run_hosts(
     `address` is where they listen, and None is this machine's address on its network. `on_event`
     is called in the caller's thread. If it raises, the agents are killed, as in a crash.
     """
-    if not ranks_per_host or min(ranks_per_host) < 1 or sum(ranks_per_host) > MAX_RANKS:
-        raise Refused(
-            f"Can't start {sum(ranks_per_host)} ranks on {len(ranks_per_host)} hosts: each host "
-            f"needs at least one, and a machine takes at most {MAX_RANKS}."
-        )
+    processes.require_ranks(sum(ranks_per_host))
+    if min(ranks_per_host) < 1:
+        raise Refused(f"Each host needs at least one rank, but they have {list(ranks_per_host)}.")
     job.seal()
     launch = Launch(
         job,

@@ -14,7 +14,7 @@ from samebits.errors import Refused
 from samebits.parallel.collectives import GroupMemory, SharedGroup
 from samebits.parallel.local import LocalMesh, run_ranks
 from samebits.trained import Rows
-from samebits.transport import machine, shared
+from samebits.transport import machine, processes, shared
 
 Result = TypeVar("Result")
 _Weights = dict[str, NDArray[Any]]
@@ -53,6 +53,7 @@ def arrange(
     cores = machine.core_count()
     if ranks is None:
         ranks = (tp or 1) * max(1, min(tasks, cores // ((tp or 1) * (threads or 1))))
+    processes.require_ranks(ranks)
     if tp is None:
         fitting = [degree for degree in graph.degrees if ranks % degree == 0]
         tp = min((degree for degree in fitting if ranks // degree <= tasks), default=max(fitting))

@@ -31,6 +31,7 @@ from samebits.transport.loop import Callback, Loop
 Result = TypeVar("Result")
 Tell = Callable[[Any], None]
 
+MAX_RANKS = 4096  # on one machine
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 _SET_DEATH_SIGNAL, _SET_NAME = 1, 15  # PR_SET_PDEATHSIG and PR_SET_NAME in linux/prctl.h
@@ -272,6 +273,12 @@ def portable(error: BaseException, where: str = "") -> SamebitsError:
         return error
     text = "".join(traceback.format_exception(error)).rstrip()
     return SamebitsError(f"{where} raised an exception.\n{text}" if where else text)
+
+
+def require_ranks(count: int) -> None:
+    """Refuse at once a number of ranks that one machine can't start."""
+    if not 1 <= count <= MAX_RANKS:
+        raise Refused(f"Can't start {count} ranks: a machine takes from 1 to {MAX_RANKS}.")
 
 
 def raise_file_limit() -> None:
