@@ -51,5 +51,5 @@ def test_hosts_that_cant_dial_each_other_name_the_address_and_the_option(run, tm
             run.join(1, "--min-hosts=2", prefix=network.inside(host), cluster__timeout=2)
             for host in range(2)
         ]
-        advice = r"It is at 127\.0\.0\.1:\d+, .* give --address"
+        advice = r"can't connect to 127\.0\.0\.1:\d+: .* give it an --address"
         run.wait(lambda: any(re.search(advice, host.output) for host in hosts), "the advice")

@@ -139,7 +139,7 @@ class Host:
         self._secret = secret
         self._pipe.send(forkserver.Secret(secret))
         self._post = Post(
-            self._loop, self._listener, secret, 2 * self._timeout, self._events.append
+            self._loop, self._listener, secret, 2 * self._timeout, self._events.append, self._tell
         )
         me = Peer(
             name=f"{socket.gethostname()}-{os.getpid()}-{os.urandom(2).hex()}",
