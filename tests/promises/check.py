@@ -101,6 +101,8 @@ def only_what_is_committed_is_shown(history):
     }
     steps = {(e["generation"], r["step"]) for e in history.logged("steps") for r in e["records"]}
     saves = {0, *(entry["checkpoint"]["step"] for entry in history.logged("saved"))}
+    # Only a host with no work can be out for a while, miss steps, and return to its generation.
+    idle = {e["number"] for e in history.logged("generation") if 0 in e["layout"]["ranks"]}
     places = {}
     for line in history.said:
         who, event = line["client"], line["event"]
@@ -113,7 +115,7 @@ def only_what_is_committed_is_shown(history):
             places[who] = generation, line["step"]
             if places[who] not in steps:
                 yield f"client {who} saw step {line['step']}, which {generation=} never logged"
-            elif line["step"] != before + 1:
+            elif line["step"] <= before or (line["step"] > before + 1 and generation not in idle):
                 yield f"client {who} saw step {line['step']} after {before} in {generation=}"
         if (line["step"] if event == "Saved" else line.get("saved") or 0) not in saves:
             yield f"client {who} saw a save that isn't in the log: {line['text']}"

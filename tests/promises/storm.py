@@ -364,7 +364,7 @@ class Storm(Recorder):
             while len(self.running("host")) < least and len(self.clients) < limit:
                 self._host()
             agents, clients = {agent_of(host.name) for host in hosts}, self.running("host")
-            return len(agents) == len(clients) and all(agents & set(c.processes()) for c in clients)
+            return len(clients) >= least and all(agents & set(c.processes()) for c in clients)
 
         limit = len(self.clients) + 3 * MOST_HOSTS
         self._progress(complete)
