@@ -1,7 +1,6 @@
 """`samebits join`, and what this host sent in a step. Run the same line on every machine."""
 
 import json
-import math
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -26,7 +25,7 @@ def sent_by(interface: str) -> int:
 def sent_once(spec: Spec, hosts: int, to_bucket: bool) -> float:
     """A host's share of the initial weights for every other host, and of the last checkpoint."""
     infos = spec.graph.parameters
-    weights = sum(math.prod(info.shape) * (2 if info.rounded else 4) for info in infos)
+    weights = sum(info.copy_bytes for info in infos)
     return (weights * (hosts - 1) + checkpoint_bytes(spec) * to_bucket) / hosts
 
 

@@ -83,7 +83,7 @@ def _write_weights(
     for name in sorted(places, key=places.__getitem__):
         place, info = places[name], infos[name]
         parts.setdefault(place.tensor, []).append(name)
-        shapes[place.tensor] = published_shape(place, (info.rows, *info.shape[1:]))
+        shapes[place.tensor] = published_shape(place, info.real_shape)
     with written(path) as file:
         file.write(tensors.header(shapes, dtype))
         for done, names in enumerate(parts.values(), 1):

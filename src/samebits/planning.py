@@ -3,7 +3,6 @@
 Layout, memory, traffic and balance are the trainer's own. Times are projections from `Rates`.
 """
 
-import math
 from collections.abc import Mapping
 from os import PathLike
 from typing import Annotated
@@ -125,7 +124,7 @@ def plan(
             after_loss = str(refusal)
     interval, stalled, lost = _preemption(spec, settings, now, rates)
     return Plan(
-        sum(info.rows * math.prod(info.shape[1:]) for info in spec.graph.parameters),
+        sum(info.real_size for info in spec.graph.parameters),
         spec.train.batch,
         shapes[0],
         rates,

@@ -108,7 +108,7 @@ def _misfits(old: Spec, new: Spec) -> Iterator[str]:
         yield f"its grain is {old.graph.grain}, not {new.graph.grain} (see train.max_tp)"
     for a, b in zip(old.graph.parameters, new.graph.parameters, strict=True):
         if (a.shape, a.rows) != (b.shape, b.rows):
-            yield f"{a.name} has shape {(a.rows, *a.shape[1:])}, not {(b.rows, *b.shape[1:])}"
+            yield f"{a.name} has shape {a.real_shape}, not {b.real_shape}"
         if a.split != b.split:
             yield f"{a.name} is split in one model only"
         if slots(old, a) != slots(new, b):

@@ -1,6 +1,5 @@
 """The facts of a report, gathered from whatever is intact."""
 
-import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -74,7 +73,7 @@ def gather(run: Run, head: str | None = None) -> Report:
         if state.start:
             spec = Spec.decode(read_spec(store, start))
             fields = {k: v for k, v in msgspec.to_builtins(spec).items() if k != "graph"}
-            parameters = sum(p.rows * math.prod(p.shape[1:]) for p in spec.graph.parameters)
+            parameters = sum(info.real_size for info in spec.graph.parameters)
             sources = read_sources(store, start)
     return Report(
         url=store.url,

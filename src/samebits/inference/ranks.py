@@ -5,7 +5,6 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
-import numpy as np
 from numpy.typing import NDArray
 
 from samebits import nn
@@ -13,6 +12,7 @@ from samebits.arithmetic import kernels
 from samebits.errors import Refused
 from samebits.parallel.collectives import GroupMemory, SharedGroup
 from samebits.parallel.local import LocalMesh, run_ranks
+from samebits.parallel.weights import copy_bytes, lay_out, slices
 from samebits.trained import Rows
 from samebits.transport import machine, processes, shared
 
@@ -20,7 +20,6 @@ Result = TypeVar("Result")
 _Weights = dict[str, NDArray[Any]]
 _LOAD_ELEMENTS = 1 << 25  # only embeddings are cut: a transposed matrix is read whole anyway
 _LOAD_THREADS = 4
-_ALIGN = 64
 _MICRO_BATCH_TARGETS = 512
 
 
@@ -91,12 +90,7 @@ def run(
         kernels.configure(threads=ranks.threads)
         replica, index = divmod(rank, ranks.tp)
         group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else nn.Alone()
-        mine = {
-            info.name: np.split(weights[info.name], ranks.tp)[index]
-            if info.split
-            else weights[info.name]
-            for info in graph.parameters
-        }
+        mine = slices(graph, weights, ranks.tp, index)
         return work(Member(replica, group, mine, mesh.tell if index == 0 else lambda _: None))
 
     results = run_ranks([count], prepare, be_rank, threads=ranks.threads, on_message=on_message)
@@ -105,16 +99,9 @@ def run(
 
 def _load(graph: nn.Graph, source: Rows, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
-    types = {i.name: np.dtype(np.uint16 if i.rounded else np.float32) for i in graph.parameters}
-    sizes = {i.name: math.prod(i.shape) * types[i.name].itemsize for i in graph.parameters}
-    total = sum(sizes.values()) + _ALIGN * len(sizes)
-    shared.require_memory(total, "Loading the model")
-    memory = nn.Arena(total).memory
-    weights, parts = {}, []
+    shared.require_memory(copy_bytes(graph), "Loading the model")
+    weights, parts = lay_out(graph, nn.Arena(copy_bytes(graph)).memory), []
     for info in graph.parameters:
-        size = sizes[info.name]
-        weights[info.name] = memory[:size].view(types[info.name]).reshape(info.shape)
-        memory = memory[size + -size % _ALIGN :]
         most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
         parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]
 

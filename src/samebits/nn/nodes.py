@@ -1,7 +1,7 @@
 """The plain data that a traced model is made of."""
 
 import math
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -49,6 +49,24 @@ class ParameterInfo(Data, frozen=True):
     trainable: bool
     init: Init
     padded: bool = False
+
+    @property
+    def real_shape(self) -> Shape:
+        """The shape without its padding."""
+        return (self.rows, *self.shape[1:])
+
+    @property
+    def real_size(self) -> int:
+        return math.prod(self.real_shape)
+
+    @property
+    def copy_dtype(self) -> np.dtype[Any]:
+        """The type of its working copy: bfloat16 if it is `rounded`."""
+        return np.dtype(np.uint16 if self.rounded else np.float32)
+
+    @property
+    def copy_bytes(self) -> int:
+        return math.prod(self.shape) * self.copy_dtype.itemsize
 
 
 class Use(Data, frozen=True):

@@ -82,7 +82,7 @@ class Estimates:
         received = self._subtrees - sum(map(len, self._shipped[host]))
         exchange = 4 * self._dense / layout.tp * (merged * (1 - share) + received * share)
         if share < 1:
-            exchange += share * sum(map(_copy_bytes, spec.graph.parameters))
+            exchange += share * sum(info.copy_bytes for info in spec.graph.parameters)
         return Memory(
             weights=self._copy_bytes(host, trainable_only=False),
             state=int(4 * state * share),
@@ -125,7 +125,7 @@ class Estimates:
     def _copy_bytes(self, host: int, trainable_only: bool) -> int:
         columns = len(self._columns[host])
         return sum(
-            _copy_bytes(info) * (columns if info.split else self.layout.tp) // self.layout.tp
+            info.copy_bytes * (columns if info.split else self.layout.tp) // self.layout.tp
             for info in self.spec.graph.parameters
             if columns and (info.trainable or not trainable_only)
         )
@@ -134,7 +134,7 @@ class Estimates:
 def least_traffic(spec: Spec, hosts: int) -> int:
     """ZeRO's minimum for one of `hosts` equal hosts: others' gradients, and its own weights."""
     trained = [info for info in spec.graph.parameters if info.trainable]
-    return sum(4 * _size(info) + _copy_bytes(info) for info in trained) * (hosts - 1) // hosts
+    return sum(4 * _size(info) + info.copy_bytes for info in trained) * (hosts - 1) // hosts
 
 
 def checkpoint_bytes(spec: Spec) -> int:
@@ -143,7 +143,3 @@ def checkpoint_bytes(spec: Spec) -> int:
 
 def _size(info: nn.ParameterInfo) -> int:
     return math.prod(info.shape)
-
-
-def _copy_bytes(info: nn.ParameterInfo) -> int:
-    return _size(info) * (2 if info.rounded else 4)

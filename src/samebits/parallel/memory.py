@@ -5,12 +5,13 @@ import math
 import numpy as np
 
 from samebits import nn
-from samebits.arithmetic.kernels import BF16, Array
+from samebits.arithmetic.kernels import Array
 from samebits.parallel.buckets import Buckets, sparse_header
 from samebits.parallel.collectives import GroupMemory
 from samebits.parallel.layout import Layout
 from samebits.parallel.ownership import Ownership, relay_for
 from samebits.parallel.shares import Shares
+from samebits.parallel.weights import copy_bytes, lay_out
 from samebits.spec import Spec
 from samebits.transport import shared
 
@@ -79,12 +80,9 @@ class Stack:
 
 
 class HostMemory:
-    """Made once for each host, before its ranks are forked. Pages cost nothing until touched.
+    """Made once for each host, before its ranks are forked. Pages cost nothing until touched."""
 
-    `group_bytes` makes room for larger collectives than training needs.
-    """
-
-    def __init__(self, spec: Spec, layout: Layout, host: int, group_bytes: int = 0) -> None:
+    def __init__(self, spec: Spec, layout: Layout, host: int) -> None:
         graph = spec.graph
         graph.check_degree(layout.tp)
         ranks = layout.ranks_on(host)
@@ -99,7 +97,8 @@ class HostMemory:
             if ranks and owner not in ranks:
                 self.relayed[relay_for(layout, owner, host)].append(owner)
 
-        self.weights = _weights(graph)
+        # A host touches only its own columns' slices.
+        self.weights = lay_out(graph, shared.array(copy_bytes(graph), np.uint8))
         self.weights_arrived = Gates(
             [
                 sum(bool(self.ownership.needed_on(host, bucket, owner)) for owner in runs)
@@ -126,22 +125,7 @@ class HostMemory:
         self.arena_bytes = nn.activation_bytes(graph, rows, layout.tp, layout.recompute)
         self.groups = {}
         if layout.tp > 1:
-            nbytes = max(group_bytes, nn.group_bytes(graph, rows, layout.tp))
+            nbytes = nn.group_bytes(graph, rows, layout.tp)
             for first in layout.column_on(host, 0):
                 if first + layout.tp <= ranks.stop:
                     self.groups[first] = GroupMemory(layout.tp, nbytes, graph.grain)
-
-
-def _weights(graph: nn.Graph) -> dict[str, Array]:
-    """Every parameter's whole working copy. A host touches only its own columns' slices."""
-    dtypes = [np.dtype(BF16 if info.rounded else np.float32) for info in graph.parameters]
-    sizes = [
-        math.prod(info.shape) * dtype.itemsize
-        for info, dtype in zip(graph.parameters, dtypes, strict=True)
-    ]
-    space = shared.array((sum(sizes) + 64 * len(sizes),), np.uint8)
-    weights = {}
-    for info, dtype, size in zip(graph.parameters, dtypes, sizes, strict=True):
-        weights[info.name] = space[:size].view(dtype).reshape(info.shape)
-        space = space[-(-size // 64) * 64 :]
-    return weights

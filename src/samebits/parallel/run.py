@@ -1,4 +1,4 @@
-"""Workers on this machine with no log and no protocol, for replay, evaluation and generation."""
+"""Workers on this machine with no log and no protocol, as a replay runs them."""
 
 import time
 from collections.abc import Callable
@@ -25,14 +25,13 @@ def with_worker(
     function: Callable[[Worker], Result],
     start: Start = None,
     *,
-    group_bytes: int = 0,
     on_message: Callable[[Any], None] = lambda _: None,
 ) -> list[Result]:
     """Call `function` on every rank, with a worker whose state is loaded. One result a rank."""
     spec = job.spec
 
     def prepare(host: int) -> HostMemory:
-        return HostMemory(spec, layout, host, group_bytes)
+        return HostMemory(spec, layout, host)
 
     def work(host: int, rank: int, memory: HostMemory, mesh: Mesh) -> Result:
         worker = Worker(job, layout, rank, memory, mesh)

@@ -26,6 +26,7 @@ from samebits.parallel.shares import Shares
 from samebits.parallel.sink import Sink
 from samebits.parallel.stopwatch import Stopwatch
 from samebits.parallel.vote import Ballot, Poll, merge
+from samebits.parallel.weights import slices
 from samebits.state import digest, optimizer
 from samebits.store import Manifest, Store
 from samebits.transport.mesh import Mesh
@@ -51,10 +52,7 @@ class Worker:
         self.job, self.layout, self.rank = job, layout, rank
         self.group = _group(layout, rank, memory, mesh)
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
-        self._weights = {
-            info.name: np.split(whole, layout.tp)[rank % layout.tp] if info.split else whole
-            for info, whole in zip(job.spec.graph.parameters, memory.weights.values(), strict=True)
-        }
+        self._weights = slices(job.spec.graph, memory.weights, layout.tp, rank % layout.tp)
         self._copies = Copies(layout, rank, memory, mesh)
         self.owned = Owned(job.spec, rank, memory, self._copies.own)
         self._poll = Poll(layout, rank, memory, mesh)

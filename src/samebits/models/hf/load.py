@@ -79,7 +79,7 @@ class Published:
         return name in self._places
 
     def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Published":
-        shapes = {info.name: (info.rows, *info.shape[1:]) for info in parameters}
+        shapes = {info.name: info.real_shape for info in parameters}
         # A model that holds the published one as `base` calls its embedding `base.embed.weight`.
         prefixes = [
             name.removesuffix(_EMBEDDING)

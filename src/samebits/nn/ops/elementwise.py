@@ -208,10 +208,9 @@ class Function(Elementwise):
 class Activation(Elementwise):
     """f(x), or f(x) * up with a second input."""
 
-    NAMES = ("relu", "silu", "gelu", "gelu_tanh", "sigmoid", "tanh", "exp")
-
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        require(node.name in self.NAMES and len(types) <= 2, f"There is no {node.name!r}.")
+        known = node.name in kernels.ACTIVATIONS
+        require(known and len(types) <= 2, f"There is no {node.name!r}.")
         require_dtype(f"The input of {node.name}", "float32", *types)
         first, last = types[0], types[-1]
         require(
