@@ -47,7 +47,7 @@ have cost the others their checkpoint.
 
 ## Wrong guesses
 
-- I expected 1,024 ranks to need tuning against false time-outs. The first run had none: no rank is
+- We expected 1,024 ranks to need tuning against false time-outs. The first run had none: no rank is
   timed, and an agent counts only the time that it was awake to see.
 - The first 1,024-rank fault run seemed to hang while it waited to kill a host in a save. Saves by the
   clock are spaced by how long the last one stalled training, and on a crowded machine a stall is

@@ -20,7 +20,7 @@ sequence, in fp32:
 | the whole pass | 36.4 |
 | the whole pass with the C module | 0.088 |
 
-Products and attention are 99%. But the rest add up to 0.38 s, four times the whole pass today, so
+Products and attention are 99%. But the rest add up to 0.38 s, four times the whole pass in C, so
 moving only the first two was not enough. Even `rotary` would be 8%. This profile was taken after
 the C was written, by switching back to the oracle; the first choice was made from operation counts.
 

@@ -1,7 +1,5 @@
 """Small real runs for the audit tools to look at."""
 
-import subprocess
-import sys
 from pathlib import Path
 
 import msgspec
@@ -9,6 +7,7 @@ import numpy as np
 
 import samebits
 from samebits.store import RunLog, Steps, open_store
+from tests import jobs
 
 CONFIG = """
 [model]
@@ -43,8 +42,7 @@ def contents(folder):
 
 
 def command(*words, cwd=None):
-    line = [sys.executable, "-m", "samebits", *map(str, words)]
-    done = subprocess.run(line, capture_output=True, text=True, cwd=cwd, check=False)
+    done = jobs.samebits(*words, cwd=cwd)
     assert "Traceback" not in done.stderr, done.stderr
     return done
 

@@ -12,6 +12,7 @@ import msgspec
 from samebits import text
 from samebits.audit import charts
 from samebits.audit.facts import Event, Report
+from samebits.state.record import tokens_a_second
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 _KINDS = ("generation", "checkpoint", "fault", "rewind", "end")
@@ -79,7 +80,7 @@ def _verdict(facts: Report) -> _Html:
 
 def _figures(facts: Report) -> _Html:
     steps = facts.steps
-    tokens, seconds = sum(r.tokens for r in steps), sum(r.seconds for r in steps)
+    tokens, rate = sum(r.tokens for r in steps), tokens_a_second(steps)
     loss = next((r.loss for r in reversed(steps) if r.loss is not None), None)
     total = facts.spec.get("train", {}).get("steps")
     figures = {
@@ -87,7 +88,7 @@ def _figures(facts: Report) -> _Html:
         "last loss": "-" if loss is None else f"{loss:.4f}",
         "parameters": f"{facts.parameters:,}",
         "tokens": f"{tokens:,}",
-        "tokens/s while stepping": f"{tokens / seconds:,.0f}" if seconds > 0 else "-",
+        "tokens/s while stepping": "-" if rate is None else f"{rate:,.0f}",
         "generations": f"{len(facts.generations):,}",
     }
     cells = (_tag("div", _tag("b", value), _tag("span", label)) for label, value in figures.items())

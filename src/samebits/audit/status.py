@@ -9,13 +9,12 @@ from msgspec import Struct
 
 from samebits.parallel.layout import Layout
 from samebits.spec import Spec
-from samebits.state.record import StepRecord
+from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import Generation, Host, Parent, Record, RunLog
 from samebits.store.records import read_record
 from samebits.text import count
 
 Run = str | PathLike[str]
-_RATE_STEPS = 20
 
 
 class Period(Struct, frozen=True):
@@ -62,8 +61,7 @@ def status(run: Run) -> Status:
     """The state of a run. It reads the log's tail and its generation entries, and nothing more."""
     log = RunLog.open(run)
     state = log.state
-    recent = list(log.steps_after(max(state.first_step, state.step - _RATE_STEPS)).values())
-    seconds = sum(record.seconds for record in recent)
+    recent = list(log.steps_after(max(state.first_step, state.step - RATE_STEPS)).values())
     idle: Literal["new", "rewound"] = "rewound" if state.current else "new"
     return Status(
         url=log.store.url,
@@ -74,7 +72,7 @@ def status(run: Run) -> Status:
         saved=state.latest.step if state.latest else None,
         checkpoints=tuple(sorted({checkpoint.step for checkpoint in state.checkpoints})),
         last=recent[-1] if recent else None,
-        rate=sum(record.tokens for record in recent) / seconds if seconds > 0 else None,
+        rate=tokens_a_second(recent),
         updated=read_record(log.store, state.entries - 1).time,
         head=log.head,
         parent=state.start.parent if state.start else None,

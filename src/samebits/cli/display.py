@@ -13,12 +13,11 @@ import click
 from samebits.cluster.events import Event, Notice, Saved, Started
 from samebits.cluster.launch import Outcome
 from samebits.errors import Unavailable
-from samebits.state.record import StepRecord
+from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 
 if TYPE_CHECKING:
     from rich.progress import Progress
 
-_RATE_STEPS = 20
 _REDRAW_SECONDS = 0.1
 
 
@@ -43,7 +42,7 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None
 class _Display:
     def __init__(self, stack: ExitStack) -> None:
         self._stack, self._steps = stack, 0
-        self._recent: deque[StepRecord] = deque(maxlen=_RATE_STEPS)
+        self._recent: deque[StepRecord] = deque(maxlen=RATE_STEPS)
         self._saved = 0
         self._bar: Progress | None = None
         self._drawn = 0.0
@@ -66,8 +65,7 @@ class _Display:
                 self._say(event.text)
 
     def _step(self, record: StepRecord) -> None:
-        seconds = sum(recent.seconds for recent in self._recent)
-        rate = sum(recent.tokens for recent in self._recent) / max(seconds, 1e-9)
+        rate = tokens_a_second(self._recent) or 0
         loss = "skipped: not finite" if record.skipped else f"loss {record.loss:.4f}"
         facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
         # While a bar shows, an older rich replaces stdout with something that is no terminal.

@@ -1,6 +1,10 @@
 """What is known about one step."""
 
+from collections.abc import Collection
+
 import msgspec
+
+RATE_STEPS = 20  # the last steps that a run's current rate is taken over
 
 
 class StepRecord(msgspec.Struct, frozen=True):
@@ -18,3 +22,9 @@ class StepRecord(msgspec.Struct, frozen=True):
     digest: str
     skipped: bool = False
     eval_loss: float | None = None
+
+
+def tokens_a_second(records: Collection[StepRecord]) -> float | None:
+    """The rate of some steps together, or None if they took no time."""
+    seconds = sum(record.seconds for record in records)
+    return sum(record.tokens for record in records) / seconds if seconds > 0 else None
