@@ -17,7 +17,7 @@ from samebits.models.hf import gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS, Place
 from samebits.models.hf.load import WEIGHTS, published_shape
 from samebits.trained import Trained
-from samebits.userfiles import opened, written
+from samebits.userfiles import expanded, opened, written
 
 
 class Exported(msgspec.Struct, frozen=True):
@@ -44,7 +44,7 @@ def export(
     """
     if dtype not in ("float32", "bfloat16"):
         raise Refused(f'dtype must be "float32" or "bfloat16", not {dtype!r}.')
-    trained, out = Trained.from_run(run, step), Path(out)
+    trained, out = Trained.from_run(run, step), expanded(out)
     if out.exists() and not out.is_dir():
         raise Refused(f"{out} is a file. Name a folder to export to.")
     if not overwrite and any(not path.name.startswith(".") for path in out.glob("*")):

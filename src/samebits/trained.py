@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from samebits import models, nn
-from samebits.config import Precision, Table, Train
+from samebits.config import Precision, Table, Train, convert
 from samebits.data import Memo, token_fields
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
@@ -21,6 +21,8 @@ from samebits.state.optimizer import Floats
 from samebits.store import RunLog
 from samebits.store.contents import Contents
 from samebits.store.memo import StoreMemo
+from samebits.store.records import entry_name
+from samebits.userfiles import expanded
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)
 _PUBLISHED_SEQ = 1024
@@ -48,7 +50,7 @@ class Trained:
     def open(source: str | os.PathLike[str], step: int | None = None) -> "Trained":
         """A run, by its store, or a published model, by its Hugging Face name or folder."""
         name = os.fspath(source)
-        if "://" in name or (os.path.isdir(name) and not Path(name, "config.json").exists()):
+        if "://" in name or _holds_a_run(expanded(name)):
             return Trained.from_run(name, step)
         if step is not None:
             raise Refused(f"{name} is not a run, so it has no step {step}.")
@@ -74,7 +76,7 @@ class Trained:
     def graph_for(self, fields: Mapping[str, nn.Field], precision: Precision | None) -> nn.Graph:
         """The graph for such rows. Only a built-in model can be traced again for other ones."""
         train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
-        needs = self.graph.fields
+        train, needs = convert(train, Train), self.graph.fields
         if train == self.train and all(fields.get(name) == needs[name] for name in needs):
             return self.graph
         if (model := self.model()) is None:
@@ -125,6 +127,12 @@ class Trained:
             return self.load_tokenizer()
         except SamebitsError:
             return None
+
+
+def _holds_a_run(folder: Path) -> bool:
+    """A run may have been exported into its own folder, and have trained on since."""
+    published = (folder / "config.json").exists() and not (folder / entry_name(0)).exists()
+    return folder.is_dir() and not published
 
 
 def _built_in(spec: Spec) -> Table | None:

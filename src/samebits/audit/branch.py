@@ -1,5 +1,6 @@
 """The two ways to leave a run's history: rewind it, or fork it into a new run."""
 
+import operator
 from collections.abc import Iterator
 from contextlib import contextmanager
 from os import PathLike
@@ -32,7 +33,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
 
     Returns the step that training will resume from: that of the last checkpoint left, or 0.
     """
-    run_log = RunLog.open(run)
+    run_log, step = RunLog.open(run), operator.index(step)
     while True:
         state = run_log.state
         if not state.first_step <= step <= state.step:

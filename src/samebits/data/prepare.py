@@ -15,7 +15,7 @@ from samebits.data.documents import Piece, pieces
 from samebits.data.formats import Paths, find, mask_beside
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
-from samebits.userfiles import written
+from samebits.userfiles import expanded, written
 
 MAX_SEQ = 1 << 24
 
@@ -51,7 +51,7 @@ def prepare(
     """
     if seq is not None and not 1 <= seq <= MAX_SEQ:
         raise Refused(f"seq must be from 1 to {MAX_SEQ}, not {seq}.")
-    paths, out = find(inputs), Path(out)
+    paths, out = find(inputs), expanded(out)
     mask_path = mask_beside(out) if prompt_field or seq else None
     for path in filter(None, (out, mask_path)):
         if path.exists() and any(map(path.samefile, paths)):
