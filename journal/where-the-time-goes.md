@@ -1,14 +1,14 @@
 # Where a step's time goes
 
-The goal was twice the speed of tuned PyTorch. It is missed, except under tensor parallelism.
+The goal was twice the speed of tuned PyTorch. It is missed on both models.
 [docs/performance.md](../docs/performance.md) has the figures; this is why.
 
 ## The goal was set on a machine with more room
 
 On the Zen 5 machine where the goal was set, PyTorch trained S at about 28% of the fp32 instruction
 peak and 20% of the bf16 one. Zen 3 and Zen 4 have half that peak a core, and PyTorch loses much less
-than half its speed there: it reaches 45 to 55% of the peak in fp32, and in bf16 about 30% on S and
-47% on M. Twice that is 90% or more of the peak for a whole step, in all but bf16 on S.
+than half its speed there: it reaches 39 to 54% of the peak in fp32, and in bf16 about 30% on S and
+47% on M. Twice that is about 80% or more of the peak for a whole step, in all but bf16 on S.
 
 ## A profile
 
@@ -38,8 +38,8 @@ subtree from a busy one would change no bit, and is the next thing to try.
 ## Memory
 
 In bf16 the fastest PyTorch set-up is one process, with one copy of everything: 4.7 GiB for M. We
-take 13.6, mostly the activations of 16 replicas with two rows each, so the goal of half is missed by
-far. In fp32 its fastest set-up has 8 processes and takes 28 GiB, against our 17 or 18.
+take 13.7, mostly the activations of 16 replicas with two rows each, so the goal of half is missed by
+far. In fp32 its fastest set-up has 8 processes and takes 28 GiB, against our 14.
 
 ## The automatic layout
 
