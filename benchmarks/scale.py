@@ -42,7 +42,6 @@ def faults(hosts: int, ranks: int, degrees: list[int], steps: int, pause: float)
         with Fleet(oracle, [f"layout.tp={tp}", "checkpoint.every=20"]) as fleet:
             print(f"{hosts} hosts x {ranks} ranks at TP {tp}; seconds to a step, and to a new one:")
             _faults(fleet, hosts, ranks, steps, pause)
-            print(f"  {fleet.check()}", flush=True)
 
 
 def _faults(fleet: Fleet, hosts: int, ranks: int, steps: int, pause: float) -> None:
@@ -71,6 +70,7 @@ def _faults(fleet: Fleet, hosts: int, ranks: int, steps: int, pause: float) -> N
     fleet.wait(lambda: not fleet.processes(), "every process to end", 0.1)
     seconds = statistics.median(commit.record.seconds for commit in fleet.commits)
     print(f"  median step: {seconds:.2f} s; generations: {len(fleet.generations)}, for 5 faults")
+    print(f"  {fleet.check()}", flush=True)
     if len(fleet.generations) != 6:
         raise SystemExit(f"There was a false alarm: {[one.cause for one in fleet.generations]}")
 

@@ -48,7 +48,13 @@ have cost the others their checkpoint.
 ## Wrong guesses
 
 - We expected 1,024 ranks to need tuning against false time-outs. The first run had none: no rank is
-  timed, and an agent counts only the time that it was awake to see.
+  timed, and an agent counts only the time that it was awake to see. That has a limit. With 1,024
+  ranks on 12 vCPUs that a test suite was using too, two leaders were replaced for no fault, and then
+  two generations ended on closed links. The likely causes are a lease renewed too late, and a listener
+  dropping a starved peer in mid-proof after the time-out. Neither has been confirmed.
+- I removed the agent's notice about an unreachable address because the protocol had one, and the test
+  still passed, in 18 s where it had taken 3. That was luck. The protocol's notice needs a silent
+  leader, and never comes reliably for one that refuses. The slow pass was the warning.
 - The first 1,024-rank fault run seemed to hang while it waited to kill a host in a save. Saves by the
   clock are spaced by how long the last one stalled training, and on a crowded machine a stall is
   mostly waiting for a core, so one came about every minute. That benchmark now saves every 20 steps.
