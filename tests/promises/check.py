@@ -3,6 +3,7 @@
 import json
 import math
 import re
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache
 
@@ -137,20 +138,24 @@ def nothing_shown_is_lost(history):
                 yield f"`log` at {call['at']:.1f} s doesn't list each step once, in order"
         reads.append((call, facts))
         seen += [(call["at"], what, step) for what, step in facts.items()]
+    # News from before a rewind may still be on its way until the hosts have recovered.
+    voids = [(history.after(f["at"], "recovered"), f) for f in history.faults("rewind", "damage")]
+    highs = defaultdict(list)  # each new high, by how many voidings were over by then
+    for at, what, step in sorted(seen):
+        rising = highs[what, sum(end <= at for end, _ in voids)]
+        if not rising or step > rising[-1][1]:
+            rising.append((at, step))
     for call, facts in reads:
-        for what, step in facts.items():
-            # News from before a rewind may still be on its way until the hosts have recovered.
-            voiding = history.faults("rewind", *["damage"] * (what == "saved"))
-            voids = [
-                (history.after(f["at"], "recovered"), f["step"] if what == "step" else 0)
-                for f in voiding
-                if f["at"] < call["at"]
-            ]
-            for at, kind, shown in seen:
-                late = kind == what and at < call["began"] and shown > step
-                if late and all(floor > step for end, floor in voids if at < end):
-                    yield f"`{call['name']}` at {call['at']:.1f} s has {what} {step}, not {shown}"
-                    break
+        for (what, over), rising in highs.items():
+            if what in facts and (count := bisect_left(rising, (call["began"],))):
+                floors = [
+                    0 if what == "saved" else fault.get("step", math.inf)
+                    for _, fault in voids[over:]
+                    if fault["at"] < call["at"]
+                ]
+                if facts[what] < (due := min([rising[count - 1][1], *floors])):
+                    when = f"`{call['name']}` at {call['at']:.1f} s"
+                    yield f"{when} has {what} {facts[what]}, not {due}"
 
 
 def there_is_one_history(history):
