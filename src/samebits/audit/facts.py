@@ -102,13 +102,8 @@ def _events(records: Sequence[Record]) -> Iterator[Event]:
             )
         if described := _describe(record, unsaved):
             kind, words = described
-            step = (
-                entry.checkpoint.step
-                if isinstance(entry, Saved)
-                else state.position
-                if state
-                else position
-            )
+            reached = state.position if state else position
+            step = entry.checkpoint.step if isinstance(entry, Saved) else reached
             yield Event(record.index, record.time, step, kind, words)
         if isinstance(entry, Steps) and entry.records:
             position, unsaved = entry.records[-1].step, True

@@ -7,13 +7,14 @@ import click
 import msgspec
 
 from samebits.audit.diff import Diff, diff
+from samebits.cli import options
 from samebits.text import count, printable
 
 
 @click.command()
 @click.argument("a")
 @click.argument("b")
-@click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
+@options.as_json
 def command(a: str, b: str, as_json: bool) -> None:
     """Show where runs A and B differ. The exit code is 1 if they do."""
     found = diff(a, b)

@@ -23,3 +23,7 @@ tensorboard = click.option(
     type=click.Path(file_okay=False, path_type=Path),
     help="Also write scalars for TensorBoard to this folder.",
 )
+as_json = click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
+head = click.option(
+    "--head", metavar="HASH", help="A head hash kept earlier, which the log must hold."
+)

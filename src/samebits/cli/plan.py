@@ -25,7 +25,7 @@ _RATES = Rates()
 @click.option("--link-gbit", default=_RATES.link_gbit, help="Gbit/s of a host, each way.")
 @click.option("--store-gbytes", default=_RATES.store_gbytes, help="GB/s of the store in all.")
 @options.overrides
-@click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
+@options.as_json
 def command(config: Path, as_json: bool, **arguments: Any) -> None:
     """Show the layout, memory, traffic and speed that a job would have. Nothing is started."""
     rates = {name: arguments.pop(name) for name in Rates.__struct_fields__}

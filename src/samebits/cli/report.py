@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from samebits.audit.report import report
+from samebits.cli import options
 from samebits.errors import Damaged
 from samebits.text import printable
 
@@ -19,7 +20,7 @@ from samebits.text import printable
     show_default=True,
     help="The page. The JSON goes beside it.",
 )
-@click.option("--head", metavar="HASH", help="A head hash kept earlier, which the log must hold.")
+@options.head
 def command(run: str, out: Path, head: str | None) -> None:
     """Verify RUN, and write one self-contained HTML page and the same facts as JSON."""
     facts = report(run, out, head=head)

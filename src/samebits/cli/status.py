@@ -8,11 +8,12 @@ import msgspec
 
 from samebits import text
 from samebits.audit.status import Status, describe_layout, status
+from samebits.cli import options
 
 
 @click.command()
 @click.argument("run")
-@click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
+@options.as_json
 def command(run: str, as_json: bool) -> None:
     """Show RUN's progress, hosts, layout and recoveries."""
     found = status(run)

@@ -3,13 +3,14 @@
 import click
 
 from samebits.audit.verify import verify
+from samebits.cli import options
 from samebits.errors import Damaged
 from samebits.text import count, printable
 
 
 @click.command()
 @click.argument("run")
-@click.option("--head", metavar="HASH", help="A head hash kept earlier, which the log must hold.")
+@options.head
 def command(run: str, head: str | None) -> None:
     """Check RUN's log and every byte of its kept checkpoints."""
     result = verify(run, head, on_checkpoint=lambda s: click.echo(f"checkpoint of step {s}: sound"))

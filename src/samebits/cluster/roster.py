@@ -28,9 +28,8 @@ class Roster:
         self.absent: dict[str, str] = {}
         self.walled_off: set[str] = set()
         self._refused: set[str] = set()
-        self.losses: dict[
-            str, str
-        ] = {}  # how each host was lost since the last generation was planned
+        # How each host was lost, since the last generation was planned.
+        self.losses: dict[str, str] = {}
         self.last_arrival = context.now
         context.pings += 1
         self._fresh = context.pings  # an answer to an earlier ping earns no seat

@@ -4,22 +4,19 @@ They only move bytes and call the tree. Each member computes the subtrees that c
 and whoever finishes a part of the result adds the same subtrees by the same schedule.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import cache
-from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import DTypeLike
 
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
+from samebits.nn.group import Array, Fill
+from samebits.nn.nodes import Shape
 from samebits.transport import shared
 from samebits.transport.mesh import Mesh
-
-Array = NDArray[Any]
-Shape = tuple[int, ...]
-Fill = Callable[[Span, Array], None]
 
 LABEL_BYTES = 256
 # While a member would read no more than this, each adds the whole result, and saves a wait.

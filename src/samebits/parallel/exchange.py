@@ -13,6 +13,7 @@ from samebits import nn
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.kernels import Array, Call
 from samebits.arithmetic.tree import Span
+from samebits.nn.group import Sparse
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.owned import Owned
 from samebits.parallel.ownership import Piece, relay_for
@@ -20,7 +21,6 @@ from samebits.parallel.shares import Part, Shares
 from samebits.state.optimizer import add_squares
 from samebits.transport.mesh import Mesh, Transfer
 
-Sparse = tuple[Array, Array]
 Source = tuple[int, bool]  # a relay, and whether the message is its early one
 
 
