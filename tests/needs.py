@@ -3,6 +3,8 @@
 import importlib
 import os
 import shutil
+import subprocess
+import sys
 
 import pytest
 
@@ -22,3 +24,9 @@ def module(name):
 
 def program(name):
     return shutil.which(name) or missing(f"{name} is not on PATH")
+
+
+def package_index():
+    ask = [sys.executable, "-m", "pip", "index", "versions", "meson-python", "--retries=1"]
+    if subprocess.run(ask, capture_output=True, check=False).returncode:
+        missing("pip can't reach a package index")

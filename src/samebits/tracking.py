@@ -24,7 +24,7 @@ class TensorBoard:
             from tensorboardX.proto import event_pb2
         except ImportError:
             raise Refused(
-                "TensorBoard scalars need tensorboardX, from the extra named tensorboard."
+                "TensorBoard scalars need tensorboardX. Run: pip install 'samebits[tensorboard]'"
             ) from None
         self._events = event_pb2
         try:
