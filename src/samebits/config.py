@@ -128,6 +128,7 @@ def read_tables(path: Path, overrides: Overrides = ()) -> Table:
 
 def override(tables: Table, overrides: Overrides) -> Table:
     """Set each dotted key in `tables`, and return them."""
+    overrides = [overrides] if isinstance(overrides, str) else overrides
     for key, value in (
         overrides.items() if isinstance(overrides, Mapping) else map(_pair, overrides)
     ):
@@ -165,6 +166,16 @@ def convert(table: object, kind: type[Typed], where: str = "") -> Typed:
         path = at.rstrip("`")
         place = (where + path).lstrip(".")
         if unknown := re.fullmatch(r"Object contains unknown field `(.*)`", problem, re.DOTALL):
+            if homes := [
+                f"{section.encode_name}.{field.encode_name}"
+                for section in _type_at(kind, "").fields
+                for field in getattr(section.type, "fields", ())
+                if field.encode_name == unknown[1]
+            ]:
+                key = f"{place}.{unknown[1]}".lstrip(".")
+                raise Refused(
+                    f"Unknown config key {key}. Did you mean {' or '.join(homes)}?"
+                ) from None
             known = [field.encode_name for field in _type_at(kind, path).fields]
             raise Refused(unknown_key(place, unknown[1], known)) from None
         if missing := re.fullmatch(r"Object missing required field `(.*)`", problem):

@@ -36,6 +36,8 @@ class Job:
         held_out: Any = None,
         sources: dict[str, Any] | None = None,
     ) -> None:
+        if weights is not None and not hasattr(weights, "fitted"):
+            raise Refused(f"weights come from samebits.pretrained, not a {type(weights).__name__}.")
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
         self.sources = sources or ({"model": weights.origin} if weights else {})
@@ -51,7 +53,7 @@ class Job:
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
         self._sealed = False
-        self._check()
+        self._check(model)
 
     @classmethod
     def stored(
@@ -104,8 +106,20 @@ class Job:
         rows = Span(leaves.lo * train.leaf_rows, leaves.hi * train.leaf_rows)
         return datasets.batch_rows(self.data, train.seed, step, train.batch, rows)
 
-    def _check(self) -> None:
+    def _check(self, model: nn.Module) -> None:
         names = [info.name for info in self.graph.parameters]
+        if not any(info.trainable for info in self.graph.parameters):
+            raise Refused(
+                "The loss depends on no parameter that can be trained. Freeze the old layers "
+                "before you add new ones, and use the new ones in forward."
+            )
+        for name, parameter in model.named_parameters():
+            if parameter.kept_name and name in names and name not in (self.weights or ()):
+                raise Refused(
+                    f"{name} is a published parameter, but would start from random values. Pass "
+                    "Job the weights that pretrained returned, and keep the model's embed layer "
+                    "with its other layers. To start afresh, use type(model)(model.config)."
+                )
         for group in self._spec.optimizer.groups:
             if not any(fnmatchcase(name, group.match) for name in names):
                 raise Refused(
@@ -152,6 +166,13 @@ def resolve(
     job: Job | str | PathLike[str], overrides: config.Overrides = ()
 ) -> tuple[Job, Settings]:
     """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
-    if not isinstance(job, Job):
+    if isinstance(job, str | PathLike):
         return load(job, overrides)
-    return job, config.convert(config.override({}, overrides), Settings)
+    if not isinstance(job, Job):
+        raise Refused(
+            f"A job is a config's path or a Job(model, data, train), not a {type(job).__name__}."
+        )
+    tables = config.override({}, overrides)
+    if fixed := tables.keys() & set(_File.__struct_fields__) - set(Settings.__struct_fields__):
+        raise Refused(f"A Job's spec is fixed, so {min(fixed)} can't be set. Make a new Job.")
+    return job, config.convert(tables, Settings)

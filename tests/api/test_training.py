@@ -74,6 +74,7 @@ def test_callbacks_get_committed_steps_and_a_finished_run_stays_finished(tmp_pat
         ("train.seed=1", "train.seed: 0 against 1"),
         ("data.held_out=4", "data (fingerprint)"),
         ("train.sed=1", "Unknown config key train.sed. Did you mean seed?"),
+        ("train.lr=1", "Unknown config key train.lr. Did you mean optimizer.lr?"),
         ("model.vocab=100", "vocab"),
     ],
 )
@@ -99,6 +100,13 @@ def test_a_refusal_is_one_message_and_changes_nothing(tmp_path, command, setting
 def test_a_layout_that_cannot_work_is_refused(tmp_path, layout, message):
     with pytest.raises(samebits.Refused, match=message):
         samebits.train(jobs.small_job(), tmp_path, **layout)
+
+
+def test_train_takes_a_job_and_never_changes_its_spec(tmp_path):
+    with pytest.raises(samebits.Refused, match="path or a Job"):
+        samebits.train(samebits.nn.Linear(2, 2), tmp_path)
+    with pytest.raises(samebits.Refused, match="spec is fixed, so train can't"):
+        samebits.train(jobs.small_job(), tmp_path, overrides="train.seed=1")
 
 
 def test_init_writes_a_config_that_trains_and_never_overwrites(tmp_path):

@@ -176,6 +176,40 @@ def test_weights_reach_a_model_that_is_inside_another_and_never_one_that_they_do
         Job(Classifier(), points(2, 0), Train(1, 2), weights=weights)
 
 
+class LoRA(nn.Module):
+    def __init__(self, layer):
+        self.layer, (outputs, inputs) = layer, layer.weight.shape
+        self.down, self.up = nn.Linear(inputs, 2), nn.Linear(2, outputs, init=0)
+
+    def forward(self, x):
+        return self.layer(x) + self.up(self.down(x))
+
+
+@pytest.mark.parametrize("prefix", ["", "base."])
+def test_weights_follow_a_layer_that_is_wrapped_or_moved(llama, prefix):
+    model, weights = models.pretrained(llama)
+    model.requires_grad_(False).blocks.reverse()
+    model.blocks[0].mlp.up = LoRA(model.blocks[0].mlp.up)
+    rows = {name: np.ones((2, 4), int) for name in ("inputs", "targets")}
+    job = Job(Rater(model) if prefix else model, rows, Train(1, 2), weights=weights)
+    first = {info.name: job.initial_rows(info, 0, 2) for info in job.graph.parameters}
+    moved = f"blocks.{len(model.blocks) - 1}.mlp.up.weight"
+    assert first[prefix + moved].tolist() == weights.read(moved, 0, 2).tolist()
+    assert all(info.trainable != (info.name in job.weights) for info in job.graph.parameters)
+
+
+def test_a_published_parameter_never_starts_from_random_values(llama):
+    model, weights = models.pretrained(llama)
+    rows = {name: np.ones((2, 4), int) for name in ("inputs", "targets")}
+    with pytest.raises(Refused, match="would start from random values"):
+        Job(model, rows, Train(1, 2))
+    with pytest.raises(Refused, match="no parameter that can be trained"):
+        Job(model.requires_grad_(False), rows, Train(1, 2), weights=weights)
+    model.blocks.insert(0, type(model.blocks[0])(model.config))
+    with pytest.raises(Refused, match=r"Two parameters are named blocks\.0\."):
+        Job(model, rows, Train(1, 2), weights=weights)
+
+
 def test_export_rounds_to_bfloat16_as_pytorch_does():
     torch = needs.module("torch")
     bits = np.random.default_rng(0).integers(0, 0x7F000000, 100_000, np.uint32)

@@ -43,7 +43,7 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Language
     table = folder.table(ignore)
     if keys.get("kind", table["kind"]) != table["kind"]:
         raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")
-    model = _build(table | keys)
+    model = _build(table | keys).keep_names()
     return model, folder.weights(model, origin)
 
 

@@ -2,11 +2,12 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, Generic, Literal, ParamSpec, Protocol, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, Literal, ParamSpec, Protocol, Self, TypeVar
 
 from samebits.errors import Refused
-from samebits.nn import functional, tape
+from samebits.nn import functional, hints, tape
 from samebits.nn.nodes import Init
+from samebits.nn.ops.base import require
 from samebits.nn.parameter import Parameter, normal, uniform
 from samebits.nn.tensor import Operand, Tensor, as_tensor, record
 
@@ -22,6 +23,12 @@ class Module:
     """Subclass this, make layers and parameters in `__init__`, and write `forward`."""
 
     forward: Callable[..., Any]
+    _keeps_names = False
+
+    if not TYPE_CHECKING:  # A type checker would then accept any name.
+
+        def __getattr__(self, name):
+            raise hints.missing(self, name)
 
     def __call__(
         self: _HasForward[Arguments, Result], *args: Arguments.args, **kwargs: Arguments.kwargs
@@ -38,17 +45,29 @@ class Module:
         """Each module and parameter inside this one, once, under the first name that it has."""
         seen = {id(self)}
 
-        def walk(name: str, value: object) -> Iterator[tuple[str, Module | Parameter]]:
+        def walk(name: str, value: object, home: str) -> Iterator[tuple[str, Module | Parameter]]:
             if isinstance(value, Module | Parameter):
                 if id(value) in seen:
                     return
                 seen.add(id(value))
-                yield name, value
+                kept = isinstance(value, Parameter) and value.kept_name
+                yield (home + kept if kept else name), value
+            home = f"{name}." if isinstance(value, Module) and value._keeps_names else home
             for key, child in _children(value):
-                yield from walk(f"{name}.{key}", child)
+                yield from walk(f"{name}.{key}", child, home)
 
         for key, child in _children(self):
-            yield from walk(str(key), child)
+            yield from walk(str(key), child, "")
+
+    def keep_names(self) -> Self:
+        """From now on, each parameter keeps its name within this module, wherever it is moved.
+
+        Published weights are found by name, so they follow a layer into a wrapper, as for LoRA.
+        """
+        for name, parameter in list(self.named_parameters()):
+            parameter.kept_name = name
+        self._keeps_names = True
+        return self
 
     def named_parameters(self) -> Iterator[tuple[str, Parameter]]:
         return ((name, part) for name, part in self.named_parts() if isinstance(part, Parameter))
@@ -162,9 +181,15 @@ class Embedding(Module):
         return functional.embedding(ids, self.weight)
 
 
+def _gain(dim: int) -> Parameter:
+    gain = Parameter(dim, 1.0)
+    require(gain.ndim == 1, f"A norm is over the last axis alone, so it takes one size, not {dim}.")
+    return gain
+
+
 class RMSNorm(Module):
     def __init__(self, dim: int, eps: float = 1e-5) -> None:
-        self.weight, self.eps = Parameter(dim, 1.0), eps
+        self.weight, self.eps = _gain(dim), eps
 
     def forward(self, x: Tensor) -> Tensor:
         return functional.rms_norm(x, self.weight, self.eps)
@@ -172,7 +197,7 @@ class RMSNorm(Module):
 
 class LayerNorm(Module):
     def __init__(self, dim: int, eps: float = 1e-5, bias: bool = True) -> None:
-        self.weight, self.eps = Parameter(dim, 1.0), eps
+        self.weight, self.eps = _gain(dim), eps
         self.bias = Parameter(dim) if bias else None
 
     def forward(self, x: Tensor) -> Tensor:
@@ -193,6 +218,10 @@ class GELU(Module):
 
     def forward(self, x: Tensor) -> Tensor:
         return functional.gelu(x, self.approximate)
+
+
+class Identity(Module):
+    forward = staticmethod(as_tensor)
 
 
 class ReLU(Module):

@@ -2,10 +2,12 @@
 
 import math
 from collections.abc import Sequence
+from numbers import Real
 
 import numpy as np
 
 from samebits.arithmetic import random
+from samebits.nn import hints
 from samebits.nn.graph import parameter_type
 from samebits.nn.group import Array
 from samebits.nn.nodes import Init, Node, ParameterInfo, Type
@@ -20,6 +22,8 @@ class Parameter(Tensor):
     With `split`, the TP group divides axis 0. With `padded` too, that axis may have any size.
     """
 
+    kept_name: str | None = None  # see Module.keep_names
+
     def __init__(
         self,
         shape: int | Sequence[int],
@@ -29,6 +33,11 @@ class Parameter(Tensor):
         padded: bool = False,
         requires_grad: bool = True,
     ) -> None:
+        require(
+            isinstance(init, Init | Real) and not getattr(shape, "ndim", 0),
+            "A Parameter takes a shape and an initializer, not values. Write "
+            "nn.Parameter((3, 4), init), with a number, nn.normal(std) or nn.uniform(bound).",
+        )
         sizes = np.ravel(shape)
         require(
             np.ndim(shape) <= 1 and sizes.size and sizes.dtype.kind == "i" and sizes.min() > 0,
@@ -38,6 +47,11 @@ class Parameter(Tensor):
         self.init = init if isinstance(init, Init) else Init("constant", float(init))
         self._split, self._padded = split or padded, padded
         self.requires_grad = requires_grad
+
+    def __setattr__(self, name: str, value: object) -> None:
+        if name == "data":  # PyTorch's way to set values would otherwise do nothing, in silence.
+            raise hints.missing(self, name)
+        super().__setattr__(name, value)
 
     def _info(self, name: str) -> ParameterInfo:
         flags = self._split, False, self.requires_grad

@@ -1,6 +1,7 @@
 """Runs a model's forward method once, on tensors without values, and keeps the tape."""
 
 import math
+from collections import Counter
 from collections.abc import Mapping
 from typing import NoReturn
 
@@ -26,13 +27,19 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
     """The graph of `model(batch)`, where the batch has `train.batch` rows of each field."""
     require(
         isinstance(model, Module),
-        f"The model must be a samebits.nn.Module, not a {type(model).__name__}.",
+        f"The model must be an instance of samebits.nn.Module, not of {type(model)}.",
     )
     require(
         train.batch % train.leaf_rows == 0,
         f"train.batch is {train.batch}, which is not a multiple of train.leaf_rows, "
         f"{train.leaf_rows}.",
     )
+    for name, count in Counter(name for name, _ in model.named_parameters()).items():
+        require(
+            count == 1,
+            f"Two parameters are named {name}. Published parameters keep their names, even when "
+            "they are moved or copied, so put new layers under an attribute of their own.",
+        )
     tape = Tape({id(part): name for name, part in model.named_parts()})
     with tape.recording():
         batch = _Batch()
