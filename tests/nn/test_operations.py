@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
+from samebits.errors import Refused
 from tests.nn import harness, peer
 from tests.nn.peer import torch
 
@@ -75,6 +76,15 @@ CASES = {
     "multiply": lambda f, x, y, p: -x * y * x,
     "divide": lambda f, x, y, p: x / (y * y + 1) + 1 / (2 + x.sin()),
     "powers": lambda f, x, y, p: x**3 + (y**2 + 1) ** 0.5 + (x.square() + 1) ** -1.5,
+    "more powers": lambda f, x, y, p: x**0 + x.tanh() ** 19 + y.relu() ** 1.5 + 2 ** x.tanh(),
+    "softplus": lambda f, x, y, p: f.softplus(x * 50) / 50 + f.logsigmoid(y) + abs(x),
+    "std, norm": lambda f, x, y, p: x.std(-1) + y.norm(dim=-1) + (0 * x).norm(dim=2),
+    "bool": lambda f, x, y, p: x.masked_fill(f.positions(x).bool()[..., None], 2),
+    "unbind": lambda f, x, y, p: x.unbind(1)[2] * y.permute((0, 2, 1)).unbind(-1)[0],
+    "expand": lambda f, x, y, p: heads(x)[:, :, :, None].expand(B, -1, 6, 2, 4).flatten(2),
+    "repeat_interleave": lambda f, x, y, p: heads(x).repeat_interleave(2, dim=2),
+    "pick": lambda f, x, y, p: x.gather(-1, f.positions(x)[..., None] * 3),
+    "pick along time": lambda f, x, y, p: x.gather(1, (4 - f.positions(x))[..., None].expand_as(x)),
     "broadcast parameters": lambda f, x, y, p: x * p.gain + p.table - y / (p.by_time + 3) * p.one,
     "functions of parameters": lambda f, x, y, p: x * (1 + p.gain).exp() * p.table[1:2].sum(),
     "broadcast rows": lambda f, x, y, p: x * y.sum(-1, keepdim=True) + y[:, :1],
@@ -172,3 +182,43 @@ def test_on_tensors_whose_leaves_the_members_divide(name):
 @pytest.mark.parametrize("name", [name for name in CASES if name not in ("relu", "where", "max")])
 def test_in_bf16(name):
     check(CASES[name], nn.ColumnLinear, tolerance=0.06, precision="bf16")
+
+
+LOSSES = {
+    "ignored and smoothed": lambda f, x, ids: f.cross_entropy(
+        x.view(-1, C), ids.view(-1), ignore_index=-100, label_smoothing=0.1
+    ),
+    "binary": lambda f, x, ids: f.binary_cross_entropy_with_logits(
+        x[..., 0], (ids > 9) * x[..., 1]
+    ),
+    "two parts whose masks are made apart": lambda f, x, ids: (
+        1
+        - f.cross_entropy(x.view(-1, C), ids.view(-1), ignore_index=-100)
+        + f.cross_entropy(x.view(-1, C) * 2, ids.view(-1), ignore_index=-100)
+    ),
+}
+
+
+@pytest.mark.parametrize("name", LOSSES)
+def test_losses_as_pytorch_writes_them(name):
+    class Model(nn.ColumnLinear):
+        def forward(self, batch):
+            return LOSSES[name](nn, super().forward(batch["x"]), batch["ids"])
+
+    def mean_loss(weights, batch):
+        return LOSSES[name](F, F.linear(batch["x"], **weights), batch["ids"])
+
+    ids = np.arange(B * T, dtype=np.int32).reshape(B, T)
+    batch = {"x": scattered((B, T, D)), "ids": np.where(ids % 3, ids, -100)}
+    peer.check(harness.trace(Model(D, C), batch, max_tp=4), batch, mean_loss)
+
+
+def test_pytorchs_tensors_are_constants_and_its_functions_are_refused():
+    batch = {"x": scattered((B, T, D))}
+    graphs = [
+        harness.trace(Probe(lambda f, x, y, p, gain=gain: gain * x, nn.Linear), batch)
+        for gain in (torch.ones(C), np.ones(C))
+    ]
+    assert graphs[0] == graphs[1]
+    with pytest.raises(Refused, match="PyTorch's relu got a samebits tensor"):
+        harness.trace(Probe(lambda f, x, y, p: F.relu(x), nn.Linear), batch)

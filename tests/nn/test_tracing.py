@@ -99,12 +99,32 @@ def test_asking_for_a_value_is_refused(function):
         (lambda x, batch: nn.Loss(x[..., 0], batch["mask"]) + x.mean(), "different masks"),
         (lambda x, batch: nn.Loss(x[:, :1, 0], batch["mask"]), "doesn't fit losses"),
         (lambda x, _: (x.mean(), x), "must return a loss"),
+        (lambda x, _: x.mean() ** 0.5, "A mean over the batch"),
+        (lambda x, batch: x.sum() / batch["mask"].sum(), r"nn.Loss\(x, mask\)"),
+        (lambda x, b: nn.Loss(x, x > 0) + nn.Loss(x, x > 1), "different masks"),
+        (lambda x, _: x.to(x.dtype), "train.precision"),
+        (lambda x, _: nn.ReLU().training, "dropout is on in training"),
+        (lambda x, _: x.view(4, 3, 2.5, 2), "whole numbers"),
+        (lambda x, _: nn.constant([[1.0]]).expand(4, -1), "use expand_as"),
+        (lambda x, _: nn.layer_norm(x, (4,)), "takes no shape"),
+        (lambda x, _: nn.LayerNorm((3, 4)), "last axis alone"),
+        (lambda x, _: nn.Parameter(np.array([1, 2])), "not values"),
+        (lambda x, _: nn.Parameter(4, np.ones(4)), "not values"),
+        (lambda x, _: setattr(nn.Parameter(4), "data", np.ones(4)), "Set its init"),
         (lambda x, _: nn.silu(x.mean()), "A mean over the batch"),
     ],
 )
 def test_mistakes_get_a_message(function, message):
     with pytest.raises(Refused, match=message):
         harness.trace(Model(function), BATCH)
+
+
+def test_a_marked_output_replaces_that_of_a_built_in_loss():
+    def forward(x, batch):
+        return nn.cross_entropy(nn.output(x.tanh()) * 2, batch["ids"])
+
+    graph = harness.trace(Model(forward), BATCH)
+    assert graph.nodes[graph.output].name == "tanh"
 
 
 def test_a_layer_of_the_wrong_width_is_named():

@@ -192,6 +192,8 @@ def _narrowed(value: ArrayLike, where: str) -> NDArray[Any]:
         array = np.asarray(value)
     except ValueError:
         raise Refused(f"{where} is ragged. Pad its rows to one length.") from None
+    except (TypeError, RuntimeError) as error:  # as from PyTorch, for bfloat16 or a gradient
+        raise Refused(f"{where} can't be read as a NumPy array: {error}") from None
     if array.dtype.kind not in _TYPES:
         raise Refused(f"{where} holds {array.dtype}. Only numbers and booleans can be trained on.")
     narrow = array.astype(_TYPES[array.dtype.kind], order="C")

@@ -34,7 +34,7 @@ def predict(
     if trained.table and (inputs := dataset.fields.get("inputs")) and len(inputs.shape) == 1:
         graph = trained.graph_for(datasets.token_fields(inputs.shape[0]), None)
     if graph.output is None:
-        raise Refused(f"{trained.name} predicts nothing: its loss is no cross_entropy or mse_loss.")
+        raise Refused(f"{trained.name} predicts nothing: no nn.output(x) leads to its loss.")
     for node in map(graph.nodes.__getitem__, needed_nodes(graph.nodes, [graph.output])):
         if node.op == "input" and dataset.fields.get(node.name) != graph.fields[node.name]:
             raise Refused(

@@ -125,7 +125,7 @@ def _path(graph: Graph) -> list[int]:
     """The node of the tokens, and then the nodes that lead from it to the logits."""
     nodes, types, logits = graph.nodes, graph.types, graph.output
     if logits is None:
-        raise Refused("This model can't generate, because its loss is not a cross_entropy.")
+        raise Refused("This model can't generate, because no logits are marked with nn.output.")
     while nodes[logits].op == "reshape":
         logits = nodes[logits].inputs[0]
     needed = needed_nodes(nodes, [logits])

@@ -63,6 +63,16 @@ def silu(x: Tensor) -> Tensor:
     return record("activation", x, name="silu")
 
 
+def softplus(x: Tensor) -> Tensor:
+    """log(1 + exp(x)), without overflow."""
+    positive = x > 0
+    return where(positive, x, 0.0) + (1 + where(positive, -x, x).exp()).log()
+
+
+def logsigmoid(x: Tensor) -> Tensor:
+    return -softplus(-x)
+
+
 def swiglu(gate: Tensor, up: Tensor) -> Tensor:
     """silu(gate) * up, in one pass."""
     return record("activation", gate, up, name="silu")
@@ -91,6 +101,10 @@ def embedding(ids: Operand, weight: Parameter) -> Tensor:
 
 def _norm(kind: str, x: Tensor, weight: Tensor | None, bias: Tensor | None, eps: float) -> Tensor:
     affine = [each for each in (weight, bias) if each is not None]
+    require(
+        not any(isinstance(each, int | tuple | list) for each in affine),
+        f"{kind}_norm takes no shape: it is over the last axis. Pass x, then any weight and bias.",
+    )
     plain = all(isinstance(each, Parameter) and each.type.split is None for each in affine)
     if weight is not None and weight.ndim == 1 and plain and x.type.split is None:
         return record("norm", x, *affine, floats=(eps,), name=kind)
@@ -141,25 +155,59 @@ def attention(
     return record("attention", *inputs, ints=(heads, causal), floats=(scale, dropout), name=name)
 
 
-def _note_output(x: Tensor) -> None:
+def output(x: Tensor) -> Tensor:
+    """Marks `x` as what `predict` returns and `generate` samples from. The loss must use it."""
+    require(x.type.batch, f"An output needs the batch on axis 0, but shape {x.shape} lacks it.")
     on = tape.current()
-    if on.output is None and x.type.batch:
-        on.output = x.node(on)
+    on.output = x.node(on)
+    return x
 
 
-def cross_entropy(logits: Tensor, targets: Tensor, mask: Tensor | None = None) -> Loss:
+def _note_output(x: Tensor) -> None:
+    if tape.current().output is None and x.type.batch:
+        output(x)
+
+
+def cross_entropy(
+    logits: Tensor,
+    targets: Tensor,
+    mask: Tensor | None = None,
+    *,
+    ignore_index: int | None = None,
+    label_smoothing: float = 0.0,
+) -> Loss:
     """Classes are on the last axis of the logits. Targets outside the mask may be anything."""
     _note_output(logits)
+    if ignore_index is not None:
+        mask = targets != ignore_index if mask is None else (targets != ignore_index) & mask
     targets = targets if mask is None else where(mask, targets, 0)
-    return Loss(record("cross_entropy", logits, targets), mask)
+    losses = record("cross_entropy", logits, targets)
+    if label_smoothing:
+        require(0 < label_smoothing <= 1, f"label_smoothing is 0 to 1, not {label_smoothing}.")
+        uniform = logits.logsumexp(-1) - logits.mean(-1)
+        losses = (1 - label_smoothing) * losses + label_smoothing * uniform
+    return Loss(losses, mask)
+
+
+def _note_prediction(loss: str, prediction: Tensor, target: Tensor) -> None:
+    shape = as_tensor(target).shape
+    require(
+        prediction.shape == shape,
+        f"{loss} got a prediction of shape {prediction.shape} and a target of {shape}.",
+    )
+    _note_output(prediction)
+
+
+def binary_cross_entropy_with_logits(
+    logits: Tensor, target: Tensor, mask: Tensor | None = None
+) -> Loss:
+    _note_prediction("binary_cross_entropy_with_logits", logits, target)
+    target = target if mask is None else where(mask, target, 0.0)
+    return Loss(softplus(logits) - logits * target, mask)
 
 
 def mse_loss(prediction: Tensor, target: Tensor, mask: Tensor | None = None) -> Loss:
-    require(
-        prediction.shape == target.shape,
-        f"mse_loss got a prediction of shape {prediction.shape} and a target of {target.shape}.",
-    )
-    _note_output(prediction)
+    _note_prediction("mse_loss", prediction, target)
     error = prediction - target
     return Loss((error if mask is None else where(mask, error, 0.0)).square(), mask)
 

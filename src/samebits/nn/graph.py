@@ -121,8 +121,8 @@ class Graph(Data, frozen=True, dict=True):
                 )
         if not sizes:
             raise Refused(
-                f"The model has no ColumnLinear or RowLinear layer for {tp} ranks to split. "
-                f"{working}"
+                f"The model has no ColumnLinear or RowLinear layer, other than padded ones, for "
+                f"{tp} ranks to split. {working}"
             )
         raise Refused(f"A TP degree must be from 1 to train.max_tp, not {tp}. {working}")
 

@@ -4,6 +4,8 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 
+from msgspec.structs import replace
+
 from samebits.errors import Refused
 from samebits.nn.nodes import MAX_CONSTANT_BYTES, Constant, Node, ParameterInfo, Type
 
@@ -36,6 +38,15 @@ class Tape:
                 )
             self.constants[constant] = len(self.constants)
         return self.constants[constant]
+
+    def same(self, a: int, b: int) -> bool:
+        """Whether two nodes compute the same thing in the same way."""
+        kinds: dict[Node, int] = {}
+        first: list[int] = []
+        for node in self.nodes:
+            inputs = tuple(first[i] for i in node.inputs)
+            first.append(kinds.setdefault(replace(node, inputs=inputs, layer=""), len(first)))
+        return first[a] == first[b]
 
     def stream(self) -> str:
         """A name for the next node that draws random numbers."""

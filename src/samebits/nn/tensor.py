@@ -2,18 +2,20 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import accumulate
 from types import EllipsisType
-from typing import Any, NoReturn, Self, overload
+from typing import TYPE_CHECKING, Any, NoReturn, Self, overload
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from samebits.errors import Refused
-from samebits.nn import ops, tape
+from samebits.nn import hints, ops, tape
 from samebits.nn.nodes import Constant, DType, Node, Shape, Type
 from samebits.nn.ops.base import require
 from samebits.nn.tape import Tape
 
+Flag = bool  # Inside Tensor, `bool` is a method.
 Axes = int | Sequence[int] | None
 Index = int | slice | EllipsisType | None
 
@@ -57,6 +59,9 @@ class Tensor:
     def size(self, dim: int | None = None) -> Shape | int:
         return self.shape if dim is None else self.shape[self.axis(dim)]
 
+    def numel(self) -> int:
+        return self.type.size
+
     def axis(self, dim: int) -> int:
         """`dim`, counted from the front."""
         require(-self.ndim <= dim < self.ndim, f"Shape {self.shape} has no axis {dim}.")
@@ -74,6 +79,18 @@ class Tensor:
 
     __bool__ = __float__ = __int__ = __index__ = __array__ = item = numpy = tolist = _no_value
 
+    @classmethod
+    def __torch_function__(cls, function: Any, *args: object, **kwargs: object) -> NoReturn:
+        raise hints.Missing(
+            f"PyTorch's {function.__name__} got a samebits tensor. A model must use the layers "
+            "and functions of samebits.nn, and none of torch."
+        )
+
+    if not TYPE_CHECKING:  # A type checker would then accept any name.
+
+        def __getattr__(self, name):
+            raise hints.missing(self, name)
+
     def __iter__(self) -> Iterator["Tensor"]:
         return (self[i] for i in range(self.size(0)))
 
@@ -84,7 +101,7 @@ class Tensor:
         return _binary("add", other, self)
 
     def __sub__(self, other: "Operand") -> "Tensor":
-        return _binary("subtract", self, other)
+        return NotImplemented if _is_loss(other) else _binary("subtract", self, other)
 
     def __rsub__(self, other: "Operand") -> "Tensor":
         return _binary("subtract", other, self)
@@ -105,16 +122,24 @@ class Tensor:
         return self * -1
 
     def __pow__(self, exponent: "Number") -> "Tensor":
+        if exponent == 0:
+            return Fixed(1.0).expand_as(self)
         if exponent < 0:
             return 1 / self**-exponent
         if exponent == 0.5:
             return self.sqrt()
-        if exponent not in range(1, 17):
-            return (self.log() * exponent).exp()
+        if exponent % 1:
+            zero = self == 0  # kept from the logarithm, whose gradient there would make a NaN
+            return where(zero, 0.0, (where(zero, 1.0, self).log() * exponent).exp())
+        if exponent > 16:
+            return self.square() ** (exponent // 2) * self ** (exponent % 2)
         result = self
         for _ in range(int(exponent) - 1):
             result = result * self
         return result
+
+    def __rpow__(self, base: "Operand") -> "Tensor":
+        return (as_tensor(base).log() * self).exp()
 
     def __matmul__(self, other: "Operand") -> "Tensor":
         left, right = as_tensor(self).float(), as_tensor(other).float()
@@ -176,7 +201,7 @@ class Tensor:
         return x
 
     def reshape(self, *shape: int | Sequence[int]) -> "Tensor":
-        sizes = [int(size) for size in np.ravel(shape)]
+        sizes = _whole(shape)
         if sizes.count(-1) == 1 and 0 not in sizes:
             sizes[sizes.index(-1)] = self.type.size // -math.prod(sizes)
         return self if tuple(sizes) == self.shape else record("reshape", self, ints=sizes)
@@ -207,8 +232,8 @@ class Tensor:
         """With the last two axes swapped."""
         return self.transpose(-2, -1)
 
-    def permute(self, *dims: int) -> "Tensor":
-        x, order, wanted = self, list(range(self.ndim)), [self.axis(dim) for dim in dims]
+    def permute(self, *dims: int | Sequence[int]) -> "Tensor":
+        x, order, wanted = self, list(range(self.ndim)), [self.axis(dim) for dim in _whole(dims)]
         require(sorted(wanted) == order, f"{dims} is no order of the axes of shape {self.shape}.")
         for axis, source in enumerate(wanted):
             at = order.index(source)
@@ -217,8 +242,9 @@ class Tensor:
 
     def split(self, sizes: int | Sequence[int], dim: int = 0) -> tuple["Tensor", ...]:
         axis = self.axis(dim)
-        starts = range(0, self.shape[axis], sizes) if isinstance(sizes, int) else None
-        edges = [*starts, self.shape[axis]] if starts else [0, *np.cumsum(sizes).tolist()]
+        parts, length = _whole(sizes), self.shape[axis]
+        require(min(parts, default=0) > 0, f"Can't split into parts of size {sizes}.")
+        edges = [0, *accumulate(parts)] if np.ndim(sizes) else [*range(0, length, parts[0]), length]
         require(edges[-1] == self.shape[axis], f"{sizes} don't add up to {self.shape[axis]}.")
         before = (slice(None),) * axis
         return tuple(self[(*before, slice(*edges[i : i + 2]))] for i in range(len(edges) - 1))
@@ -226,15 +252,44 @@ class Tensor:
     def chunk(self, chunks: int, dim: int = 0) -> tuple["Tensor", ...]:
         return self.split(-(-self.size(dim) // chunks), dim)
 
+    def unbind(self, dim: int = 0) -> tuple["Tensor", ...]:
+        return tuple(part.squeeze(dim) for part in self.split(1, dim))
+
+    def gather(self, dim: int, index: "Tensor") -> "Tensor":
+        """As in PyTorch, at the cost of a pass over the axis for each index. A bad one gives 0."""
+        x, index = self.transpose(dim, -1), index.transpose(dim, -1)
+        require(
+            index.dtype == "int32" and index.shape[:-1] == x.shape[:-1],
+            f"gather needs integers of shape {self.shape}, but for any size on axis {dim}.",
+        )
+        chosen = index.unsqueeze(-1) == np.arange(x.size(-1))
+        return where(chosen, x.unsqueeze(-2), 0.0).sum(-1).transpose(dim, -1)
+
     def contiguous(self) -> Self:
         return self
 
     def expand_as(self, other: "Tensor") -> "Tensor":
         """Broadcast against `other`. This is how a parameter gets the batch's rows."""
-        return where(where(other == other, True, True), self, self.dtype == "bool")
+        never = np.array(self.dtype == "bool", self.dtype)
+        return where(where(other == other, True, True), self, never)
 
-    def _reduce(self, op: str, dim: Axes, keepdim: bool) -> "Tensor":
-        dims = range(self.ndim) if dim is None else [dim] if isinstance(dim, int) else dim
+    def expand(self, *shape: int | Sequence[int]) -> "Tensor":
+        sizes = _whole(shape)
+        require(
+            len(sizes) == self.ndim and sizes[0] in (-1, self.size(0)),
+            f"expand can't take shape {self.shape} to {tuple(sizes)}, as it keeps axis 0. To give "
+            "a parameter the batch's rows, use expand_as, as in token.expand_as(x[:, :1]).",
+        )
+        grown = [1 if new in (-1, old) else new for new, old in zip(sizes, self.shape, strict=True)]
+        return self.expand_as(Fixed(np.ones(grown, bool)))
+
+    def repeat_interleave(self, repeats: int, dim: int) -> "Tensor":
+        axis = self.axis(dim)
+        sizes = [*self.shape[: axis + 1], repeats, *self.shape[axis + 1 :]]
+        return self.unsqueeze(axis + 1).expand(sizes).flatten(axis, axis + 1)
+
+    def _reduce(self, op: str, dim: Axes, keepdim: Flag) -> "Tensor":
+        dims = range(self.ndim) if dim is None else _whole(dim)
         axes = sorted({self.axis(each) for each in dims}, reverse=True)
         x = self.float()
         for axis in axes:
@@ -242,33 +297,41 @@ class Tensor:
         kept = [size for axis, size in enumerate(x.shape) if keepdim or axis not in axes]
         return x.reshape(*kept)
 
-    def sum(self, dim: Axes = None, keepdim: bool = False) -> "Tensor":
+    def sum(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
         return self._reduce("sum", dim, keepdim)
 
-    def amax(self, dim: Axes = None, keepdim: bool = False) -> "Tensor":
+    def amax(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
         return self._reduce("max", dim, keepdim)
 
     @overload
     def mean(self) -> Any: ...
 
     @overload
-    def mean(self, dim: int | Sequence[int], keepdim: bool = False) -> "Tensor": ...
+    def mean(self, dim: int | Sequence[int], keepdim: Flag = False) -> "Tensor": ...
 
-    def mean(self, dim: Axes = None, keepdim: bool = False) -> "Tensor | Loss":
+    def mean(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor | Loss":
         """The mean over some axes. Over all of them, the batch included, it is a Loss."""
         if dim is None and self.type.batch:
             return Loss(self)
         total = self.sum(dim, keepdim)
         return total / (self.type.size // total.type.size)
 
-    def var(self, dim: int, keepdim: bool = False, correction: int = 1) -> "Tensor":
+    def var(self, dim: int, keepdim: Flag = False, correction: int = 1) -> "Tensor":
         squares = (self - self.mean(dim, keepdim=True)).square()
         return squares.sum(dim, keepdim) / (self.size(dim) - correction)
+
+    def std(self, dim: int, keepdim: Flag = False, correction: int = 1) -> "Tensor":
+        return self.var(dim, keepdim, correction).sqrt()
+
+    def norm(self, *, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
+        """The Euclidean length. Its gradient at 0 is 0."""
+        squares = self.square().sum(dim, keepdim)
+        return where(squares == 0, 0.0, where(squares == 0, 1.0, squares).sqrt())
 
     def softmax(self, dim: int = -1) -> "Tensor":
         return record("softmax", self.transpose(dim, -1)).transpose(dim, -1)
 
-    def logsumexp(self, dim: int = -1, keepdim: bool = False) -> "Tensor":
+    def logsumexp(self, dim: int = -1, keepdim: Flag = False) -> "Tensor":
         top = self.detach().amax(dim, keepdim=True)
         total = (self - top).exp().sum(dim, keepdim=True).log() + top
         return total if keepdim else total.squeeze(dim)
@@ -311,6 +374,8 @@ class Tensor:
     def abs(self) -> "Tensor":
         return self * ((self > 0).float() - (self < 0).float())
 
+    __abs__ = abs
+
     def clamp(self, min: "Number | None" = None, max: "Number | None" = None) -> "Tensor":
         x = self if min is None else where(self < min, min, self)
         return x if max is None else where(x > max, max, x)
@@ -324,10 +389,20 @@ class Tensor:
     def float(self) -> "Tensor":
         return self if self.dtype == "float32" else record("detach", self)
 
+    def bool(self) -> "Tensor":
+        return self if self.dtype == "bool" else self != 0
+
 
 Number = int | float
 Operand = Tensor | ArrayLike
 _INDEXES = (int, np.integer, slice, EllipsisType)
+
+
+def _whole(numbers: object) -> list[int]:
+    """Sizes or axes, given as a number, a sequence, or a sequence that holds one sequence."""
+    flat = np.ravel(np.asarray(numbers))
+    require(not flat.size or flat.dtype.kind in "iu", f"{numbers} must be whole numbers.")
+    return [int(number) for number in flat]
 
 
 class Fixed(Tensor):
@@ -362,17 +437,17 @@ class Loss:
 
     __array_ufunc__ = None
 
-    def __init__(self, values: Tensor, mask: Tensor | None = None) -> None:
+    def __init__(self, values: Tensor, mask: Operand | None = None) -> None:
         require(
             isinstance(values, Tensor) and values.type.batch,
             f"A Loss takes a tensor that has the batch on axis 0, not {values!r}.",
         )
-        self.values, self.mask = values.float(), mask
+        self.values, self.mask = values.float(), None if mask is None else as_tensor(mask)
 
     def __add__(self, other: "Loss | Operand") -> "Loss":
         if not isinstance(other, Loss):
             return Loss(self.values + _scalar(other), self.mask)
-        if self.mask is other.mask and self.values.shape == other.values.shape:
+        if _same(self.mask, other.mask) and self.values.shape == other.values.shape:
             return Loss(self.values + other.values, self.mask)
         require(
             self.mask is None and other.mask is None,
@@ -394,14 +469,28 @@ class Loss:
     def __sub__(self, other: "Loss | Operand") -> "Loss":
         return self + -(other if isinstance(other, Loss) else _scalar(other))
 
+    def __rsub__(self, other: Operand) -> "Loss":
+        return -self + other
+
+    def _mixes_rows(self, *args: object) -> NoReturn:
+        raise Refused(_MEAN_USED)
+
     __radd__ = __add__
     __rmul__ = __mul__
+    __pow__ = __rtruediv__ = __bool__ = item = sqrt = exp = log = _mixes_rows
 
 
 _MEAN_USED = (
     "A mean over the batch can only be scaled, added to and returned as the loss. Anything else "
     "would mix rows of the batch, and a rank holds only some of them."
 )
+
+
+def _same(x: Tensor | None, y: Tensor | None) -> bool:
+    if x is None or y is None:
+        return x is y
+    on = tape.current()
+    return on.same(x.node(on), y.node(on))
 
 
 def _is_loss(value: object) -> bool:

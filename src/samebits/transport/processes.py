@@ -190,7 +190,7 @@ def spawn(name: str, main: Callable[[socket.socket], object], keep: Sequence[int
             ours.close()
             raise Refused(
                 f"The job can't be handed to its processes: {error}. "
-                "A dataset should open its files and connections when it is first read."
+                "Open files and connections for each read, or leave them out in __getstate__."
             ) from None
         work.seek(0)
         fds = [theirs.fileno(), work.fileno()]

@@ -85,5 +85,6 @@ def require_inner_axis(what: str, kind: Type, axis: int) -> None:
     require(
         axis or not kind.batch,
         f"{what} axis 0 of a tensor of shape {kind.shape} would mix rows of the batch, and a rank "
-        "holds only some of them. Work on each row alone, and let the loss take the mean.",
+        "holds only some of them. Work on each row alone, "
+        "and return x.mean(), or nn.Loss(x, mask) for a masked mean.",
     )

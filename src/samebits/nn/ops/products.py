@@ -174,7 +174,8 @@ class Matmul(Op):
 def check_ids(ids: Array, count: int, what: str) -> None:
     if ids.min() < 0 or ids.max() >= count:
         bad = ids[(ids < 0) | (ids >= count)][0]
-        raise Refused(f"{what} must be from 0 to {count - 1}, but the batch has {bad}.")
+        hint = " To skip those, pass ignore_index=-100 to cross_entropy." if bad == -100 else ""
+        raise Refused(f"{what} must be from 0 to {count - 1}, but the batch has {bad}.{hint}")
 
 
 def _look_up(out: Array, ids: Array, table: Array, first: int, count: int, what: str) -> None:
