@@ -16,10 +16,10 @@ from samebits.store import (
     Saved,
     Start,
     Steps,
-    archive_due,
     fold,
     is_garbage,
     logged_steps,
+    save_due,
     to_retire,
 )
 from tests.store.writer import record_of
@@ -127,7 +127,7 @@ def test_retention_keeps_a_checkpoint_near_every_step_and_garbage_stays_garbage(
             step = state.position + 1
             state = fold(state, steps(state.generation, step, step))
             seen.add((step, state.generation))
-            if action == "c" or archive_due(step, policy):
+            if action == "c" or save_due(step, policy):
                 state = fold(state, Saved(saved(step, state.generation)))
                 if old := to_retire(state, policy):
                     state = fold(state, Retired(old))

@@ -109,10 +109,8 @@ class _Writer:
         self._append(store.Ended(self._generation, outcome))
 
     def _save_due(self, step: int, now: float) -> bool:
-        policy = self._policy
-        if store.archive_due(step, policy) or (policy.every and step % policy.every == 0):
-            return True
-        return now - self._saved_at >= (policy.seconds or _SAVE_SECONDS)
+        overdue = now - self._saved_at >= (self._policy.seconds or _SAVE_SECONDS)
+        return overdue or store.save_due(step, self._policy)
 
     def _save(self, record: StepRecord) -> None:
         blocks = [(block.id, arrays) for block, arrays in self.reference.state()]

@@ -11,7 +11,7 @@ from samebits.config import Checkpoints, Evaluation
 from samebits.state.record import StepRecord
 from samebits.store import Shard
 from samebits.store.entries import Checkpoint
-from samebits.store.retention import archive_due
+from samebits.store.retention import save_due
 
 _KINDS = (errors.Refused, errors.Damaged, errors.Diverged, errors.NonFinite, errors.Unavailable)
 
@@ -80,9 +80,7 @@ class Plan(Struct, frozen=True):
 
     def saves_at(self, step: int) -> bool:
         """Whether ranks save after `step` without being asked."""
-        every = self.saving.every
-        regular = every is not None and step % every == 0
-        return regular or step == self.until or archive_due(step, self.saving)
+        return step == self.until or save_due(step, self.saving)
 
 
 class Orders(Struct, frozen=True):

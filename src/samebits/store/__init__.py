@@ -21,7 +21,7 @@ from samebits.store.entries import (
 from samebits.store.files import Store, open_store, probe
 from samebits.store.log import RunLog
 from samebits.store.records import Record
-from samebits.store.retention import archive_due, is_garbage, to_retire
+from samebits.store.retention import is_garbage, save_due, to_retire
 from samebits.store.shards import Shard, write_shards
 
 __all__ = [
@@ -43,7 +43,6 @@ __all__ = [
     "Start",
     "Steps",
     "Store",
-    "archive_due",
     "fold",
     "is_garbage",
     "logged_steps",
@@ -51,6 +50,7 @@ __all__ = [
     "probe",
     "read_blocks",
     "read_manifest",
+    "save_due",
     "sweep",
     "to_retire",
     "write_manifest",

@@ -4,9 +4,9 @@ from samebits.config import Checkpoints
 from samebits.store.entries import Checkpoint, RunState
 
 
-def archive_due(step: int, policy: Checkpoints) -> bool:
-    """Whether `step` must be saved, whatever the clock says, to bound the cost of a replay."""
-    return policy.keep_every > 0 and step % policy.keep_every == 0
+def save_due(step: int, policy: Checkpoints) -> bool:
+    """Whether `step` must be saved, whatever the clock says. `keep_every` bounds a replay."""
+    return any(step % every == 0 for every in (policy.every, policy.keep_every) if every)
 
 
 def to_retire(state: RunState, policy: Checkpoints) -> tuple[Checkpoint, ...]:
