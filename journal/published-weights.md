@@ -51,10 +51,10 @@ products with one row, which packed each weight before using it once. With a pro
 as it reads them, and huge pages, the same command gave 32.0 against 15.8. The peer's own two figures show
 the noise. Storing the weights transposed for decoding was planned, and turned out not to be needed.
 
-Comparisons on several cores were spoiled by other load, and in our favour. On 8 busy cores we were
+Most comparisons on several cores were spoiled by other load, and in our favour. On 8 busy cores we were
 4 to 17 times faster, but transformers was then slower than on one core, probably because its threads
 wait for each other at every product, while ours go on without one that has no core. Those ratios say little about a quiet
-machine, and are not quoted in the docs. Compiling the peer with a static cache took 150 s, and its one run was as spoiled.
+machine, so the docs have only the runs on nearly idle cores. Compiling the peer with a static cache took 150 s, and its one run was as spoiled.
 
 In single runs on 8 cores, threads beat TP for one prompt (112 against 66 tokens/s with TP 3), and
 for 64 prompts eight replicas beat two (2,086 against 1,436). For 16 prompts the layouts tied, so the
