@@ -4,7 +4,7 @@ import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, Literal, Protocol
+from typing import Any, Protocol
 
 import numpy as np
 from blake3 import blake3
@@ -12,18 +12,12 @@ from numpy.typing import ArrayLike, NDArray
 from xxhash import xxh3_64_intdigest
 
 from samebits import nn
-from samebits.data.chunks import CheckedFiles, Memo, digest
+from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.errors import Refused
+from samebits.nn.nodes import DTYPES
 from samebits.userfiles import expanded
-
-_TYPES: Mapping[str, Literal["float32", "int32", "bool"]] = {
-    "f": "float32",
-    "i": "int32",
-    "u": "int32",
-    "b": "bool",
-}
 
 
 class Indexable(Protocol):
@@ -82,7 +76,9 @@ class Arrays(Dataset):
 
     def seal(self, memo: Memo | None = None) -> str:
         columns = self._columns.items()
-        return digest("arrays", *(digest(n, *c.shape, c.seal(memo)) for n, c in columns))
+        return fingerprint_of(
+            "arrays", *(fingerprint_of(n, *c.shape, c.seal(memo)) for n, c in columns)
+        )
 
 
 class _Held:
@@ -92,20 +88,22 @@ class _Held:
         self._array = _narrowed(array, f"The array {name}")
         if not self._array.ndim:
             raise Refused(f"The array {name} is one number. It needs a row for each sample.")
-        self.shape, self.dtype = self._array.shape, _TYPES[self._array.dtype.kind]
+        self.shape, self.dtype = self._array.shape, DTYPES[self._array.dtype.kind]
 
     def read(self, indices: Indices) -> NDArray[Any]:
         return self._array[indices]
 
     def seal(self, memo: Memo | None) -> str:
-        return digest(self.dtype, blake3(self._array.reshape(-1).view(np.uint8).data).hexdigest())
+        return fingerprint_of(
+            self.dtype, blake3(self._array.reshape(-1).view(np.uint8).data).hexdigest()
+        )
 
 
 class _Mapped:
     def __init__(self, name: str, path: Path) -> None:
         self._file = open_npy(expanded(path).absolute())
         self._bytes = CheckedFiles([self._file.extent])
-        self.shape, self.dtype = self._file.shape, _TYPES[self._file.dtype.kind]
+        self.shape, self.dtype = self._file.shape, DTYPES[self._file.dtype.kind]
 
     def read(self, indices: Indices) -> NDArray[Any]:
         size = math.prod(self.shape[1:]) * self._file.dtype.itemsize
@@ -114,7 +112,7 @@ class _Mapped:
         return _narrowed(rows, str(self._file.extent.path))
 
     def seal(self, memo: Memo | None) -> str:
-        return digest(self._file.dtype.str, self._bytes.seal(memo))
+        return fingerprint_of(self._file.dtype.str, self._bytes.seal(memo))
 
 
 class _Items(Dataset):
@@ -146,7 +144,7 @@ class _Items(Dataset):
                 hashes = (_hash_row(self._checked_row(index)) for index in range(self._rows))
                 self._hashes = np.fromiter(hashes, np.uint64, self._rows)
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
-        return digest("items", self._rows, _describe(self.fields), stated)
+        return fingerprint_of("items", self._rows, _describe(self.fields), stated)
 
     def _row(self, index: int) -> Batch:
         row = self._items[index]
@@ -175,7 +173,7 @@ class _Items(Dataset):
 
 
 def _fields_of(row: Batch) -> dict[str, nn.Field]:
-    return {name: nn.Field(array.shape, _TYPES[array.dtype.kind]) for name, array in row.items()}
+    return {name: nn.Field(array.shape, DTYPES[array.dtype.kind]) for name, array in row.items()}
 
 
 def _describe(fields: Mapping[str, nn.Field]) -> str:
@@ -194,9 +192,9 @@ def _narrowed(value: ArrayLike, where: str) -> NDArray[Any]:
         raise Refused(f"{where} is ragged. Pad its rows to one length.") from None
     except (TypeError, RuntimeError) as error:  # as from PyTorch, for bfloat16 or a gradient
         raise Refused(f"{where} can't be read as a NumPy array: {error}") from None
-    if array.dtype.kind not in _TYPES:
+    if array.dtype.kind not in DTYPES:
         raise Refused(f"{where} holds {array.dtype}. Only numbers and booleans can be trained on.")
-    narrow = array.astype(_TYPES[array.dtype.kind], order="C")
+    narrow = array.astype(DTYPES[array.dtype.kind], order="C")
     if array.dtype.kind in "iu" and (lost := narrow != array).any():
         raise Refused(f"{where} holds {array[lost].flat[0]}, which doesn't fit in 32 bits.")
     return narrow

@@ -45,7 +45,7 @@ class Extent(NamedTuple):
     size: int
 
 
-def digest(*parts: object) -> str:
+def fingerprint_of(*parts: object) -> str:
     """A fingerprint of some numbers, names and other fingerprints."""
     return blake3(" ".join(map(str, parts)).encode()).hexdigest()
 
@@ -69,7 +69,9 @@ class CheckedFiles:
                 self._hashes = self._hash_all(inspect)
             else:
                 self._hashes = self._recall(memo, inspect)
-        return digest(*(extent.size for extent in self.extents), blake3(self._hashes).hexdigest())
+        return fingerprint_of(
+            *(extent.size for extent in self.extents), blake3(self._hashes).hexdigest()
+        )
 
     def read(self, index: int, start: int, stop: int) -> memoryview:
         """Bytes `start` to `stop` of an extent, as they were when it was sealed."""

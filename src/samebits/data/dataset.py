@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from samebits import nn
 from samebits.arithmetic import random
 from samebits.arithmetic.tree import Span
-from samebits.data.chunks import Memo, digest
+from samebits.data.chunks import Memo, fingerprint_of
 from samebits.errors import Refused
 
 Batch = dict[str, NDArray[Any]]
@@ -55,7 +55,7 @@ class Rows(Dataset):
         return self._whole.read(indices + self._span.lo)
 
     def seal(self, memo: Memo | None = None) -> str:
-        return digest("rows", *self._span, self._whole.seal(memo))
+        return fingerprint_of("rows", *self._span, self._whole.seal(memo))
 
 
 def split_off(dataset: Dataset, rows: int) -> tuple[Dataset, Dataset]:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from samebits import nn
 from samebits.arithmetic import random
-from samebits.data.chunks import CheckedFiles, Memo, digest
+from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of
 from samebits.data.dataset import Batch, Dataset, Indices
 from samebits.data.formats import ArrayFile, Paths, find, mask_beside, open_tokens
 from samebits.errors import Refused
@@ -61,7 +61,7 @@ class Tokens(Dataset):
 
     def seal(self, memo: Memo | None = None) -> str:
         streams = [stream.seal(memo) for stream in (self._tokens, self._mask) if stream]
-        return digest("tokens", self._seq, self._stride, *streams)
+        return fingerprint_of("tokens", self._seq, self._stride, *streams)
 
 
 class HeldTokens(Dataset):
@@ -82,7 +82,7 @@ class HeldTokens(Dataset):
 
     def seal(self, memo: Memo | None = None) -> str:
         content = blake3(self._tokens.view(np.uint8).data).hexdigest()
-        return digest("text", self._seq, self._tokens.dtype.str, content)
+        return fingerprint_of("text", self._seq, self._tokens.dtype.str, content)
 
 
 class Zipf(Dataset):
@@ -104,7 +104,7 @@ class Zipf(Dataset):
         return _shifted(np.searchsorted(self._bounds, draws, "right"))
 
     def seal(self, memo: Memo | None = None) -> str:
-        return digest("zipf", self._seq, len(self._bounds), self._seed)
+        return fingerprint_of("zipf", self._seq, len(self._bounds), self._seed)
 
 
 class _Stream:
@@ -126,7 +126,7 @@ class _Stream:
             self._decode(index, offset, data)
 
         content = self._files.seal(memo, inspect)
-        return digest(*(array.dtype.str for array in self._arrays), content)
+        return fingerprint_of(*(array.dtype.str for array in self._arrays), content)
 
     def rows(self, starts: Indices, width: int) -> NDArray[np.int32]:
         rows = np.empty((len(starts), width), np.int32)

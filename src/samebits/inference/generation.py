@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from samebits import nn
 from samebits.config import Precision, convert
-from samebits.data.chunks import digest
+from samebits.data.chunks import fingerprint_of
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.inference import ranks as local
@@ -214,7 +214,7 @@ def _tasks(prompts: Sequence[tuple[int, ...]], vocab: int) -> list[_Task]:
                 f"of {vocab}. Check the tokenizer."
             )
         # Random numbers go by the prompt and not by its place. Its repeats get other ones.
-        tasks.append(_Task(number, prompt, digest("sample", seen[prompt], *prompt)))
+        tasks.append(_Task(number, prompt, fingerprint_of("sample", seen[prompt], *prompt)))
         seen[prompt] += 1
     return tasks
 

@@ -1,6 +1,7 @@
 """The plain data that a traced model is made of."""
 
 import math
+from collections.abc import Mapping
 from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
@@ -12,6 +13,8 @@ from samebits.nn.group import Array
 
 DType = Literal["float32", "int32", "bool"]
 Shape = tuple[int, ...]
+# What each kind of NumPy dtype is narrowed to.
+DTYPES: Mapping[str, DType] = {"f": "float32", "i": "int32", "u": "int32", "b": "bool"}
 
 MAX_AXES = 8
 MAX_ELEMENTS = 1 << 44

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from samebits.errors import Refused
 from samebits.nn import hints, ops, tape
-from samebits.nn.nodes import Constant, DType, Node, Shape, Type
+from samebits.nn.nodes import DTYPES, Constant, DType, Node, Shape, Type
 from samebits.nn.ops.base import require
 from samebits.nn.tape import Tape
 
@@ -410,9 +410,8 @@ class Fixed(Tensor):
 
     def __init__(self, value: ArrayLike) -> None:
         array = np.asarray(value)
-        dtypes: dict[str, DType] = {"f": "float32", "i": "int32", "u": "int32", "b": "bool"}
-        require(array.dtype.kind in dtypes, f"A {type(value).__name__} is not a tensor or number.")
-        dtype = dtypes[array.dtype.kind]
+        require(array.dtype.kind in DTYPES, f"A {type(value).__name__} is not a tensor or number.")
+        dtype = DTYPES[array.dtype.kind]
         stored = array.astype(dtype)
         require(dtype != "int32" or (stored == array).all(), "Whole numbers must fit in 32 bits.")
         self.constant = Constant(array.shape, dtype, stored.tobytes())

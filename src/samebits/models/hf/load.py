@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo, hub
-from samebits.data.chunks import CheckedFiles, digest
+from samebits.data.chunks import CheckedFiles, fingerprint_of
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
@@ -104,7 +104,7 @@ class Published:
         return fitted
 
     def seal(self, memo: Memo | None = None) -> str:
-        return digest("safetensors", self._files.seal(memo))
+        return fingerprint_of("safetensors", self._files.seal(memo))
 
     @cached_property
     def fingerprint(self) -> str:
