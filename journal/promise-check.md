@@ -1,0 +1,68 @@
+# Checking the promises from the outside
+
+The simulator and the fault tests were written with the protocol, and read its log through its own
+code. They share its assumptions. `tests/promises` was written from the README and `docs/` instead.
+
+## Method
+
+`storm.py` runs real hosts, half by the CLI and half by the API, each with its own size and layout
+wishes. `recorder.py` writes down every command, signal, output line and exit code, and what `log`,
+`status` and `verify` say meanwhile. `check.py` is a pure function of that record, and doesn't import
+samebits. A seed fixes the job and the kinds of fault, but not where they land, so a record that
+breaks a promise is kept.
+
+| Promise | Source | Check |
+|---|---|---|
+| Every step equals the reference, in any layout and after any resume | README 1, 3 | each line, callback, log record and checkpoint digest |
+| Only committed steps and saves are shown, in order | protocol | each is in the log, under its generation |
+| Nothing shown is lost | protocol | a reader sees all that anyone saw before it began, unless a rewind voided it |
+| One history; a replaced leader commits nothing | protocol, formats | each reading of the log is a prefix of the last, and obeys the rules |
+| A resume takes the last sound checkpoint; retention keeps what it says | README 2, 4; formats | the log, against the damage that was planted |
+| Damage is named, and readers work during training | audit | the result of every call |
+| Refusals, exit codes, no traceback, no process left | README 5; cluster | each exit, against the faults that host got |
+| Joins, SIGTERM, and short pauses and cuts lose no step | cluster | nothing is redone in those rounds |
+| Training goes on once faults stop | protocol | every host joins, and a new step is saved, within 120 s |
+
+27 doctored records each break the check meant for them. Three bugs planted in the real code were
+each found in one run of under a minute's faults: showing steps before they are logged, resuming from
+an older checkpoint, and dropout that depends on the layout from step 60.
+
+## Findings
+
+No wrong bit, lost step or lost save was seen.
+
+| Finding | Cause | Now |
+|---|---|---|
+| After all hosts were lost, the first one back ended with code 2, "don't retry" | It was treated as a fresh start, so its ranks had to divide `tp` and hold the job | `join` on a run that has trained counts as a resize |
+| Hosts that were each too small for the job never met | Each took the lease and gave it up at once | The leader holds it for a time-out |
+| Such a host waited in silence | It stopped following itself before its own notice arrived | Shown directly |
+| A start or an election sometimes took 1 s longer | A call that reached the lease's winner before its write returned was dropped | Kept, and answered |
+| The reference lost its last steps before a non-finite one | They were still waiting to be logged | Logged first |
+| A cut of 13.7 s ended a generation, with a time-out of 15 s; 11.2 s didn't | TCP doubles its pause between retries | The page says so |
+| "Train again" doesn't repair an older checkpoint | Only the last is loaded | The page says so |
+| `status` lists an idle host that has left | No generation starts for it | The page says so |
+
+The check was wrong three times. It expected the reference to measure the held-out loss, an idle host
+that leaves to start a generation, and an idle host that was cut off to miss no step. Held-out losses
+must now agree between layouts, and only a generation with an idle host may show a gap.
+
+## Tests that had been loosened
+
+Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
+
+| Change | Verdict |
+|---|---|
+| A fresh start at 1 ms of latency, not 10 ms | It hid the dropped call above. Both now run. |
+| "Undisturbed" counted redone steps | Only one test needed that. It now waits out the redoing, and new steps are required everywhere. |
+| The crash streak had no upper bound | The old bound was wrong: a retry can be the first to log the last good step, which restarts the streak. The count from there is now exact. |
+| A cut between two of 4 hosts, not 8 | Needless. Restored. |
+| Calm behind a firewall for 4 time-outs, not 10 | Needless. Restored. |
+
+## Gaps in the fault tests
+
+Exit codes 3, 4 and 5, and a 30 s pause at the default time-out, had been shown only in the simulator
+or inside one worker, and no test killed a rank in the middle of its update. All now run on real hosts.
+Thirteen more planted bugs, such as a snapshot of live memory, retention by name and no death signal,
+each failed the test meant for it.
+
+Not covered here: cuts together with MinIO, one host that alone loses the store, and loss of power.
