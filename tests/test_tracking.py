@@ -72,5 +72,5 @@ def test_refusals(tmp_path, monkeypatch):
     with pytest.raises(Refused, match="Can't write scalars"):
         TensorBoard(tmp_path / "file" / "board")
     monkeypatch.setitem(sys.modules, "tensorboardX.event_file_writer", None)
-    with pytest.raises(Refused, match="extra named tensorboard"):
+    with pytest.raises(Refused, match=r"samebits\[tensorboard\]"):
         TensorBoard(tmp_path)

@@ -96,3 +96,10 @@ def test_a_pytorch_dataset_of_pairs_works_as_it_is():
     rows = everything(as_dataset(pairs))
     assert rows["inputs"].tolist() == [[0, 1], [2, 3], [4, 5]]
     assert rows["targets"].tolist() == [0, 1, 2]
+
+
+def test_a_tensor_that_numpy_cannot_read_is_refused():
+    torch = needs.module("torch")
+    for tensor in (torch.ones(2).bfloat16(), torch.ones(2, requires_grad=True)):
+        with pytest.raises(Refused, match="array x can't be read"):
+            Arrays(x=tensor)
