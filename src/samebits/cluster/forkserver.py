@@ -9,6 +9,7 @@ import socket
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
+from itertools import groupby
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from samebits.cluster.messages import (
     Written,
 )
 from samebits.cluster.rank import Board, Duty, Rank, Stopping
+from samebits.cluster.turns import Turns
 from samebits.config import Cluster
 from samebits.errors import Unavailable
 from samebits.job import Job
@@ -86,6 +88,7 @@ class ForkServer:
         self._minders: list[Minder] = []
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
         self._step = 0
+        self._turns = Turns(loop, [])
 
     def check(self) -> None:
         for minder in self._minders:
@@ -134,8 +137,13 @@ class ForkServer:
             self._children.append(child)
             self._pipes.append(Pipe(loop, child.sock, partial(self._collect, rank, len(ranks))))
             self._minders.append(Minder(loop, child, self._cluster.timeout, lost))
+        replicas = groupby(
+            zip(ranks, self._children, strict=True), lambda pair: pair[0] // layout.tp
+        )
+        self._turns = Turns(loop, [[child for _, child in members] for _, members in replicas])
 
     def _kill(self) -> None:
+        self._turns.stop()
         processes.end_all(self._children)
         for pipe in self._pipes:
             pipe.close()
@@ -161,6 +169,8 @@ class ForkServer:
             del self._reports[type(report), step]
             self._step = max(self._step, step)
             self._agent.send(merge([reports[rank] for rank in sorted(reports)]))
+            if isinstance(report, Stepped):
+                self._turns.after_step(report.record.seconds)
 
 
 def merge(reports: Sequence[Report]) -> Report:

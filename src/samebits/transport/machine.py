@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
@@ -56,6 +56,12 @@ def pin(weights: Sequence[int], index: int) -> None:
     if total <= len(cpus):
         share = cpus[before * len(cpus) // total : (before + weights[index]) * len(cpus) // total]
         os.sched_setaffinity(0, share)
+
+
+def memory_nodes(cpus: Iterable[int]) -> frozenset[str]:
+    """The NUMA nodes that these CPUs belong to."""
+    folders = (Path(f"/sys/devices/system/cpu/cpu{cpu}") for cpu in cpus)
+    return frozenset(node.name for folder in folders for node in folder.glob("node[0-9]*"))
 
 
 def available_memory() -> int:
