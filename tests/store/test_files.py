@@ -102,6 +102,30 @@ def test_the_probe_passes_and_leaves_nothing(store):
     assert store.list("probes") == []
 
 
+class Forgetful(Directory):
+    """Loses power once, between acknowledging a file and settling it."""
+
+    failed = False
+
+    def settle(self, name):
+        if not self.failed:
+            self.failed = True
+            self.delete(name)
+            raise ConnectionResetError
+
+
+def test_a_claim_that_the_store_forgets_before_it_is_settled_is_made_again(tmp_path):
+    store = Store(str(tmp_path), backend=Forgetful(tmp_path))
+    assert store.claim("entry", b"saved") == b"saved"
+    assert store.backend.failed and store.read("entry") == b"saved"
+
+
+def test_a_claim_in_a_bucket_is_followed_by_another_write(s3_url):
+    store = open_store(s3_url)
+    store.claim("entry", b"saved")
+    assert store.list("cluster/settle")
+
+
 class Overwriting(Directory):
     def create(self, name, parts, private):
         self.replace(name, b"".join(parts))

@@ -16,6 +16,9 @@ class Backend(Protocol):
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         """Makes the file, whole and durable, unless it exists. Returns whether it made it."""
 
+    def settle(self, name: str) -> None:
+        """Makes sure of this file and those before it, where `create` is known to fall short."""
+
     def replace(self, name: str, data: bytes) -> None:
         """Overwrites the file atomically. It need not survive a loss of power."""
 

@@ -40,6 +40,9 @@ class Directory:
         _sync(path.parent)
         return created
 
+    def settle(self, name: str) -> None:
+        """`create` has synced the file and its folder."""
+
     def replace(self, name: str, data: bytes) -> None:
         path = self._root / name
         with self._hidden(path, 0o666) as (hidden, file):

@@ -59,14 +59,18 @@ class Store:
         return self.retry(f"write {name}", lambda: self.backend.create(name, views, private))
 
     def claim(self, name: str, data: bytes) -> bytes:
-        """Creates the file unless it exists, and returns what it holds, `data` or another's."""
+        """Creates the file unless it exists, and returns what it holds, `data` or another's.
+
+        It, and every file created before it, will then outlast a loss of power.
+        """
 
         def attempt() -> bytes:
-            if self.backend.create(name, [memoryview(data)], False):
-                return data
-            found = self.backend.read(name, MAX_DOCUMENT_BYTES)
+            made = self.backend.create(name, [memoryview(data)], False)
+            found = data if made else self.backend.read(name, MAX_DOCUMENT_BYTES)
             if found is None:  # NFS remembers missing names; on S3 the other writer may yet fail.
                 raise OSError("It is said to exist, but can't be read")
+            # Part of the attempt: a server that failed in between may have forgotten the file.
+            self.backend.settle(name)
             return found
 
         return self.retry(f"write {name}", attempt)

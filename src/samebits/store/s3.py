@@ -2,6 +2,7 @@
 
 import os
 import re
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -16,6 +17,7 @@ from samebits.errors import Refused
 if TYPE_CHECKING:
     from obstore.store import BackoffConfig
 
+_SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _AT_ONCE: "BackoffConfig" = {
     "init_backoff": timedelta(milliseconds=1),
     "max_backoff": timedelta(milliseconds=5),
@@ -56,6 +58,12 @@ class Bucket:
             obstore.put(self._client, name, b"".join(parts), mode="create", use_multipart=False)
             return True
         return False
+
+    def settle(self, name: str) -> None:
+        """MinIO acknowledges an object before the rename that shows it has reached the disk, and
+        forgets it if the power fails. Its sync of the next object commits that rename too.
+        """
+        self.replace(f"cluster/settle/{zlib.crc32(name.encode()) % _SETTLE_NAMES}", b"\n")
 
     def replace(self, name: str, data: bytes) -> None:
         with self._translated():

@@ -50,6 +50,9 @@ class Mount:
         self._reach()
         return self.disk.files.get(name)
 
+    def settle(self, name):
+        pass
+
     def read_into(self, name, offset, parts):
         data, start = self.read(name, 0) or b"", offset
         for part in parts:
