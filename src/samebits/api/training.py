@@ -104,7 +104,7 @@ def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Even
 def require_counts(**counts: int | None) -> None:
     for name, count in counts.items():
         if count is not None and (not isinstance(count, int) or count < 1):
-            raise Refused(f"{name} must be a whole number from 1 up, not {count!r}.")
+            raise Refused(f"{name} must be an int from 1 up, not {count!r}.")
 
 
 def _prepare(
