@@ -38,6 +38,7 @@ from samebits.transport.shared import Counters
 
 SAVE, STOP = 1, 2  # the flags that ride on a step's vote
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
+NICE_STEP = 1.25  # what each step of niceness divides a thread's share of a core by
 
 
 class Stopping(msgspec.Struct, frozen=True):
@@ -122,7 +123,9 @@ class Rank:
         wanted, cores = sum(threads.values()), duty.plan.hosts[duty.host].cores
         machine.pin(list(threads.values()), list(threads).index(self._rank))
         if wanted > CROWDED * cores:
-            os.nice(5)
+            os.nice(
+                round(math.log(wanted / cores, NICE_STEP))
+            )  # so they weigh as one process a core
         return wanted <= cores
 
     def _train(self, worker: Worker) -> None:
