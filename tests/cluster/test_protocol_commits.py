@@ -236,6 +236,20 @@ def test_a_store_that_is_slow_for_minutes_deposes_nobody():
     assert len(world.promises.generations) == 1 and goes_on_undisturbed(world, 10)
 
 
+@seeds
+def test_late_heartbeats_keep_a_leader_whose_lease_is_held_up(seed):
+    world = training(seed=seed)
+    leader = world.leader
+    perform = leader._perform
+    leader._perform = lambda request: world.after(
+        3 * TIMEOUT * (request.lane == "lease"), perform, request
+    )
+    for _ in range(20):
+        leader.pause(TIMEOUT / 3, ranks_too=False)
+        world.run(TIMEOUT / 2)
+    assert len(world.promises.generations) == 1 and goes_on_undisturbed(world, 10)
+
+
 def test_a_store_that_hangs_halts_every_host():
     world = training(3, cluster=Cluster(watchdog=30))
     world.store_latency = 1e9

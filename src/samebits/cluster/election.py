@@ -102,7 +102,9 @@ class Election:
             self._vacated = None  # It may yet come back and hold the lease again.
         if self._member.silence <= 2 * context.beat:
             return
-        lapses_at = self._seen_at + context.timeout
+        # A slow store holds up renewals, so a heartbeat counts as much as one.
+        heard_at = context.now - self._member.silence
+        lapses_at = max(self._seen_at, heard_at) + context.timeout
         vacant = lease.released or lease.holder in (self._vacated, context.name)
         if not vacant and context.now < lapses_at:
             self._look_at = min(self._look_at, lapses_at)
