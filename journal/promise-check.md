@@ -40,7 +40,7 @@ No wrong bit, lost step or lost save was seen in any run.
 | Such a host waited in silence | It stopped following itself before its own notice arrived | Shown directly |
 | A start or an election sometimes took 1 s longer | A call that reached the lease's winner before its write returned was dropped | Kept, and answered |
 | The reference lost its last steps before a non-finite one | They were still waiting to be logged | Logged first |
-| A cut of 13.7 s ended a generation, with a time-out of 15 s; 11.2 s didn't | TCP doubles its pause between retries | The page says so |
+| A cut of 13.7 s ended a generation, with a time-out of 15 s; 11.2 s didn't | TCP doubles its pause between retries | Retries now come each second, where the kernel allows it (starvation.md) |
 | "Train again" doesn't repair an older checkpoint | Only the last is loaded | The page says so |
 | `status` lists an idle host that has left | No generation starts for it | The page says so |
 

@@ -1,10 +1,13 @@
 """Network cuts between hosts whose names resolve to loopback, and that are given no --address."""
 
 import re
+import time
+from pathlib import Path
 
 import pytest
 
 from samebits.transport.addresses import Address
+from tests import needs
 from tests.cluster.network import Network
 
 # The packets that are lost, as (sender, receiver), and the hosts that may go on. Host 0 leads.
@@ -42,6 +45,28 @@ def test_the_larger_side_trains_through_a_cut_and_all_do_once_it_heals(run, tmp_
         assert ips(state) in [set(map(network.ip, side)) for side in sides]
         network.heal()
         run.goes_on(3, after=state.generation)
+        run.stop()
+
+
+def test_a_cut_shorter_than_the_time_out_is_waited_for(run, tmp_path):
+    if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
+        needs.missing("TCP's waits can be capped only since Linux 6.15")
+    with Network(tmp_path, 2) as network:
+        for host in range(2):
+            run.start(
+                "join",
+                "--ranks=1",
+                "--min-hosts=2",
+                prefix=network.inside(host),
+                cluster__timeout=20,
+            )
+        generation = run.goes_on(2).generation
+        network.cut(0, 1)
+        network.cut(1, 0)
+        time.sleep(15)  # left to itself, TCP tries again after 13 s and then after 26
+        network.heal()
+        run.goes_on(2)
+        assert run.goes_on(2).generation == generation, run.causes
         run.stop()
 
 

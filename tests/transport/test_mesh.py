@@ -206,6 +206,25 @@ def test_a_flood_of_strangers_doesnt_push_out_a_peer_in_mid_proof(network, monke
     wait_for(lambda: b.received_bytes, "the frame", 30)
 
 
+def test_a_peer_that_is_starved_in_mid_proof_keeps_its_link(network):
+    b, sock = network.start(1, timeout=1), network.connect(1)
+    for (view,) in frames.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
+        assert sock.recv_into(view, 0, socket.MSG_WAITALL)
+        assert heard(network.connect(1)) == b""  # so a time-out has passed
+    sock.sendall(frame(b"late", b._tag(0, "x")))
+    wait_for(lambda: b.received_bytes, "the frame", 30)
+
+
+def test_a_dialer_that_is_starved_between_two_hang_ups_dials_again(network):
+    transfer = network.start(0, timeout=0.1).send(1, 1, "x", [b"late"])
+    for _ in range(2):
+        with network.listeners[1].accept()[0]:
+            threading.Event().wait(0.2)
+    b = network.start(1)
+    transfer.wait()
+    assert b.receive(0, 1, "x").wait() == b"late"
+
+
 def frame(payload, tag=None):
     return frames.pack_header(tag or frames.Tag(), link.views([payload])) + payload
 

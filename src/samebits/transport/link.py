@@ -19,6 +19,8 @@ from samebits.transport.loop import Callback, Loop
 
 MAX_STRANGERS = 512
 REDIAL_SECONDS = 0.05
+FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
+_TCP_RTO_MAX_MS = 44  # in linux/tcp.h, since Linux 6.15
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
@@ -66,6 +68,7 @@ class Link:
     def dial(self, address: Address, key: bytes, number: int, timeout: float) -> None:
         """Connect. A listener that hangs up may be a generation behind, so it is tried again."""
         deadline: float | None = None
+        dials = itertools.count(1)
 
         def conversation() -> Reader[None]:
             yield from frames.greet(key, number, self._say)
@@ -101,7 +104,7 @@ class Link:
         def redial(reason: str) -> None:
             nonlocal deadline
             deadline = deadline or time.monotonic() + timeout
-            if time.monotonic() > deadline:
+            if next(dials) >= FEWEST_DIALS and time.monotonic() > deadline:
                 self.refused = True
                 self._fail(f"{address} did not accept the run's secret: {reason}")
             else:
@@ -222,7 +225,9 @@ class Link:
 class Listener:
     """Accepts connections, and hands over those that prove the secret.
 
-    The others cost a socket each, for a bounded time, and the oldest makes room for the newest.
+    The others cost a socket each, and the oldest makes room for the newest. Only those that we
+    have not answered are timed: a dialer that has its answer takes the link for open, however
+    late it gets a core, and would take a hang-up for our death.
     """
 
     limit = 0
@@ -278,8 +283,9 @@ class Listener:
         link.close()
 
     def _sweep(self) -> None:
-        for link in [link for link, due in self._strangers.items() if due < time.monotonic()]:
-            self._evict(link)
+        for link, due in list(self._strangers.items()):
+            if due < time.monotonic() and not link.has_spoken:
+                self._evict(link)
         self._sweeping = bool(self._strangers)
         if self._sweeping:
             self._loop.later(self._timeout, self._sweep)
@@ -299,10 +305,15 @@ def _advance(parts: deque[memoryview], count: int) -> None:
 
 
 def _tune(sock: socket.socket, timeout: float) -> None:
-    """Send at once, and have the kernel notice a silent cut within `timeout`, idle or busy."""
-    probe = min(max(int(timeout / 3), 1), 600)
+    """Send at once, outlast a cut of `timeout`, and notice a longer one soon, idle or busy."""
+    idle = min(max(int(timeout / 8), 1), 600)
+    patience = min(timeout, 1e6) + idle  # it counts from the last packet, not from the cut
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, probe)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(min(timeout, 1e6) * 1000))
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(patience * 1000))
+    # Retry each second. An older kernel doubles each wait, and a cut looks up to twice as long.
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 127)  # or those run out first
