@@ -36,10 +36,16 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
 
 
 def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass():
-    fast, slow = (plan(batch=8, rates={"link_gbit": link}).now for link in (1e6, 1e-3))
+    fast, slow = (plan(batch=8, rates={"link_gbit": link}).now for link in (1e12, 1e-3))
     flops = jobs.small_job().graph.flops
     assert fast.step_seconds == pytest.approx(flops / 2 / 60e9)
     assert slow.step_seconds == pytest.approx(slow.traffic * 8 / 1e6)
+
+
+def test_part_of_a_fast_link_s_time_is_still_added_to_the_step():
+    now = plan(batch=8, rates={"link_gbit": 1e4}).now
+    assert now.transfer_seconds < now.compute_seconds
+    assert now.step_seconds - now.compute_seconds == pytest.approx(0.3 * now.transfer_seconds)
 
 
 def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():

@@ -25,6 +25,7 @@ PREEMPTIONS_A_DAY = (1, 10)
 _MOST_RANKS = 16_384
 _DAY = 86_400
 _COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
+_NEVER_HIDDEN = 0.3  # of the link's time; measured between 8 machines, see docs/networks.md
 _RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
 
 
@@ -147,9 +148,11 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     leaf = graph.flops * graph.leaf_rows / (layout.tp * cores_a_rank * rates.core_gflops * 1e9)
     leaf *= COST_OF_RECOMPUTING if layout.recompute else 1
     compute, transfer = balance.most * leaf, traffic * 8 / (rates.link_gbit * 1e9)
-    # Gradients are finished only in a step's last pass, and weights are needed in its first. So
-    # the link can hide behind one backward and one forward pass, however many there are.
-    hidden = min(balance.most, layout.micro_batch) * leaf
+    # A replica's final gradient is finished in its last pass, and weights are needed in its first.
+    # So these hide behind one backward and one forward pass, however many there are.
+    late = max(estimates.traffic(each, early=False) for each in used) * 8 / (rates.link_gbit * 1e9)
+    one_pass = min(balance.most, layout.micro_batch) * leaf
+    exposed = max(transfer - compute, late - one_pass, _NEVER_HIDDEN * late)
     return Situation(
         layout,
         memory._asdict(),
@@ -159,7 +162,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
         balance.efficiency,
         compute,
         transfer,
-        compute + max(0, transfer - hidden),
+        compute + exposed,
     )
 
 

@@ -87,3 +87,12 @@ def test_less_memory_gives_a_leaner_layout_and_then_a_refusal():
     assert Estimates(spec, tight).memory(0).total < needed
     with pytest.raises(Refused, match=r"doesn't fit in memory.*host 1 needs .* and has 8\.00 GiB"):
         choose_layout(spec, [*hosts_of(16, memory=1024 * GIB), *hosts_of(16)], ANYTHING)
+
+
+def test_between_hosts_the_largest_pass_is_taken_unless_it_fills_memory_to_the_brim():
+    shape = {"dim": 256, "heads": 8, "kv_heads": 8, "head_dim": 32, "ffn": 704, "layers": 4}
+    spec, wishes = job_of(*llama(seq=256, **shape), batch=32).spec, LayoutWishes(tp=1)
+    roomy = choose_layout(spec, hosts_of(1, 1), wishes)
+    assert roomy.micro_batch == 16
+    needed = Estimates(spec, roomy).memory(0).total
+    assert choose_layout(spec, hosts_of(1, 1, memory=needed + 1), wishes).micro_batch == 8

@@ -30,6 +30,8 @@ FLOPS_A_THREAD = 2e7
 # Among layouts this close in speed, 1% of the speed is given up for 10% less memory.
 TIE = 1.03
 WORTH_OF_MEMORY = 0.1
+# Between hosts, a tie goes to a layout that leaves this share of memory for the estimate's errors.
+HEADROOM = 0.05
 SPARE_LEVELS = 3
 
 
@@ -85,7 +87,8 @@ def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape])
     tightest = min(room, key=room.__getitem__)
     # Between hosts, no speed is traded: a smaller pass hides less of a link of unknown speed.
     needed = hosts[tightest].memory - room[tightest]
-    cost = seconds * needed**WORTH_OF_MEMORY if len(used) == 1 else seconds
+    brim = TIE if room[tightest] < HEADROOM * hosts[tightest].memory else 1
+    cost = seconds * (needed**WORTH_OF_MEMORY if len(used) == 1 else brim)
     return _Fit(replace(layout, spare_levels=spare), tightest, room[tightest], cost)
 
 

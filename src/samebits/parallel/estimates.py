@@ -97,12 +97,16 @@ class Estimates:
         """What one more stack level for every replica would take."""
         return 4 * self._buckets.dense_size * self.layout.ranks[host]
 
-    def traffic(self, host: int) -> int:
+    def traffic(self, host: int, *, early: bool = True) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
-        activations of a replica that spans hosts."""
+        activations of a replica that spans hosts. Without `early`, less the gradients that
+        leave before the final passes."""
         layout = self.layout
+        nodes = sum(map(len, self._shipped[host]))
+        if not early:
+            nodes -= sum(len(self.shares.shipped_early(host, each)) for each in self._columns[host])
         share = layout.ranks[host] / layout.size
-        gradients = 4 * self._dense / layout.tp * sum(map(len, self._shipped[host])) * (1 - share)
+        gradients = 4 * self._dense / layout.tp * nodes * (1 - share)
         others = (other for other in range(len(layout.ranks)) if other != host)
         weights = share * sum(self._copy_bytes(other, trainable_only=True) for other in others)
         return int(gradients + weights)
