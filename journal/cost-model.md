@@ -7,7 +7,9 @@ login node or a laptop.
 The obvious step time is the larger of compute and transfer. That holds only when a replica makes
 one pass. With several, gradients are finished in the last and weights are needed in the first, so
 the link hides behind one pass at most. For the 2B model with three rows a host on 10 Gbit/s, the
-obvious formula gives 26.6 s and this one 30.2 s. Neither has been checked on separate machines.
+obvious formula gives 26.6 s and this one 30.2 s. On four separate machines, four
+passes gave 1.33x compute where it said 1.34x. But where it said that one pass hides everything, eight
+machines left 30% of the link's time exposed, so that is now its floor.
 
 Planning that model showed three things that we had wrong:
 

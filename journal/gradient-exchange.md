@@ -72,6 +72,6 @@ vCPU. With two to four leaves a replica, moving whole leaves can't even that out
 
 ## Known limit
 
-Only the last pass of a step finishes gradients, so transfers hide behind one backward and one
+Only the last pass of a step finishes its final subtree, so those transfers hide behind one backward and one
 forward pass. A replica therefore runs its largest subtree last, and the layout counts what is left
 exposed when it chooses the micro-batch.

@@ -1,0 +1,54 @@
+# What separate machines changed
+
+The current figures are in `docs/networks.md`. These are the decisions that they forced.
+
+## A second write after each log entry in a bucket
+
+We took a store's acknowledgement to mean durable. With MinIO's data on a disk that drops unsynced
+writes, both of the first two power losses showed otherwise. In the first, step 2442 had been reported
+as saved, and the job resumed from 2425. In the second the leader survived and wrote the next slot, so
+the log had a gap for good. Only the last object was lost each time, which fits an unsynced rename
+that the next object's sync commits.
+
+| Option | Verdict |
+|---|---|
+| Tell users to make MinIO sync | the default would still lose data; not tried |
+| Have the leader rewrite a missing entry | mends the gap, but a reported save still dies with the leader |
+| One more small write before an entry counts | chosen: 6 power losses of 6 lost nothing |
+
+The create and the second write are retried as a pair. Retrying only the second would succeed against
+a server that had restarted and forgotten the first. It costs one request an entry, off the step's
+path. It relies on the two objects sharing a journal, which several drives may not. A host that reads
+an entry between the two writes, while its writer and the store both lose power, can still leave a gap.
+
+## The largest micro-batch between hosts
+
+The layout assumed a fast link, and spent a tie in speed on less memory. Between two namespaces with
+transfer at 70% of compute (model S, a busy machine), its four passes took 1.59x the free link's step
+and one pass took 1.21x, at no cost on a free link. So between hosts it no longer trades speed for
+memory, but for keeping 5% of it free. S stays above 1.15x because its embedding and output layer are
+38% of its weights: the first is needed before any compute, and the second arrives last.
+
+## Earlier subtrees leave early
+
+After a loss or a rebalance some hosts hold two subtrees, and both gradients waited for the last
+backward pass. Now a finished one leaves during its own. By `plan`'s formula that makes a lost host
+free on the link in several of the target's set-ups. It was not timed against the old code.
+
+## Uneven shares are on trial
+
+Bytes came out 1.5 times ZeRO's least on a busy machine. The first guess was retransmission, the
+second a faulty meter; real machines showed such bytes only when the pacer had moved leaves. It
+counted compute alone. On links capped at 240 Mbit/s, uneven shares took a step from 4.5 to 6.2 s on 8
+hosts, and from 2.3 to 4.2 s on 4 in bf16. Modelling that needs the link's speed, which nobody knows.
+So new shares get four steps to shorten the step, and are undone if they don't.
+
+## Not solved
+
+- **Eight hosts hide less of the link than four:** 0.55 to 0.9 s of 2.3 s stays exposed, against 0.1
+  to 0.25 of 2.0. The guess was BBR, but CUBIC (1.18, 1.18, 1.24) and Reno (1.27) were no better than
+  it (1.14 to 1.24). The next guess is that a host's flows advance unevenly, since all buckets are
+  queued at once, so that the first layer's weights from one peer come late. Sending bucket by bucket
+  across all peers would test that.
+- **Noisy cores set the step.** The pacer acts on a host that is slow four steps running, but the
+  slowest was often another host in each step. Only taking work over within a step would help.
