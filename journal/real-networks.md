@@ -48,7 +48,9 @@ So new shares get four steps to shorten the step, and are undone if they don't.
 - **Eight hosts hide less of the link than four:** 0.55 to 0.9 s of 2.3 s stays exposed, against 0.1
   to 0.25 of 2.0. The guess was BBR, but CUBIC (1.18, 1.18, 1.24) and Reno (1.27) were no better than
   it (1.14 to 1.24). The next guess is that a host's flows advance unevenly, since all buckets are
-  queued at once, so that the first layer's weights from one peer come late. Sending bucket by bucket
-  across all peers would test that.
+  queued at once, so that the first layer's weights from one peer come late. A rough try at sending
+  in order across all peers, one or two frames a peer ahead and with little queued in the kernel, gave
+  1.21 to 1.28 against 1.17 and 1.22 without. Another job shared the machines for those runs' first
+  steps, so this doesn't settle it. The cause is unknown.
 - **Noisy cores set the step.** The pacer acts on a host that is slow four steps running, but the
   slowest was often another host in each step. Only taking work over within a step would help.
