@@ -4,6 +4,8 @@ import random
 import signal
 import statistics
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import click
@@ -16,9 +18,9 @@ from samebits.transport import machine
 class Trial:
     """A job on hosts that are replaced when they are lost, as a scheduler would."""
 
-    def __init__(self, fleet: Fleet, hosts: int, ranks: int, seed: int) -> None:
+    def __init__(self, fleet: Fleet, hosts: int, ranks: int, chance: random.Random) -> None:
         self.fleet, self.hosts, self.ranks = fleet, hosts, ranks
-        self.random = random.Random(seed)
+        self.random = chance
         fleet.recover(hosts, lambda: fleet.train(hosts, hosts * ranks))
 
     def victim(self, kind: str) -> list[int]:
@@ -69,23 +71,34 @@ def main(
 ) -> None:
     oracle = Oracle(config, ["train.steps=100000000"], min(machine.core_count(), 8))
     faults = {"killed": signal.SIGKILL, "silent": signal.SIGSTOP}
-    with Fleet(oracle, [f"cluster.timeout={timeout}"]) as fleet:
-        trial = Trial(fleet, hosts, ranks, seed)
-        for how, number in faults.items() if repeats else ():
-            for kind in ("rank", "host", "leader"):
+    chance, fleets = random.Random(seed), []
+
+    @contextmanager
+    def new_job() -> Iterator[Trial]:
+        """Each starts at step 1, so the slow reference need only go as far as the longest."""
+        with Fleet(oracle, [f"cluster.timeout={timeout}"]) as fleet:
+            fleets.append(fleet)
+            yield Trial(fleet, hosts, ranks, chance)
+            fleet.stop()
+
+    def rate(kill: bool) -> float:
+        with new_job() as trial:
+            return trial.tokens_per_second(kill)
+
+    for how, number in faults.items() if repeats else ():
+        for kind in ("rank", "host", "leader"):
+            with new_job() as trial:
                 again, new = zip(*(trial.time(number, kind) for _ in range(repeats)), strict=True)
-                print(
-                    f"{how} {kind:6}  a step: {spread(again)}  a new one: {spread(new)}", flush=True
-                )
-        rates = [[trial.tokens_per_second(kill) for kill in (False, True)] for _ in range(minutes)]
-        for calm, stormy in rates:
-            print(
-                f"{calm:,.0f} tokens/s in calm, and {stormy:,.0f} with a kill: {stormy / calm:.1%}"
-            )
-        if rates:
-            print(f"kept in all: {sum(r[1] for r in rates) / sum(r[0] for r in rates):.1%}")
-        fleet.stop()
-        print(fleet.check())
+            print(f"{how} {kind:6}  a step: {spread(again)}  a new one: {spread(new)}", flush=True)
+    rates = [(rate(kill=False), rate(kill=True)) for _ in range(minutes)]
+    for calm, stormy in rates:
+        print(f"{calm:,.0f} tokens/s in calm, and {stormy:,.0f} with a kill: {stormy / calm:.1%}")
+    if rates:
+        print(f"kept in all: {sum(r[1] for r in rates) / sum(r[0] for r in rates):.1%}", flush=True)
+    commits = [commit for fleet in fleets for commit in fleet.commits]
+    oracle.check([commit.record for commit in commits])
+    new = sum(commit.new for commit in commits)
+    print(f"All {new:,} steps, and {len(commits) - new:,} redone ones, equal the reference.")
 
 
 if __name__ == "__main__":
