@@ -57,7 +57,7 @@ def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():
 def test_a_job_that_fits_only_while_all_hosts_last_says_so():
     shape = {"hosts": 2, "ranks": 2, "overrides": {"train.batch": 2, "data.seq": 16}}
     needed = sum(samebits.plan(TARGET, memory=1000, tp=2, **shape).now.memory.values()) / 2**30
-    assert "doesn't fit" in samebits.plan(TARGET, memory=needed + 1, **shape).after_loss
+    assert "doesn't fit" in samebits.plan(TARGET, memory=needed * 1.06, **shape).after_loss
     with pytest.raises(Refused, match="doesn't fit in memory"):
         samebits.plan(TARGET, memory=needed / 2, **shape)
 

@@ -30,7 +30,7 @@ FLOPS_A_THREAD = 2e7
 # Among layouts this close in speed, 1% of the speed is given up for 10% less memory.
 TIE = 1.03
 WORTH_OF_MEMORY = 0.1
-# Between hosts, a tie goes to a layout that leaves this share of memory for the estimate's errors.
+# This share of a host's memory is left for the estimate's errors, which would get a rank killed.
 HEADROOM = 0.05
 SPARE_LEVELS = 3
 
@@ -62,10 +62,10 @@ def choose_layout(
             if fitting := [fit for fit in tried if fit.room >= 0]:
                 return min(fitting, key=lambda fit: fit.cost).layout
     best = max(tried, key=lambda fit: fit.room)
-    has = hosts[best.host].memory
+    has = _usable(hosts[best.host])
     raise Refused(
         f"The job doesn't fit in memory. Even as {best.layout.describe()}, host {best.host} needs "
-        f"{(has - best.room) / 2**30:.2f} GiB and has {has / 2**30:.2f} GiB. Add hosts or "
+        f"{(has - best.room) / 2**30:.2f} GiB and can use {has / 2**30:.2f} GiB. Add hosts or "
         "memory, use shorter sequences or a smaller model, or leave [layout] to samebits."
     )
 
@@ -81,15 +81,18 @@ def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape])
     """Memory that is left over becomes spare levels, for taking over a slow host's leaves."""
     estimates = Estimates(spec, layout)
     used = [host for host, ranks in enumerate(layout.ranks) if ranks]
-    room = {host: hosts[host].memory - estimates.memory(host).total for host in used}
+    room = {host: _usable(hosts[host]) - estimates.memory(host).total for host in used}
     spare = min(room[host] // max(1, estimates.level_bytes(host)) for host in used)
     spare = max(0, min(spare, SPARE_LEVELS)) if len(used) > 1 else 0
     tightest = min(room, key=room.__getitem__)
     # Between hosts, no speed is traded: a smaller pass hides less of a link of unknown speed.
-    needed = hosts[tightest].memory - room[tightest]
-    brim = TIE if room[tightest] < HEADROOM * hosts[tightest].memory else 1
-    cost = seconds * (needed**WORTH_OF_MEMORY if len(used) == 1 else brim)
+    needed = _usable(hosts[tightest]) - room[tightest]
+    cost = seconds * (needed**WORTH_OF_MEMORY if len(used) == 1 else 1)
     return _Fit(replace(layout, spare_levels=spare), tightest, room[tightest], cost)
+
+
+def _usable(host: HostShape) -> int:
+    return int(host.memory * (1 - HEADROOM))
 
 
 def _ranked(
