@@ -123,9 +123,8 @@ class Rank:
         wanted, cores = sum(threads.values()), duty.plan.hosts[duty.host].cores
         machine.pin(list(threads.values()), list(threads).index(self._rank))
         if wanted > CROWDED * cores:
-            os.nice(
-                round(math.log(wanted / cores, NICE_STEP))
-            )  # so they weigh as one process a core
+            # Together they then weigh as much as one process a core.
+            os.nice(round(math.log(wanted / cores, NICE_STEP)))
         return wanted <= cores
 
     def _train(self, worker: Worker) -> None:
