@@ -48,10 +48,8 @@ have cost the others their checkpoint.
 ## Wrong guesses
 
 - We expected 1,024 ranks to need tuning against false time-outs. The first run had none: no rank is
-  timed, and an agent counts only the time that it was awake to see. That has a limit. With 1,024
-  ranks on 12 vCPUs that a test suite was using too, two leaders were replaced for no fault, and then
-  two generations ended on closed links. The likely causes are a lease renewed too late, and a listener
-  dropping a starved peer in mid-proof after the time-out. Neither has been confirmed.
+  timed, and an agent counts only the time that it was awake to see. That has a limit, which
+  [starvation.md](starvation.md) describes.
 - I removed the agent's notice about an unreachable address because the protocol had one, and the test
   still passed, in 18 s where it had taken 3. That was luck. The protocol's notice needs a silent
   leader, and never comes reliably for one that refuses. The slow pass was the warning.
