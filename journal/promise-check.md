@@ -23,7 +23,7 @@ breaks a promise is kept.
 | Joins, SIGTERM, and short pauses and cuts lose no step | cluster | nothing is redone in those rounds |
 | Training goes on once faults stop | protocol | every host joins, and a new step is saved, within 120 s |
 
-27 doctored records each break the check meant for them. Three bugs planted in the real code were
+28 doctored records each break the check meant for them. Three bugs planted in the real code were
 each found in one run of under a minute's faults: showing steps before they are logged, resuming from
 an older checkpoint, and dropout that depends on the layout from step 60.
 
@@ -48,6 +48,28 @@ The check was wrong three times. It expected the reference to measure the held-o
 that leaves to start a generation, and an idle host that was cut off to miss no step. Held-out losses
 must now agree between layouts, and only a generation with an idle host may show a gap.
 
+A second reading found two of those corrections looser than they had to be. The check would have passed
+with no held-out loss at all, and one idle host excused a gap on every host. Now that loss must appear
+exactly where it is due, and no more hosts may show a gap than are idle.
+
+## The last runs
+
+These ran the source of commit `092612a`, two at a time on 8 shared cores, once each. Seeds 33 and 36 were
+added because the first four didn't draw the third job. All six pass the check, before and after it was tightened.
+
+| Seed | Store | Job | Minutes | Faults | Generations | Steps | Broken promises |
+|--:|---|---|--:|--:|--:|--:|--:|
+| 1 | directory | GPT-2, fp32 | 5 | 134 | 88 | 10,651 | 0 |
+| 2 | MinIO | masked Llama, fp32 | 5 | 114 | 77 | 11,680 | 0 |
+| 31 | directory | GPT-2, bf16 | 5 | 142 | 86 | 11,075 | 0 |
+| 32 | MinIO | masked Llama, bf16 | 5 | 127 | 91 | 6,109 | 0 |
+| 33 | directory | tied Llama, fp32 | 3 | 78 | 49 | 5,722 | 0 |
+| 36 | MinIO | tied Llama, bf16 | 3 | 79 | 57 | 7,799 | 0 |
+| all | | | 26 | 674 | 448 | 53,036 | 0 |
+
+Reading the code found what these faults can't: the second write after a log entry did nothing for a
+shard that MinIO had already forgotten. With a shard deleted after it was written, its manifest was still stored.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
@@ -67,4 +89,15 @@ or inside one worker, and no test killed a rank in the middle of its update. All
 Thirteen more planted bugs, such as a snapshot of live memory, retention by name and no death signal,
 each failed the test meant for it.
 
-Not covered here: cuts together with MinIO, one host that alone loses the store, and loss of power.
+## What the check leaves out
+
+| Area | Not checked here |
+|---|---|
+| The reference | That it follows the documented order. It is samebits' own, and only digests are compared. |
+| Scale | More than a few hosts of 3 ranks, several threads a rank, other CPUs, and users' own models |
+| Manifests | Their content is left to `verify`. No mixed set of shards is planted. |
+| Refusals | Mismatched shard ownership. A refusal is seen on each host, not on each rank. |
+| Faults | Loss of power, cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
+| Timing | "At once", and when saves are due. Only progress within 120 s is required. |
+| Commands | `fork`, `diff`, `report`, `rewind --skip-damaged`, and the secret. `replay` runs once, on the last steps. |
+| Retention | That retired files are really deleted |

@@ -3,6 +3,7 @@
 import json
 import math
 import re
+import tomllib
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache
@@ -80,7 +81,12 @@ def every_step_equals_the_reference(history):
     rows += [("`log`", parse(line)) for line in lines]
     rows += [("`status`", parse(call["lines"][0])["last"]) for call in history.calls("status")]
     held_out = {}  # The reference doesn't measure it, but every layout must agree.
+    every = tomllib.loads(history.job["config"]).get("eval", {}).get("every")
     for where, row in rows:
+        if row and "eval_loss" in row:
+            due = bool(every) and row["step"] % every == 0
+            if due != (row["eval_loss"] is not None):
+                yield f"{where} has a held-out loss of {row['eval_loss']} for step {row['step']}"
         if (
             row
             and (loss := row.get("eval_loss"))
@@ -103,8 +109,8 @@ def only_what_is_committed_is_shown(history):
     steps = {(e["generation"], r["step"]) for e in history.logged("steps") for r in e["records"]}
     saves = {0, *(entry["checkpoint"]["step"] for entry in history.logged("saved"))}
     # Only a host with no work can be out for a while, miss steps, and return to its generation.
-    idle = {e["number"] for e in history.logged("generation") if 0 in e["layout"]["ranks"]}
-    places = {}
+    idle = {e["number"]: e["layout"]["ranks"].count(0) for e in history.logged("generation")}
+    places, behind = {}, defaultdict(set)
     for line in history.said:
         who, event = line["client"], line["event"]
         if event == "Started":
@@ -116,8 +122,10 @@ def only_what_is_committed_is_shown(history):
             places[who] = generation, line["step"]
             if places[who] not in steps:
                 yield f"client {who} saw step {line['step']}, which {generation=} never logged"
-            elif line["step"] <= before or (line["step"] > before + 1 and generation not in idle):
-                yield f"client {who} saw step {line['step']} after {before} in {generation=}"
+            elif line["step"] != before + 1:
+                behind[generation].add(who)
+                if line["step"] <= before or len(behind[generation]) > idle[generation]:
+                    yield f"client {who} saw step {line['step']} after {before} in {generation=}"
         if (line["step"] if event == "Saved" else line.get("saved") or 0) not in saves:
             yield f"client {who} saw a save that isn't in the log: {line['text']}"
 

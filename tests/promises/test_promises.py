@@ -95,6 +95,7 @@ BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE = check.PROMISES
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
+    (put("job", {}, config="eval.every = 7"), BITS, "held-out loss of None for step 7"),
     (show(START, STEP(999999)), SHOWN, "never logged"),
     (show(START, STEP(2)), SHOWN, "saw step 2 after 0"),
     (show("Generation 1 from step 7: 4 ranks"), SHOWN, "a start that isn't in the log"),
