@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import FOLDER_NAME, Checkpoint, Number, RunState, checkpoint_folder
 from samebits.store.files import MAX_DOCUMENT_BYTES, Buffer, Store, in_threads
 from samebits.store.retention import is_garbage
@@ -47,6 +47,11 @@ def write_manifest(
     checkpoint = Checkpoint(step, generation, digest, hash)
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
+    if store.backend.remote:  # It may have lost power, and its last shard, since it took them.
+        folder = checkpoint_folder(step, generation)
+        there = {f"{folder}/{name}" for name in store.list(folder)}
+        if lost := [shard.name for shard in ordered if shard.name not in there]:
+            raise Unavailable(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
     return checkpoint
 
 
