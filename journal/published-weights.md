@@ -27,7 +27,7 @@ So it is ours, about ten times PyTorch's. It enters in one product, the output l
 gradient, which sums over the vocabulary. SmolLM2's nine heads give a grain of 3, so each leaf is one
 chain of 16,384 terms, most of them tiny beside the target's. That product alone is off by 7.7e-5;
 with 48 leaves it would be 4.0e-6, and PyTorch's is 8.0e-7. The order was left alone, since one
-bfloat16 rounding is 4e-3. The test allows 1e-3 for the real models, and 5e-5 for
+bfloat16 rounding is 4e-3. The test allows 1e-3 for SmolLM2, 2e-4 for distilgpt2, and 5e-5 for
 small ones, where a wrong formula can't hide.
 
 ## Eval and generate don't use the trainer's ranks

@@ -44,7 +44,7 @@ def test_logits_loss_and_every_gradient_agree(tmp_path, name):
     assert_close(logits, their_logits, "logits", 1e-4)
     assert loss / count == pytest.approx(their_loss.item(), rel=1e-5)
     # Every gradient starts from a float32 sum over the vocabulary, which is long in a real model.
-    share = 5e-5 if name in FAMILIES else 1e-3
+    share = {SMOL: 1e-3, DISTIL: 2e-4}.get(name, 5e-5)
     theirs = dict(peer.named_parameters())
     assert {family.place(name).tensor for name in gradients} == theirs.keys()
     for info in job.spec.graph.parameters:

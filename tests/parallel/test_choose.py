@@ -83,7 +83,7 @@ def test_less_memory_gives_a_leaner_layout_and_then_a_refusal():
     spec = two_billion()
     roomy = choose_layout(spec, hosts_of(16, memory=1024 * GIB), ANYTHING)
     needed = Estimates(spec, roomy).memory(0).total
-    tight = choose_layout(spec, hosts_of(16, memory=needed - 1), ANYTHING)
+    tight = choose_layout(spec, hosts_of(16, memory=int(needed / 0.95) - 2), ANYTHING)
     assert Estimates(spec, tight).memory(0).total < needed
     with pytest.raises(
         Refused, match=r"doesn't fit in memory.*host 1 needs .* and can use 7\.60 GiB"
