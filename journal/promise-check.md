@@ -52,7 +52,7 @@ A second reading found two of those corrections looser than they had to be. The 
 with no held-out loss at all, and one idle host excused a gap on every host. Now that loss must appear
 exactly where it is due, and no more hosts may show a gap than are idle.
 
-## The last runs
+## Runs before the last fix
 
 These ran the source of commit `092612a`, two at a time on 8 shared cores, once each. Seeds 33 and 36 were
 added because the first four didn't draw the third job. All six pass the check, before and after it was tightened.
@@ -68,7 +68,30 @@ added because the first four didn't draw the third job. All six pass the check, 
 | all | | | 26 | 674 | 448 | 53,036 | 0 |
 
 Reading the code found what these faults can't: the second write after a log entry did nothing for a
-shard that MinIO had already forgotten. With a shard deleted after it was written, its manifest was still stored.
+shard that MinIO had already forgotten. With a shard deleted after it was written, its manifest was
+still stored and counted. Since `42a2d3a` the writer lists the shards first, and commits no such save.
+
+## The last runs
+
+These ran commit `f618537`, which has that fix, two at a time on 10 shared cores, once each for 3.5 minutes.
+
+| Seed | Store | Job | Faults | Generations | Steps | Broken promises |
+|--:|---|---|--:|--:|--:|--:|
+| 1 | directory | GPT-2 | 101 | 57 | 9,712 | 0 |
+| 2 | MinIO | masked Llama | 69 | 45 | 16,831 | 0 |
+| 33 | directory | tied Llama | 91 | 57 | 10,957 | 0 |
+| 34 | MinIO | GPT-2 | 108 | 79 | 7,694 | 0 |
+| all | | | 369 | 238 | 45,194 | 0 |
+
+The fix was tried apart from these, in six runs. A proxy before MinIO deleted one shard when the manifest
+of a first, middle or last save arrived. No such save was shown or logged, and `verify` passed. Each job
+then reached its end with the reference's digests, by itself or when the same command was run again.
+
+| Command | Runs | After the shard was lost |
+|---|--:|---|
+| `train` on one host | 3 | It named the shard and ended with code 75, after three time-outs (45 s by default). |
+| `train --hosts 2` | 2 | The other host took over from the save before, and finished alone with code 0. The cause shown was that the leader "could not reach the store". |
+| `reference` | 1 | It named the shard and ended with code 75 at once. |
 
 ## Tests that had been loosened
 
@@ -97,7 +120,7 @@ each failed the test meant for it.
 | Scale | More than a few hosts of 3 ranks, several threads a rank, other CPUs, and users' own models |
 | Manifests | Their content is left to `verify`. No mixed set of shards is planted. |
 | Refusals | Mismatched shard ownership. A refusal is seen on each host, not on each rank. |
-| Faults | Loss of power, cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
+| Faults | Loss of power, a shard lost before its manifest (tried only as above), cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
 | Timing | "At once", and when saves are due. Only progress within 120 s is required. |
 | Commands | `fork`, `diff`, `report`, `rewind --skip-damaged`, and the secret. `replay` runs once, on the last steps. |
 | Retention | That retired files are really deleted |
