@@ -32,8 +32,23 @@ packing and all of Python would gain 15%.
 The same layout gave 63,891 tokens/s and, a minute later, 43,545. M gave 4,085 in a quiet moment and
 2,219 while other work shared the machine; PyTorch, as one process with 16 threads, went from 2,917
 to 1,969. Ranks are pinned and their shares are equal, so a step takes as long as the slowest core.
-Shares adapt to a slow host, but not to a slow core inside one. Letting an idle replica take a
-subtree from a busy one would change no bit, and is the next thing to try.
+Replicas now [take turns on the cores](taking-turns.md), which gained 12 to 34%. A whole step is
+then at 65 to 69% of the peak on 16 cores, against about 77% for one rank's passes alone.
+
+Our first comparisons were made while the machine was loaded, and they misled in both directions.
+The classifier showed 2.42x PyTorch, and 1.15x once the machine was quiet; S in bf16 went from 1.46x
+to 1.77x, with the turns added in between. S in bf16 on 32 cores first showed 2.09x, with the peer's set-up for
+16 cores. A sweep for 32 found a better one, and the ratio fell to 1.97x.
+
+## What is still slow
+
+- **TP 8** runs at two thirds of TP 1. One member alone loses at most 10%, so the rest is probably
+  traffic between cores, and waiting at each layer for the slowest of eight. Turns can't help with that.
+- **The 1B model** has 256 tokens a rank, so each rank packs every weight, and writes a whole gradient,
+  for little arithmetic. TP 2, 4 and 16 gave 342, 353 and 245 tokens/s against TP 1's 337, in single
+  runs of two steps. In each run at TP 1 one step took 4.5 s longer than the rest. We take that for the
+  first checkpoint's copy into 13 GB of untouched memory, but didn't confirm it. The other steps were
+  3 to 10% faster than PyTorch's.
 
 ## Memory
 
