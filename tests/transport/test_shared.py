@@ -1,4 +1,5 @@
 import os
+import re
 import time
 
 import numpy as np
@@ -54,8 +55,27 @@ def test_counters_wait_across_the_wrap():
     assert run_ranks([2], prepare, work) == [3, 3]
 
 
-def test_shared_memory_has_no_name_to_leak():
-    array = shared.array(1 << 20, np.uint8)
+def resident(array, field):
+    with open("/proc/self/smaps") as maps:
+        entry = maps.read().partition(f"\n{array.ctypes.data:x}-")[2]
+    return 1024 * int(re.search(rf"\n{field}: +(\d+)", entry)[1])
+
+
+def test_huge_pages_keep_the_contents_and_stay_inside_the_part():
+    page = shared.HUGE_PAGE
+    array = shared.array(8 * page, np.uint8)
+    array[3 * page + 5] = 7
+    for index in range(2):
+        shared.will_use(array[page + 1 : 6 * page - 1], index, 2)
+    if not resident(array, "ShmemPmdMapped"):
+        pytest.skip("this system gave no huge page")
+    assert resident(array, "Rss") <= 3 * page
+    assert (array[3 * page + 5], array.sum()) == (7, 7)
+
+
+@pytest.mark.parametrize("size", [1 << 20, 5 << 20])
+def test_shared_memory_has_no_name_to_leak(size):
+    array = shared.array(size, np.uint8)
     with open("/proc/self/maps") as maps:
         (line,) = (line for line in maps if line.startswith(f"{array.ctypes.data:x}-"))
     assert line.split()[1] == "rw-s"

@@ -1,6 +1,8 @@
 """What the ranks of one host share: the plan, one copy of the weights, and their gradients."""
 
 import math
+from collections.abc import Sequence
+from itertools import groupby
 
 import numpy as np
 
@@ -10,7 +12,7 @@ from samebits.parallel.buckets import Buckets, sparse_header
 from samebits.parallel.collectives import GroupMemory
 from samebits.parallel.layout import Layout
 from samebits.parallel.ownership import Ownership, relay_for
-from samebits.parallel.shares import Shares
+from samebits.parallel.shares import Pass, Shares
 from samebits.parallel.weights import copy_bytes, lay_out
 from samebits.spec import Spec
 from samebits.transport import shared
@@ -49,6 +51,22 @@ class Stack:
         self._buckets = buckets
         self._levels = shared.array((levels, max(1, buckets.level_size)), np.float32)
         self._ring = shared.array((max(1, buckets.ring_size),), np.float32)
+
+    def will_use(self, passes: Sequence[Pass]) -> None:
+        """Ask for huge pages where these passes write. Most of a sparse use's room stays empty."""
+        buckets = self._buckets
+        levels = {
+            None if each.alone_at_end and buckets.ring_size else each.level for each in passes
+        }
+        edges = [*buckets.level_offsets, buckets.level_size]
+        for level in levels:
+            if level is None:
+                shared.will_use(self._ring)
+                continue
+            for sparse, run in groupby(buckets.buckets, lambda bucket: bucket.sparse):
+                uses = [use for bucket in run for use in bucket.uses]
+                if not sparse:
+                    shared.will_use(self._levels[level, edges[uses[0]] : edges[uses[-1] + 1]])
 
     def dense(self, use: int, level: int | None) -> Array:
         """The gradient at `level`, or in the ring if that is None."""
@@ -98,7 +116,8 @@ class HostMemory:
                 self.relayed[relay_for(layout, owner, host)].append(owner)
 
         # A host touches only its own columns' slices.
-        self.weights = lay_out(graph, shared.array(copy_bytes(graph), np.uint8))
+        self.weight_bytes = shared.array(copy_bytes(graph), np.uint8)
+        self.weights = lay_out(graph, self.weight_bytes)
         self.weights_arrived = Gates(
             [
                 sum(bool(self.ownership.needed_on(host, bucket, owner)) for owner in runs)

@@ -29,6 +29,7 @@ from samebits.parallel.vote import Ballot, Poll, merge
 from samebits.parallel.weights import slices
 from samebits.state import digest, optimizer
 from samebits.store import Manifest, Store
+from samebits.transport import shared
 from samebits.transport.mesh import Mesh
 
 
@@ -53,6 +54,9 @@ class Worker:
         self.group = _group(layout, rank, memory, mesh)
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
         self._weights = slices(job.spec.graph, memory.weights, layout.tp, rank % layout.tp)
+        ranks = layout.ranks_on(memory.host)
+        if len(ranks) >= layout.tp:  # the host has every column, and so reads all of the copy
+            shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
         self._copies = Copies(layout, rank, memory, mesh)
         self.owned = Owned(job.spec, rank, memory, self._copies.own)
         self._poll = Poll(layout, rank, memory, mesh)
@@ -210,6 +214,7 @@ class Worker:
     def _adopt(self, shares: Shares) -> None:
         self.shares = shares
         self._passes = shares.passes(self.rank // self.layout.tp)
+        self._memory.stacks[self.rank].will_use(self._passes)
         routes = Routes(self._spec.graph, shares, self.rank, self._memory, self.owned)
         self._exchange = Exchange(routes, self.mesh)
 

@@ -4,8 +4,10 @@ All of it is made before the fork. It has no name and no file, so the size of /d
 limit it, and the kernel frees it with the last process, however that ends.
 """
 
+import ctypes
 import math
 import mmap
+import os
 from contextlib import suppress
 from typing import Any
 
@@ -20,7 +22,10 @@ from samebits.transport import machine
 SPINS = 20_000  # about 0.4 ms: longer than ranks in step differ by, shorter than a time slice
 _LINE = 16  # words in a cache line
 _WORD = 2**32
-_NO_RESERVE = 0x4000  # MAP_NORESERVE, which the mmap module names only from Python 3.13
+HUGE_PAGE = 2 << 20
+# Linux's numbers for what the mmap module doesn't name.
+_FIXED, _NO_RESERVE, _COLLAPSE = 0x10, 0x4000, 25
+_FLAGS = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE
 
 
 def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
@@ -28,15 +33,44 @@ def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     count = shape if isinstance(shape, int) else math.prod(shape)
     size = max(count * np.dtype(dtype).itemsize, 1)
     try:
-        memory = mmap.mmap(-1, size, flags=mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE)
+        memory = mmap.mmap(-1, size, flags=_FLAGS) if size < HUGE_PAGE else _aligned(size)
     except (OSError, OverflowError) as error:
         raise Refused(
             f"Can't map {text.size(size)} of shared memory: {error}. "
             "Raise `ulimit -v`, or use more hosts."
         ) from None
-    with suppress(OSError):  # a kernel built without huge pages
-        memory.madvise(mmap.MADV_HUGEPAGE)
     return np.frombuffer(memory, dtype, count).reshape(shape)
+
+
+def _aligned(size: int) -> memoryview:
+    """A mapping that begins on a huge page, or it could have none. It lies over a larger one."""
+    room = np.frombuffer(mmap.mmap(-1, size + HUGE_PAGE, flags=_FLAGS), np.uint8)
+    memory = room[-room.ctypes.data % HUGE_PAGE :][:size]
+    access = mmap.PROT_READ | mmap.PROT_WRITE
+    _system("mmap", memory, access, _FLAGS | _FIXED, -1, 0)
+    return memory.data
+
+
+def will_use(part: NDArray[Any], index: int = 0, count: int = 1) -> None:
+    """Put a contiguous `part` of an `array` on huge pages, as far as they lie wholly inside it.
+
+    Linux gives shared memory none unless it is asked in this way. They take their memory at once,
+    and serve every process. `count` callers can divide the work, each with its own `index`.
+    """
+    memory = part.reshape(-1).view(np.uint8)[-part.ctypes.data % HUGE_PAGE :]
+    whole = len(memory) // HUGE_PAGE
+    first, last = (whole * each // count * HUGE_PAGE for each in (index, index + 1))
+    if first < last:
+        memory[first:last:HUGE_PAGE].max()  # a range without any small page would be refused
+        with suppress(OSError):  # before Linux 6.1, or none is free: small pages only cost time
+            _system("madvise", memory[first:last], _COLLAPSE)
+
+
+def _system(name: str, memory: NDArray[np.uint8], *arguments: int) -> None:
+    call = ctypes.CDLL(None, use_errno=True)[name]
+    call.restype = ctypes.c_long
+    if call(*map(ctypes.c_long, (memory.ctypes.data, len(memory), *arguments))) == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 def require_memory(nbytes: int, what: str) -> None:
