@@ -55,6 +55,24 @@ def test_counters_wait_across_the_wrap():
     assert run_ranks([2], prepare, work) == [3, 3]
 
 
+def test_a_region_grows_after_the_fork_and_keeps_its_bytes():
+    sizes = [0, 100, 5 << 20, 4096]
+
+    def work(host, rank, memory, mesh):
+        region, barrier = memory
+        seen = []
+        for turn, size in enumerate(sizes):
+            array = region.array(size, rank, 2)
+            barrier.wait()
+            array[size - 1 - rank :][:1] = turn
+            barrier.wait()
+            seen.append((len(array), int(array.sum())))
+        return seen
+
+    seen = run_ranks([2], lambda host: (shared.Region(), shared.Barrier(2)), work)
+    assert seen == [list(zip(sizes, [0, 2, 6, 8], strict=True))] * 2
+
+
 def resident(array, field):
     with open("/proc/self/smaps") as maps:
         entry = maps.read().partition(f"\n{array.ctypes.data:x}-")[2]

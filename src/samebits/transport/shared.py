@@ -1,6 +1,6 @@
 """Memory that forked processes share, and the counters that they wait on.
 
-All of it is made before the fork. It has no name and no file, so the size of /dev/shm doesn't
+All of it is made before the fork. It has no name, so the size of /dev/shm doesn't
 limit it, and the kernel frees it with the last process, however that ends.
 """
 
@@ -8,6 +8,7 @@ import ctypes
 import math
 import mmap
 import os
+import weakref
 from contextlib import suppress
 from typing import Any
 
@@ -17,7 +18,7 @@ from numpy.typing import DTypeLike, NDArray
 from samebits import text
 from samebits.arithmetic import wait
 from samebits.errors import Refused
-from samebits.transport import machine
+from samebits.transport import machine, processes
 
 SPINS = 20_000  # about 0.4 ms: longer than ranks in step differ by, shorter than a time slice
 _LINE = 16  # words in a cache line
@@ -25,30 +26,46 @@ _WORD = 2**32
 HUGE_PAGE = 2 << 20
 # Linux's numbers for what the mmap module doesn't name.
 _FIXED, _NO_RESERVE, _COLLAPSE = 0x10, 0x4000, 25
-_FLAGS = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE
+_ANONYMOUS = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE
 
 
 def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     """A page-aligned array of zeros. Only the pages that are touched take memory."""
     count = shape if isinstance(shape, int) else math.prod(shape)
-    size = max(count * np.dtype(dtype).itemsize, 1)
+    return np.frombuffer(_map(count * np.dtype(dtype).itemsize).data, dtype, count).reshape(shape)
+
+
+class Region:
+    """Memory whose size is known only after the fork. It begins as zeros, and never shrinks."""
+
+    def __init__(self) -> None:
+        self._file = processes._memory_file()
+        weakref.finalize(self, os.close, self._file)
+
+    def array(self, nbytes: int, index: int = 0, count: int = 1) -> NDArray[np.uint8]:
+        """Its first `nbytes`, all of which will be used. For the rest, see `will_use`."""
+        memory = _map(nbytes, self._file)[:nbytes]
+        will_use(memory, index, count)
+        return memory
+
+
+def _map(size: int, file: int = -1) -> NDArray[np.uint8]:
+    """To begin on a huge page, as it must to get any, a mapping is laid over a larger one."""
+    size = max(size, 1)
+    unit = HUGE_PAGE if size >= HUGE_PAGE else 1
     try:
-        memory = mmap.mmap(-1, size, flags=_FLAGS) if size < HUGE_PAGE else _aligned(size)
+        room = np.frombuffer(mmap.mmap(-1, size + unit - 1, flags=_ANONYMOUS), np.uint8)
+        memory = room[-room.ctypes.data % unit :][:size]
+        if file >= 0:
+            os.posix_fallocate(file, size - 1, 1)
+        flags = _FIXED | (_ANONYMOUS if file < 0 else mmap.MAP_SHARED)
+        _system("mmap", memory, mmap.PROT_READ | mmap.PROT_WRITE, flags, file, 0)
     except (OSError, OverflowError) as error:
         raise Refused(
             f"Can't map {text.size(size)} of shared memory: {error}. "
-            "Raise `ulimit -v`, or use more hosts."
+            "Raise `ulimit -v` and `ulimit -f`, or use more hosts."
         ) from None
-    return np.frombuffer(memory, dtype, count).reshape(shape)
-
-
-def _aligned(size: int) -> memoryview:
-    """A mapping that begins on a huge page, or it could have none. It lies over a larger one."""
-    room = np.frombuffer(mmap.mmap(-1, size + HUGE_PAGE, flags=_FLAGS), np.uint8)
-    memory = room[-room.ctypes.data % HUGE_PAGE :][:size]
-    access = mmap.PROT_READ | mmap.PROT_WRITE
-    _system("mmap", memory, access, _FLAGS | _FIXED, -1, 0)
-    return memory.data
+    return memory
 
 
 def will_use(part: NDArray[Any], index: int = 0, count: int = 1) -> None:
