@@ -30,7 +30,7 @@ def test_the_page_and_the_json_hold_the_same_facts(run, tmp_path):
     assert command("report", run, cwd=tmp_path).returncode == 0
     facts, page = json.loads((tmp_path / "report.json").read_text()), Page(tmp_path / "report.html")
     assert facts["verification"]["head"] == RunLog.open(run).head
-    assert facts["steps"] == msgspec.to_builtins(samebits.committed_steps(run))
+    assert facts["steps"] == json.loads(msgspec.json.encode(samebits.committed_steps(run)))
     assert facts["parameters"] == 2 * 50 * 16 + 4 * 16 * 16 + 3 * 16 * 32 + 3 * 16
     for words in (
         *("Verified", "4,208", "train.batch", facts["verification"]["head"]),

@@ -1,7 +1,9 @@
 import json
 
+from msgspec.structs import replace
+
 import samebits
-from samebits.store import Ended, Generation, Host, RunLog
+from samebits.store import Ended, Generation, Host, RunLog, Steps
 from tests.audit.runs import command
 
 
@@ -21,6 +23,17 @@ def test_status_shows_progress_and_each_recovery(run):
     log.append(Ended(2, "failed", "step 9 is not finite", 5))
     facts = json.loads(command("status", run, "--json").stdout)
     assert (facts["condition"], facts["cause"]) == ("failed", "step 9 is not finite")
+
+
+def test_status_shows_which_host_is_slow(run):
+    log = RunLog.open(run)
+    last = log.steps()[-1]
+    log.append(Generation(2, "ada", (Host("ada", 1), Host("bo", 1)), log.checkpoint(12), {}, ""))
+    assert samebits.status(run).compute == ()
+    times = {13: (1.0, 3.0), 14: (9.0, 2.5), 15: (1.5, 2.0)}
+    log.append(Steps(2, tuple(replace(last, step=n, compute=each) for n, each in times.items())))
+    shown = command("status", run).stdout
+    assert "ada, 1 rank, computes 1.5 s a step" in shown and "bo, 1 rank, computes 2.5 s" in shown
 
 
 def test_a_run_with_no_step_has_a_status_and_a_report(run, tmp_path):

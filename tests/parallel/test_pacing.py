@@ -22,11 +22,11 @@ EVEN = Shares(layout_of([1, 1, 1, 1]), 32)
 def loads_after(pacer, steps, paces, seconds_a_gradient=0):
     for _ in range(steps):
         shares = pacer.shares
-        compute = max(shares.busiest(host) * pace for host, pace in enumerate(paces))
+        compute = max(shares.loads[host] * pace for host, pace in enumerate(paces))
         link = seconds_a_gradient * max(len(shares.shipped_by(host, 0)) for host in range(4))
-        working = {host: pace for host, pace in enumerate(paces) if shares.busiest(host)}
+        working = {host: pace for host, pace in enumerate(paces) if shares.loads[host]}
         pacer.observe(working, max(compute, link))
-    return [pacer.shares.busiest(host) for host in range(4)]
+    return [pacer.shares.loads[host] for host in range(4)]
 
 
 def test_a_slow_host_gets_less_and_then_its_share_back():
@@ -73,7 +73,7 @@ def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
 
         if worker.rank == 2:
             worker.job.batch = slowly
-        result = take_steps(worker, steps, lambda w, _: loads.append(w.shares.busiest(2)))
+        result = take_steps(worker, steps, lambda w, _: loads.append(w.shares.loads[2]))
         return result, tuple(loads)
 
     layout = layout_of([1, 1, 1], spare_levels=3)
@@ -81,6 +81,8 @@ def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
     assert gather(results) == reference(job, len(steps))
     ((first, *_, last),) = set(loads)
     assert first == 4 and last < 4
+    ((*_, slow),) = {parts[0].compute for parts, _ in results}
+    assert slow >= 0.2 * first
 
 
 @pytest.mark.parametrize(

@@ -64,4 +64,4 @@ def test_an_awkward_count_ships_few_extra_subtrees():
 
 def test_a_host_at_half_speed_gets_half_the_work():
     shares = Shares(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0])
-    assert [shares.busiest(host) for host in range(3)] == [8, 4, 8]
+    assert [shares.loads[host] for host in range(3)] == [8, 4, 8]

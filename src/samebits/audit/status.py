@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from os import PathLike
+from statistics import median
 from typing import Any, Literal
 
 import msgspec
@@ -35,6 +36,7 @@ class Status(Struct, frozen=True):
     """`condition` is "open" while the last generation has not ended: it is training, or it died.
 
     `updated` is the Unix time of the last entry, and `rate` the recent steps' tokens a second.
+    `compute` has each present host's median seconds of compute in them.
     """
 
     url: str
@@ -46,6 +48,7 @@ class Status(Struct, frozen=True):
     checkpoints: tuple[int, ...]
     last: StepRecord | None
     rate: float | None
+    compute: tuple[float, ...]
     updated: float
     head: str
     parent: Parent | None
@@ -62,6 +65,10 @@ def status(run: Run) -> Status:
     log = RunLog.open(run)
     state = log.state
     recent = list(log.steps_after(max(state.first_step, state.step - RATE_STEPS)).values())
+    periods = tuple(filter(None, map(period_of, log.records(state.elections))))
+    # A step is listed as the generation that first took it logged it, maybe on other hosts.
+    since = periods[-1].step + periods[-1].redone if periods else 0
+    times = [record.compute for record in recent if record.step > since]
     idle: Literal["new", "rewound"] = "rewound" if state.current else "new"
     return Status(
         url=log.store.url,
@@ -73,10 +80,11 @@ def status(run: Run) -> Status:
         checkpoints=tuple(sorted({checkpoint.step for checkpoint in state.checkpoints})),
         last=recent[-1] if recent else None,
         rate=tokens_a_second(recent),
+        compute=tuple(map(median, zip(*times, strict=False))),
         updated=read_record(log.store, state.entries - 1).time,
         head=log.head,
         parent=state.start.parent if state.start else None,
-        generations=tuple(filter(None, map(period_of, log.records(state.elections)))),
+        generations=periods,
     )
 
 

@@ -41,7 +41,9 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
         yield "layout", describe_layout(current.layout, current.hosts)
         for index, host in enumerate(current.hosts):
             role = "leader" * (host.name == current.leader)
-            facts = (host.name, text.count(host.ranks, "rank"), host.address, host.machine, role)
+            busy = "".join(f"computes {took:.3g} s a step" for took in run.compute[index:][:1])
+            ranks = text.count(host.ranks, "rank")
+            facts = (host.name, ranks, host.address, host.machine, busy, role)
             yield "" if index else "hosts", ", ".join(filter(None, facts))
     for index, period in enumerate(run.generations):
         cause = period.cause and f": {period.cause}"

@@ -152,6 +152,7 @@ class Rank:
                 digest="",
                 skipped=not part.finite,
                 eval_loss=held_out_loss,
+                compute=part.compute,
             )
             self._step, began = step, ended
             self._report(Stepped(plan.generation, record, part.lanes.tobytes()))

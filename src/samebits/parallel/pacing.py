@@ -73,4 +73,4 @@ class Pacer:
         return new
 
     def _finish(self, shares: Shares) -> float:
-        return max(shares.busiest(host) * self._relative[host] for host in self._hosts)
+        return max(shares.loads[host] * self._relative[host] for host in self._hosts)

@@ -2,6 +2,7 @@
 
 import heapq
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
@@ -86,10 +87,12 @@ class Shares:
     def leaves_of(self, replica: int) -> int:
         return sum(node.size for node in self.subtrees[replica])
 
-    def busiest(self, host: int) -> int:
-        """The most leaves that any rank on `host` works on."""
-        ranks = self.layout.ranks_on(host)
-        return max((self.leaves_of(rank // self.layout.tp) for rank in ranks), default=0)
+    @cached_property
+    def loads(self) -> list[int]:
+        """For each host, the most leaves that any of its ranks works on."""
+        hosts = map(self.layout.ranks_on, range(len(self.layout.ranks)))
+        tp = self.layout.tp
+        return [max((self.leaves_of(rank // tp) for rank in each), default=0) for each in hosts]
 
     def passes(self, replica: int) -> list[Pass]:
         """The replica's micro-batches. Its nth subtree ends up at level n of the stack."""

@@ -29,7 +29,7 @@ class Ballot(msgspec.Struct, frozen=True, array_like=True):
     count: int = 0
     squares: str | None = "0"  # an integer too large for MessagePack, so in decimal
     flags: int = 0
-    paces: dict[int, float] = {}  # each host's seconds for one leaf
+    compute: dict[int, float] = {}  # each host's seconds in its passes, waits left out
     seconds: float = 0.0  # the longest that a rank took to get to this vote, waits included
     lanes: bytes = b""
     dissent: str = ""
@@ -42,7 +42,7 @@ class Ballot(msgspec.Struct, frozen=True, array_like=True):
 
 
 def merge(root: Span, ballots: Sequence[Ballot]) -> Ballot:
-    """One ballot for all of these. Its size doesn't grow with their number, but for `paces`."""
+    """One ballot for all of these. Its size doesn't grow with their number, but for `compute`."""
     first = ballots[0]
     for ballot in ballots:
         if ballot.dissent:
@@ -60,9 +60,9 @@ def merge(root: Span, ballots: Sequence[Ballot]) -> Ballot:
             inside = {span: loss for span, loss in values.items() if node.lo <= span.lo < node.hi}
             losses.append((node, float(tree.fold(node, inside, add))))
     squares = add_squares(None if each.squares is None else int(each.squares) for each in ballots)
-    paces: dict[int, float] = {}
+    compute: dict[int, float] = {}
     for ballot in ballots:
-        paces |= {host: max(pace, paces.get(host, 0)) for host, pace in ballot.paces.items()}
+        compute |= {host: max(took, compute.get(host, 0)) for host, took in ballot.compute.items()}
     lanes = [np.frombuffer(ballot.lanes, "<u2") for ballot in ballots if ballot.lanes]
     return Ballot(
         first.subject,
@@ -71,7 +71,7 @@ def merge(root: Span, ballots: Sequence[Ballot]) -> Ballot:
         sum(ballot.count for ballot in ballots),
         None if squares is None else str(squares),
         reduce(or_, (ballot.flags for ballot in ballots)),
-        paces,
+        compute,
         max(ballot.seconds for ballot in ballots),
         digest.add(lanes).tobytes() if lanes else b"",
     )

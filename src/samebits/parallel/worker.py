@@ -42,6 +42,7 @@ class StepPart(NamedTuple):
     finite: bool
     lanes: digest.Lanes
     flags: int
+    compute: tuple[float, ...]
 
 
 class Worker:
@@ -118,11 +119,14 @@ class Worker:
             self._poll.vote(Ballot(f"the check after step {step}", self.rank))
             decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
 
-        self._pacer.observe(total.paces, total.seconds)
+        paces = {host: took / self.shares.loads[host] for host, took in total.compute.items()}
+        self._pacer.observe(paces, total.seconds)
         if self._pacer.shares is not self.shares:
             self._adopt(self._pacer.shares)
         loss, norm, finite = decision.loss, decision.grad_norm, decision.finite
-        return StepPart(loss, norm, total.count, finite, lanes, total.flags)
+        hosts = range(len(self.layout.ranks))
+        compute = tuple(round(total.compute.get(host, 0.0), 4) for host in hosts)
+        return StepPart(loss, norm, total.count, finite, lanes, total.flags, compute)
 
     def _update(
         self, step: int, buckets: list[int], decision: optimizer.Decision | None
@@ -157,17 +161,15 @@ class Worker:
             self._sink.begin(each, self._steps)
             batch, first_row = self.job.batch(step, each.leaves), each.leaves.lo * leaf_rows
             results[each.leaves] = program.run(batch, step, first_row, self._sink, self._before_use)
-        pace = self._clock.seconds() / sum(span.size for span in results)
-        return self._ballot(subject, results, {self._memory.host: pace})
+        compute = {self._memory.host: self._clock.seconds()}
+        return replace(self._ballot(subject, results), compute=compute)
 
-    def _ballot(
-        self, subject: str, results: Mapping[Span, tuple[np.float32, int]], paces: dict[int, float]
-    ) -> Ballot:
+    def _ballot(self, subject: str, results: Mapping[Span, tuple[np.float32, int]]) -> Ballot:
         if self.group.index:  # every member of a replica has the same losses
-            return Ballot(subject, self.rank, paces=paces)
+            return Ballot(subject, self.rank)
         losses = tuple((span, float(loss)) for span, (loss, _) in results.items())
         count = sum(count for _, count in results.values())
-        ballot = Ballot(subject, self.rank, losses, count, paces=paces)
+        ballot = Ballot(subject, self.rank, losses, count)
         return merge(self.shares.root, [ballot]) if len(losses) > 1 else ballot
 
     def evaluate(self, dataset: Dataset, batches: int) -> float:
@@ -183,7 +185,7 @@ class Worker:
         for first in range(0, leaves, graph.leaves):
             spans = [each.leaves for each in self._passes]
             results = {span: self._score(dataset, span, first, leaves) for span in spans}
-            total = self._poll.vote(self._ballot(f"held-out leaf {first}", results, {}))
+            total = self._poll.vote(self._ballot(f"held-out leaf {first}", results))
             loss, count = loss + total.loss, count + total.count
         return loss / max(count, 1)
 

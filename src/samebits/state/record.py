@@ -8,10 +8,11 @@ RATE_STEPS = 20  # the last steps that a run's current rate is taken over
 
 
 class StepRecord(msgspec.Struct, frozen=True):
-    """One step. Every field but `seconds` and `eval_loss` follows from the spec alone.
+    """One step. Every field but the times and `eval_loss` follows from the spec alone.
 
     `loss` and `grad_norm` are None where they were not finite. A `skipped` step changed no state.
     `eval_loss` is the held-out loss after the step, on the steps where it was measured.
+    `compute` has each host's seconds in forward and backward, without its waits for other hosts.
     """
 
     step: int
@@ -22,6 +23,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     digest: str
     skipped: bool = False
     eval_loss: float | None = None
+    compute: tuple[float, ...] = ()
 
 
 def tokens_a_second(records: Collection[StepRecord]) -> float | None:
