@@ -5,6 +5,7 @@ import pytest
 
 from samebits import nn
 from samebits.errors import Diverged, NonFinite
+from samebits.store import open_store
 from tests.parallel.harness import (
     job_of,
     layout_of,
@@ -44,18 +45,24 @@ def test_a_flip_that_makes_a_nan_is_reported_as_a_flip():
         sharded(job_of(*llama()), layout_of([3]), range(1, 2), fault)
 
 
-def test_a_flip_just_before_a_snapshot_is_not_saved():
+@pytest.mark.parametrize("before", [True, False])
+def test_a_flip_just_before_a_snapshot_or_its_copy_is_not_saved(tmp_path, before):
     def work(worker):
         worker.step(1)
-        flip(worker, "embed.weight", 200)
-        worker.snapshot()
+        if before:
+            flip(worker, "embed.weight", 200)
+        snapshot = worker.snapshot()
+        if not before:
+            flip(worker, "embed.weight", 200)
+        snapshot.write(open_store(tmp_path), 1, 1)
 
     with pytest.raises(Diverged, match=r"embed\.weight"):
         on_workers(job_of(*llama()), layout_of([1]), work)
+    assert not list(tmp_path.rglob("*.shard"))
 
 
 @pytest.mark.parametrize("where", ["copy", "master"])
-def test_a_flip_in_a_frozen_weight_is_found(where):
+def test_a_flip_in_a_frozen_weight_is_found(tmp_path, where):
     model, data = llama(tied=False)
     dict(model.named_parameters())["embed.weight"].requires_grad = False
 
@@ -67,7 +74,7 @@ def test_a_flip_in_a_frozen_weight_is_found(where):
         else:
             blocks = worker.owned.blocks()
             next(arrays for block, arrays in blocks if block.id == 0)[0][0, 0] += 1
-            worker.snapshot()
+            worker.snapshot().write(open_store(tmp_path), 1, 1)
 
     with pytest.raises(Diverged, match=r"embed\.weight"):
         on_workers(job_of(model, data, precision="bf16"), layout_of([1]), work)

@@ -26,7 +26,7 @@ from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
-from samebits.parallel.owned import Snapshot
+from samebits.parallel.snapshot import Snapshot
 from samebits.parallel.worker import Worker
 from samebits.state.record import StepRecord
 from samebits.store import Store, read_manifest
@@ -176,15 +176,14 @@ class Rank:
         """There is one snapshot at a time, so slow saves slow the training and never pile up."""
         if self._writer:
             self._writer.join()
-        began = time.perf_counter()
-        write = partial(self._write, worker.snapshot(), step, last, began)
+        write = partial(self._write, worker.snapshot(), step, last)
         self._writer = processes.in_background(write, self._fail)
 
-    def _write(self, snapshot: Snapshot, step: int, last: bool, began: float) -> None:
-        generation, copied = self._duty.plan.generation, time.perf_counter()
-        shards = tuple(snapshot.write(self._duty.store, step, generation))
-        seconds = time.perf_counter() - copied
-        self._report(Written(generation, step, shards, last, copied - began, seconds))
+    def _write(self, snapshot: Snapshot, step: int, last: bool) -> None:
+        generation, began = self._duty.plan.generation, time.perf_counter()
+        shards = snapshot.write(self._duty.store, step, generation)
+        seconds = time.perf_counter() - began
+        self._report(Written(generation, step, shards, last, snapshot.stall, seconds))
 
     def _fail(self, error: BaseException, kind: str = "error") -> None:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))

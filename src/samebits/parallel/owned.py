@@ -15,17 +15,7 @@ from samebits.parallel.memory import HostMemory
 from samebits.spec import Spec
 from samebits.state import digest, optimizer
 from samebits.state.blocks import Block
-from samebits.store import Manifest, Shard, Store, read_blocks, write_shards
-
-
-class Snapshot(NamedTuple):
-    """A rank's blocks as they were at a step's end. Later steps don't touch it."""
-
-    rank: int
-    blocks: list[tuple[int, list[Array]]]
-
-    def write(self, store: Store, step: int, generation: int) -> tuple[Shard, ...]:
-        return write_shards(store, step, generation, self.rank, self.blocks)
+from samebits.store import Manifest, Store, read_blocks
 
 
 class _Stretch(NamedTuple):
@@ -129,13 +119,8 @@ class Owned:
         for each in self._buckets[-1]:
             each.seal.check()
 
-    def snapshot(self) -> Snapshot:
-        blocks = sorted(self.blocks(), key=lambda each: each[0].id)
-        copies = _carve([(len(arrays), *arrays[0].shape) for _, arrays in blocks])
-        for (_, arrays), copy in zip(blocks, copies, strict=True):
-            for array, space in zip(arrays, copy, strict=True):
-                space[:] = array
-        # After the copy, so that whatever had changed by then is found.
+    def check_all(self) -> None:
+        """Before a checkpoint: the working copy, and the master weights that no step digests."""
         self.check()
         if not np.array_equal(self.update(-1, None), self.frozen_lanes):
             names = ", ".join(sorted({each.seal.stretch.info.name for each in self._buckets[-1]}))
@@ -143,8 +128,6 @@ class Owned:
                 f"Rank {self._rank}'s master weights of a frozen parameter ({names}) changed in "
                 "memory. No checkpoint holds the change. Test that host's memory, then resume."
             )
-        ids = [block.id for block, _ in blocks]
-        return Snapshot(self._rank, list(zip(ids, map(list, copies), strict=True)))
 
 
 def _carve(shapes: Sequence[tuple[int, ...]]) -> list[Array]:

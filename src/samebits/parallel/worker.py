@@ -20,10 +20,11 @@ from samebits.parallel.copies import Copies
 from samebits.parallel.exchange import Exchange, Routes
 from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
-from samebits.parallel.owned import Owned, Snapshot
+from samebits.parallel.owned import Owned
 from samebits.parallel.pacing import Pacer
 from samebits.parallel.shares import Shares
 from samebits.parallel.sink import Sink
+from samebits.parallel.snapshot import Snapshot
 from samebits.parallel.stopwatch import Stopwatch
 from samebits.parallel.vote import Ballot, Poll, merge
 from samebits.parallel.weights import slices
@@ -67,6 +68,7 @@ class Worker:
         self._mover = ThreadPoolExecutor(1, "gradients")
         self._arena: nn.Arena | None = None
         self._programs: dict[tuple[int, bool], nn.Program] = {}
+        self._snapshot: Snapshot | None = None
         self._steps = 0
         self._adopt(memory.even_shares)
 
@@ -132,6 +134,7 @@ class Worker:
         self, step: int, buckets: list[int], decision: optimizer.Decision | None
     ) -> digest.Lanes:
         """Each bucket's weights leave as soon as they are written, the first layers' first."""
+        self._detach()
         lanes = [self.owned.frozen_lanes]
         for bucket in buckets:
             lanes.append(self.owned.update(bucket, decision))
@@ -205,7 +208,17 @@ class Worker:
         return self._weights
 
     def snapshot(self) -> Snapshot:
-        return self.owned.snapshot()
+        """The owned blocks as they are now, whatever steps are taken before it is written."""
+        self._detach()
+        blocks = sorted((block.id, arrays) for block, arrays in self.owned.blocks())
+        ranks = self.layout.ranks[self._memory.host]
+        self._snapshot = Snapshot(self.rank, ranks, blocks, self.owned.check_all)
+        return self._snapshot
+
+    def _detach(self) -> None:
+        if self._snapshot:
+            self._snapshot.detach()
+            self._snapshot = None
 
     def close(self) -> None:
         """Return once every rank has all that was sent to it, so that any may exit."""

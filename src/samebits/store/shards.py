@@ -1,7 +1,9 @@
-"""Shards: files of blocks, written from and read into the caller's own arrays."""
+"""Shards: files of blocks, read straight into the caller's own arrays."""
 
+import mmap
 import struct
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -18,6 +20,7 @@ _MAGIC = b"samebits shard\0\0"
 _HEADER = struct.Struct("<16s4Q16s")  # magic, format, step, generation, file size, checksum
 
 Checksum = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+Blocks = Sequence[tuple[int, Sequence[Buffer]]]  # each block's id and arrays
 _Views = list[memoryview]
 
 
@@ -52,29 +55,52 @@ class Shard(Struct, frozen=True):
         return _HEADER.pack(_MAGIC, FORMAT, self.step, self.generation, self.size, checksum)
 
 
-def write_shards(
-    store: Store,
-    step: int,
-    generation: int,
-    rank: int,
-    blocks: Sequence[tuple[int, Sequence[Buffer]]],
-) -> tuple[Shard, ...]:
-    """Makes one rank's blocks durable, in files of at most 16 MiB, or of one larger block.
+class Draft:
+    """A copy of one shard's blocks, laid out as in its file, in memory that a disk can read."""
 
-    A block is its id and its arrays, which must not change until this returns.
-    """
-    views = [(id, [as_bytes(array) for array in arrays]) for id, arrays in blocks]
-    parts = [views[run] for run in batches([sum(map(len, v)) for _, v in views], SHARD_BYTES)]
+    def __init__(self, blocks: Blocks) -> None:
+        self._sizes = [(id, size_of(arrays)) for id, arrays in blocks]
+        size = _HEADER.size + sum(size for _, size in self._sizes)
+        self._memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+        with suppress(OSError):  # a kernel built without huge pages
+            self._memory.madvise(mmap.MADV_HUGEPAGE)
+        self._memory.seek(_HEADER.size)
+        for _, arrays in blocks:
+            for array in arrays:
+                self._memory.write(as_bytes(array))
 
-    def write(part: int) -> Shard:
-        stored = tuple(StoredBlock(id, sum(map(len, v)), _checksum(v)) for id, v in parts[part])
-        shard = Shard(step, generation, rank, part, _table_checksum(stored), stored)
-        body = [view for _, arrays in parts[part] for view in arrays]
-        if not store.create(shard.name, [shard.header, *body]):
+    def write(self, store: Store, step: int, generation: int, rank: int, part: int) -> Shard:
+        """Makes it durable."""
+        whole, stored, end = memoryview(self._memory), [], _HEADER.size
+        for id, size in self._sizes:
+            stored.append(StoredBlock(id, size, _checksum([whole[end : end + size]])))
+            end += size
+        shard = Shard(step, generation, rank, part, _table_checksum(stored), tuple(stored))
+        whole[: _HEADER.size] = shard.header
+        if not store.create(shard.name, [whole]):
             check_header(store, shard)  # It can only be this rank's own, after a lost reply.
         return shard
 
+
+def write_shards(
+    store: Store, step: int, generation: int, rank: int, blocks: Blocks
+) -> tuple[Shard, ...]:
+    """Makes one rank's blocks durable. Their arrays must not change until this returns."""
+    parts = cut(blocks)
+
+    def write(part: int) -> Shard:
+        return Draft(parts[part]).write(store, step, generation, rank, part)
+
     return tuple(in_threads(write, range(len(parts))))
+
+
+def cut(blocks: Blocks) -> list[Blocks]:
+    """The blocks of each shard: at most 16 MiB, or one larger block."""
+    return [blocks[run] for run in batches([size_of(each) for _, each in blocks], SHARD_BYTES)]
+
+
+def size_of(arrays: Sequence[Buffer]) -> int:
+    return sum(len(as_bytes(array)) for array in arrays)
 
 
 def read_shard(store: Store, shard: Shard, wanted: Mapping[int, Sequence[Buffer]]) -> None:
