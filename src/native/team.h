@@ -10,7 +10,7 @@
 #include "job.h"
 #include "wait.h"
 
-enum { SPINS = 4000, HUGE_PAGE = 2 << 20, PART_ELEMENTS = 16384 };
+enum { SPINS = 20000, MAX_THREADS = 1024, HUGE_PAGE = 2 << 20, PART_ELEMENTS = 16384 };
 
 static pthread_key_t scratch_key; // frees a thread's scratch memory when it ends
 
@@ -66,8 +66,9 @@ static int run_part(const Grid *grid, long part) {
 }
 
 static struct {
-    Word threads, busy, unclaimed, unfinished, sleepers, failed;
-    Grid grid;
+    Word threads, busy, jobs, unfinished, sleepers, failed;
+    _Alignas(64) Word unclaimed[MAX_THREADS]; // a flag for each part
+    _Alignas(64) Grid grid;
 } team = {.threads = 1};
 
 static void wait_for_change(Word *word, uint32_t old) {
@@ -77,32 +78,33 @@ static void wait_for_change(Word *word, uint32_t old) {
     team.sleepers--;
 }
 
-// Whoever is awake claims parts, so a thread that has no core delays nobody.
-static void run_unclaimed(void) {
-    for (uint32_t left; (left = team.unclaimed) > 0;) {
-        if (!atomic_compare_exchange_strong(&team.unclaimed, &left, left - 1)) continue;
-        if (run_part(&team.grid, left - 1)) team.failed = 1;
-        if (--team.unfinished == 0 && team.sleepers) wake_all(&team.unfinished);
-    }
+static void claim(long part) {
+    if (!team.unclaimed[part] || !atomic_exchange(&team.unclaimed[part], 0)) return;
+    if (run_part(&team.grid, part)) team.failed = 1;
+    if (--team.unfinished == 0 && team.sleepers) wake_all(&team.unfinished);
 }
 
+// A thread takes the same part of every job, so the rows that it wrote are in its own cache.
 static void serve(uint32_t thread) {
     for (;;) {
-        uint32_t threads = team.threads;
-        if (thread >= threads) sleep_on(&team.threads, threads, 1e9);
-        else wait_for_change(&team.unclaimed, 0), run_unclaimed();
+        uint32_t threads = team.threads, jobs = team.jobs;
+        if (thread >= least(threads, MAX_THREADS)) sleep_on(&team.threads, threads, 1e9);
+        else claim(thread), wait_for_change(&team.jobs, jobs);
     }
 }
 
 // Runs a job that touches `elements` values. If another caller has the team, this one works alone.
 static int run(Loop loop, const Job *job, const char *axes, long elements) {
-    long threads = least(team.threads, elements / PART_ELEMENTS);
+    long threads = least(least(team.threads, MAX_THREADS), elements / PART_ELEMENTS);
     if (threads < 2 || atomic_exchange(&team.busy, 1)) return loop(job);
     team.grid = (Grid){job, loop, axes, {1, 1}};
     choose_grid(&team.grid, threads);
-    team.unclaimed = team.unfinished = team.grid.parts[0] * team.grid.parts[1];
-    if (team.sleepers) wake_all(&team.unclaimed);
-    run_unclaimed();
+    const long parts = team.unfinished = team.grid.parts[0] * team.grid.parts[1];
+    for (long part = 0; part < parts; part++) team.unclaimed[part] = 1;
+    team.jobs++;
+    if (team.sleepers) wake_all(&team.jobs);
+    // The caller also takes what nobody has begun, so a thread that has no core delays nobody.
+    for (long part = 0; part < parts; part++) claim(part);
     for (uint32_t left; (left = team.unfinished) > 0;) wait_for_change(&team.unfinished, left);
     int failed = atomic_exchange(&team.failed, 0);
     team.busy = 0;
@@ -110,7 +112,7 @@ static int run(Loop loop, const Job *job, const char *axes, long elements) {
 }
 
 // A forked child has none of its parent's threads.
-static void forget_team(void) { 
+static void forget_team(void) {
     memset(&team, 0, sizeof team);
     team.threads = 1;
 }
