@@ -1,6 +1,7 @@
 """One suite for every kind of store."""
 
 import errno
+import mmap
 import os
 import pickle
 import shutil
@@ -264,3 +265,13 @@ def test_a_run_outlives_its_s3_server(tmp_path, monkeypatch):
         load(store, writer.log.state.latest)
     finally:
         server.stop()
+
+
+@pytest.mark.parametrize("start", [0, 1])
+@pytest.mark.parametrize("tail", [0, 77])
+def test_a_large_file_is_whole_however_its_memory_is_aligned(tmp_path, start, tail):
+    data = os.urandom((2 << 20) + tail)
+    memory = memoryview(mmap.mmap(-1, start + len(data)))[start:]
+    memory[:] = data
+    assert open_store(tmp_path).create("large", [memory, b"end"])
+    assert (tmp_path / "large").read_bytes() == data + b"end"

@@ -1,6 +1,8 @@
 """A store in a directory: local, NFS or Lustre."""
 
 import errno
+import fcntl
+import mmap
 import os
 import shutil
 import stat
@@ -30,9 +32,12 @@ class Directory:
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         path = self._root / name
         with self._hidden(path, 0o600 if private else 0o666) as (hidden, file):
-            _transfer(os.pwritev, file, 0, parts)
+            large = sum(map(len, parts)) > MOST_CACHED_BYTES
+            if done := large and _write_direct(file, parts[0]):
+                parts = [parts[0][done:], *parts[1:]]
+            _transfer(os.pwritev, file, done, parts)
             os.fsync(file)
-            if sum(map(len, parts)) > MOST_CACHED_BYTES:
+            if large:
                 # The next shard then reuses these pages, which is faster and evicts no data.
                 os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
             created = self._link(hidden, path)
@@ -141,6 +146,19 @@ def _sync(folder: Path) -> None:
         os.fsync(file)
     finally:
         os.close(file)
+
+
+def _write_direct(file: int, data: memoryview) -> int:
+    """Writes whole pages past the page cache, which saves a copy. Returns how many bytes."""
+    try:
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        return os.pwritev(file, [data[: len(data) - len(data) % mmap.PAGESIZE]], 0)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return 0  # The file system can't, or the memory isn't aligned as it needs.
+    finally:
+        fcntl.fcntl(file, fcntl.F_SETFL, 0)
 
 
 def _transfer(

@@ -183,7 +183,7 @@ def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
 def spawn(name: str, main: Callable[[socket.socket], object], keep: Sequence[int] = ()) -> Child:
     """Like `fork`, but in a new interpreter, which inherits only the descriptors in `keep`."""
     ours, theirs = socket.socketpair()
-    with theirs, open(_memory_file(), "w+b") as work:
+    with theirs, open(memory_file(), "w+b") as work:
         try:
             cloudpickle.dump(main, work)
         except (pickle.PicklingError, TypeError) as error:
@@ -287,7 +287,7 @@ def raise_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
 
-def _memory_file() -> int:
+def memory_file() -> int:
     """`os.memfd_create`, which a Python built for an old C library lacks, as conda-forge's does."""
     fd: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"samebits", _CLOSE_ON_EXEC)
     if fd < 0:

@@ -39,7 +39,7 @@ class Region:
     """Memory whose size is known only after the fork. It begins as zeros, and never shrinks."""
 
     def __init__(self) -> None:
-        self._file = processes._memory_file()
+        self._file = processes.memory_file()
         weakref.finalize(self, os.close, self._file)
 
     def array(self, nbytes: int, index: int = 0, count: int = 1) -> NDArray[np.uint8]:
