@@ -36,9 +36,9 @@ paused leader, and each passed. It takes both at once.
 
 **3. The listener hung up on a peer that thought the link was open.** The dialer sends the proof's
 last message, so it is done first. If it got no core for a time-out before that, the listener dropped
-it as a stranger, and it took the hang-up for a death. Those that have been answered are no longer
-timed. The price is that someone who replays a recorded first message can hold a socket, up to the
-limit of 512 strangers. A fourth message would avoid that, but makes every link wait for a core once
+it as a stranger, and it took the hang-up for a death. Those that have been answered now get 40
+time-outs. The price is that someone who replays a recorded first message can hold a socket that long,
+up to the limit of 512 strangers. A fourth message would avoid that, but makes every link wait for a core once
 more. We didn't build it. A dialer also tries at least eight times now, as two hang-ups a time-out
 apart were enough for it to conclude that the secret was wrong. That one was found by reading.
 

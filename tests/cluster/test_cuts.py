@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from samebits.transport.addresses import Address
-from tests import needs
 from tests.cluster.network import Network
 
 # The packets that are lost, as (sender, receiver), and the hosts that may go on. Host 0 leads.
@@ -49,8 +48,9 @@ def test_the_larger_side_trains_through_a_cut_and_all_do_once_it_heals(run, tmp_
 
 
 def test_a_cut_shorter_than_the_time_out_is_waited_for(run, tmp_path):
-    if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
-        needs.missing("TCP's waits can be capped only since Linux 6.15")
+    # Left to itself, TCP tries again after 13 s and then after 26. Before Linux 6.15 that can't be
+    # changed, and only a cut of under half the time-out is sure to be waited for.
+    seconds = 15 if Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() else 9
     with Network(tmp_path, 2) as network:
         for host in range(2):
             run.start(
@@ -63,7 +63,7 @@ def test_a_cut_shorter_than_the_time_out_is_waited_for(run, tmp_path):
         generation = run.goes_on(2).generation
         network.cut(0, 1)
         network.cut(1, 0)
-        time.sleep(15)  # left to itself, TCP tries again after 13 s and then after 26
+        time.sleep(seconds)
         network.heal()
         run.goes_on(2)
         assert run.goes_on(2).generation == generation, run.causes

@@ -215,6 +215,19 @@ def test_a_peer_that_is_starved_in_mid_proof_keeps_its_link(network):
     wait_for(lambda: b.received_bytes, "the frame", 30)
 
 
+def test_a_peer_that_never_ends_its_proof_is_dropped_in_the_end(network):
+    network.start(1, timeout=0.05)
+
+    def answered():  # On a busy machine the first message can be too late for so short a time-out.
+        sock = network.connect(1)
+        with suppress(ConnectionError):
+            next(frames.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall))
+            return sock.recv(1024) and sock
+
+    assert heard(wait_for(answered, "an answer", 30)) == b""
+    assert not network.failures
+
+
 def test_a_dialer_that_is_starved_between_two_hang_ups_dials_again(network):
     transfer = network.start(0, timeout=0.1).send(1, 1, "x", [b"late"])
     for _ in range(2):

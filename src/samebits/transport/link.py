@@ -19,6 +19,7 @@ from samebits.transport.loop import Callback, Loop
 
 MAX_STRANGERS = 512
 REDIAL_SECONDS = 0.05
+PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we have seen took 3
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 _TCP_RTO_MAX_MS = 44  # in linux/tcp.h, since Linux 6.15
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
@@ -225,9 +226,9 @@ class Link:
 class Listener:
     """Accepts connections, and hands over those that prove the secret.
 
-    The others cost a socket each, and the oldest makes room for the newest. Only those that we
-    have not answered are timed: a dialer that has its answer takes the link for open, however
-    late it gets a core, and would take a hang-up for our death.
+    The others cost a socket each, and the oldest makes room for the newest. Those that we have
+    answered get far longer: a dialer that has its answer takes the link for open, however late it
+    gets a core, and would take a hang-up for our death.
     """
 
     limit = 0
@@ -268,7 +269,7 @@ class Listener:
             del self._strangers[link]
             link.receiver = self._welcome(link)
 
-        self._strangers[link] = time.monotonic() + self._timeout
+        self._strangers[link] = time.monotonic()
         link.accept(sock, self._key, proved)
         if not self._sweeping:
             self._sweep()
@@ -283,8 +284,9 @@ class Listener:
         link.close()
 
     def _sweep(self) -> None:
-        for link, due in list(self._strangers.items()):
-            if due < time.monotonic() and not link.has_spoken:
+        for link, came in list(self._strangers.items()):
+            time_outs = PROOF_TIME_OUTS if link.has_spoken else 1
+            if time.monotonic() > came + time_outs * self._timeout:
                 self._evict(link)
         self._sweeping = bool(self._strangers)
         if self._sweeping:
