@@ -18,8 +18,32 @@ that the next object's sync commits.
 
 The create and the second write are retried as a pair. Retrying only the second would succeed against
 a server that had restarted and forgotten the first. It costs one request an entry, off the step's
-path. It relies on the two objects sharing a journal, which several drives may not. A host that reads
-an entry between the two writes, while its writer and the store both lose power, can still leave a gap.
+path. It relies on the two objects sharing a journal, which several drives may not.
+
+That left two ways to a gap, both found by reading. A host could read an entry between its two writes
+and build on it, after its writer and the store had lost power. And a writer that was paused through
+the restart saw no error, so it didn't repeat the first write.
+
+| Option | Verdict |
+|---|---|
+| The reader stores the entry again, from its own copy | brings back an entry that a new leader may have replaced, and the reader can die too |
+| Second write, then read the entry back | after one loss of power the entry can be made again just after the second write, and go with the next loss |
+| The same, and compare the object's tag and time before and after | chosen, for a writer's own entries and for the one that it first builds on |
+
+An entry now takes five requests, not two. The spec, which entry 0 names, had no second write and
+now has one. The tests imitate each loss by deleting the last object from a real MinIO. This version
+has not been through a real loss of power.
+
+## A forgotten shard ends the generation, not the job
+
+A lost shard was first reported as a store that is down, so the leader retried a manifest that could
+never be whole: 45 s later one host gave up, or the leader stepped down and stayed out. Now it is a
+failed save like any other. With a shard deleted behind a proxy, four runs of 30 steps ended with the
+reference's digests 0.6 to 1.4 s after the loss, where three had ended with code 75 after three time-outs.
+
+A run with a save every ten quick steps showed why retired folders stayed in a bucket. Deleting one
+takes three requests, they went one at a time, and the leader left after one time-out with over 40 to go.
+They are now deleted eight at a time, and the job ends after them.
 
 ## The largest micro-batch between hosts
 

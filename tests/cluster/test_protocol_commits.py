@@ -9,11 +9,13 @@ from samebits.config import Checkpoints, Cluster
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired, Rewound, RunLog, Saved
 from tests.cluster.simulation import schedules
+from tests.cluster.simulation.disk import Mount
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
     errors,
     goes_on_undisturbed,
+    last_hosts,
     names,
     pick,
     recovery_time,
@@ -61,6 +63,31 @@ def test_every_saves_exactly_those_steps_and_slow_saves_never_pile_up():
     assert most == 2
     assert sorted(step for _, step in world.promises.saved) == list(range(2, 25, 2))
     assert sorted(steps) == [20, 22, 24]
+
+
+def slow_sweeps(world, seconds):
+    leader, perform = world.leader, world.leader._perform
+    leader._perform = lambda request: world.after(
+        seconds * (request.lane == "sweep"), lambda: leader.alive and perform(request)
+    )
+
+
+def test_no_host_finishes_before_the_retired_checkpoints_are_deleted():
+    world = training(2, steps=24, checkpoint=Checkpoints(every=2))
+    slow_sweeps(world, 3 * TIMEOUT)
+    assert world.run(10 * TIMEOUT, lambda: any(host.result for host in world.hosts))
+    assert len(world.store.list("checkpoints")) == len(world.promises.kept) == 3
+
+
+@pytest.mark.parametrize("signal", [False, True])
+def test_a_deletion_that_hangs_holds_up_the_end_only_until_the_watchdog_or_a_signal(signal):
+    world = training(2, steps=24, checkpoint=Checkpoints(every=2), cluster=Cluster(watchdog=90))
+    slow_sweeps(world, 1e9)
+    world.run(TIMEOUT)
+    if signal:
+        world.leader.terminate()
+    world.finish(2 * TIMEOUT if signal else 90 + 2 * TIMEOUT)
+    assert {host.result.reason for host in world.hosts} == {"finished"}
 
 
 def test_ranks_run_only_so_far_ahead_of_the_log():
@@ -225,6 +252,42 @@ def test_a_short_store_outage_is_waited_for(kind):
     world = training()
     world.fail_store(kind, TIMEOUT - 2)
     assert goes_on_undisturbed(world, 3 * TIMEOUT)
+
+
+def forget_shards(world, monkeypatch, saves):
+    """The store loses a shard of each of the next `saves` saves, just before its manifest."""
+    monkeypatch.setattr(Mount, "remote", True)
+    created, lost = world.promises.on_create, []
+
+    def on_create(name):
+        created(name)
+        folder, _, file = name.rpartition("/")
+        if file == "manifest.json" and len(lost) < saves:
+            lost.append(f"{folder}/{max(world.disk.folders[folder])}")
+            world.store.delete(lost[-1])
+
+    world.promises.on_create = on_create
+    return lost
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_shard_that_the_store_forgets_costs_one_generation_and_no_host(monkeypatch, hosts):
+    world = training(hosts)
+    leader, lost = world.leader, forget_shards(world, monkeypatch, 1)
+    assert world.run(3, lambda: lost) and recovery_time(world) < 1
+    assert f"has lost sim://run/{lost[0]}" in world.promises.generations[-1].cause
+    assert goes_on_undisturbed(world, 4 * TIMEOUT)
+    assert world.leader is leader and last_hosts(world) == names(world.hosts)
+
+
+def test_a_store_that_forgets_a_shard_of_every_save_ends_the_job(monkeypatch):
+    world = training(3)
+    lost = forget_shards(world, monkeypatch, ENDLESS)
+    world.excuses.add(Unavailable)
+    world.finish(TIMEOUT)
+    assert errors(world.hosts) == {
+        (Unavailable, f"The store has lost sim://run/{lost[2]}, so it wasn't saved.")
+    }
 
 
 def test_a_store_that_is_slow_for_minutes_deposes_nobody():

@@ -111,6 +111,9 @@ class Books:
                 return [self._written[step][name] for name in self.workers]
         return []
 
+    def give_up_save(self, step: int) -> None:
+        del self._written[step]
+
     def on_saved(self, parts: list[m.Written], now: float) -> None:
         self.saved, self.stopped = parts[0].step, parts[0].last
         self.saved_at = self.moved_at = now

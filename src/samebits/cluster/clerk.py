@@ -13,6 +13,7 @@ from msgspec import Struct
 from samebits.cluster.messages import Failure
 from samebits.errors import SamebitsError
 from samebits.store import RunLog, Shard, Store, sweep, write_manifest
+from samebits.store.checkpoints import ShardLost
 from samebits.store.entries import Entry, RunState
 
 LEASES = "cluster/leases"
@@ -66,7 +67,10 @@ class Append(Request, frozen=True):
 
 
 class WriteManifest(Request, frozen=True):
-    """Answers with the checkpoint, which counts for nothing until it is in the log."""
+    """Answers with the checkpoint, which counts for nothing until it is in the log.
+
+    If the store has lost a shard, it answers with that failure instead.
+    """
 
     spec: str
     step: int
@@ -103,6 +107,8 @@ class Clerk:
     def perform(self, request: Request) -> Reply:
         try:
             return Reply(request.lane, self._answer(request))
+        except ShardLost as error:
+            return Reply(request.lane, Failure.of(error))
         except SamebitsError as error:
             if isinstance(request, Sweep):  # Files left over cost only space.
                 return Reply(request.lane, str(error))

@@ -43,7 +43,7 @@ class Leader:
         self._busy = False
         self._unswept = False
         self._fruitless = 0
-        self._start_at = self._log_at = self._leave_at = 0.0
+        self._start_at = self._log_at = self._leave_at = self._sweep_began = 0.0
         self._dismissed: set[str] = set()
         self._waiting_for = ""
         self._ask(clerk.ReadLog(), lambda answer: self._open(answer, deposed))
@@ -79,7 +79,7 @@ class Leader:
         if watch and watch.running:
             watch.advance(self._state)
         if self._unswept and not self._context.asking("sweep"):
-            self._unswept = False
+            self._unswept, self._sweep_began = False, self._context.now
             self._context.ask(clerk.Sweep(self._state), self._on_swept)
         if self._busy or (watch and (self._commit(watch) or watch.running)):
             return
@@ -240,6 +240,8 @@ class Leader:
             if (outcome := self._setup.release(self._state, seat.pong.until, seat.pong.leaving))
         }
         mine = going.get(self._context.name)
+        if mine and mine.reason != "stopped" and self._waits_for_sweep():
+            return True
         if mine is None:
             for name, outcome in going.items():
                 self.roster.dismiss(name, outcome)
@@ -250,6 +252,13 @@ class Leader:
         else:
             self._close(log.Ended(self._state.generation, "stopped"), going)
         return mine is not None
+
+    def _waits_for_sweep(self) -> bool:
+        """Nobody may come after this leader to delete what it leaves. A signal ends the wait."""
+        context = self._context
+        patient = context.now < self._sweep_began + self._setup.settings.cluster.watchdog
+        leaving = any(seat.pong.leaving for seat in self.roster.seats.values())
+        return context.asking("sweep") and patient and not leaving
 
     def _end(self, failure: m.Failure, logged: bool = True) -> None:
         going = dict.fromkeys([*self.roster.seats, self._context.name], failure)
@@ -299,7 +308,7 @@ class Leader:
             digest = books.digests[step]
             self._ask(
                 clerk.WriteManifest(self._setup.spec_hash, step, generation, digest, shards),
-                lambda saved: self._append(log.Saved(saved), lambda: self._on_saved(books, parts)),
+                lambda answer: self._on_manifest(watch, parts, answer),
             )
         elif books.steps and (now >= self._log_at or books.urgent or not watch.running):
             entry = log.Steps(generation, tuple(books.steps))
@@ -311,12 +320,22 @@ class Leader:
         books.committed = entry.records[-1].step
         self.roster.tell_all(m.Committed(entry.generation, books.orders, entry.records))
 
+    def _on_manifest(
+        self, watch: Watch, parts: list[m.Written], answer: log.Checkpoint | m.Failure
+    ) -> None:
+        if isinstance(answer, m.Failure):
+            watch.on_lost_save(parts[0].step, answer)
+        else:
+            self._append(log.Saved(answer), lambda: self._on_saved(watch.books, parts))
+
     def _on_saved(self, books: Books, parts: list[m.Written]) -> None:
         books.on_saved(parts, self._context.now)
         self._blame.on_saved()
         self.roster.tell_all(m.Committed(books.plan.generation, books.orders, saved=books.saved))
         if old := to_retire(self._state, books.plan.saving):
             self._append(log.Retired(old), self._on_retired)
+        else:
+            self._unswept = True  # This save may have overtaken a failed one.
 
     def _on_retired(self) -> None:
         self._unswept = True

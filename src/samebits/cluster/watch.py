@@ -18,7 +18,7 @@ class Watch:
         self.books = books
         self.running = True
         self._cause = f"some hosts were to train only until step {books.plan.until}"
-        self._stuck: m.Trouble | None = None
+        self._own_trouble: m.Trouble | None = None
         new = {name for name, seat in roster.seats.items() if not seat.pong.veteran}
         self._joiners = new if set(books.workers) - new else set()
         self._before_halt: dict[str, m.Trouble] = {}
@@ -33,6 +33,7 @@ class Watch:
         if (
             books.stopped
             or books.failure
+            or self._own_trouble
             or self._host_lost()
             or self._troubled()
             or self._stalled()
@@ -46,6 +47,11 @@ class Watch:
             return
         self._roster.ping(*self.heartbeat)
 
+    def on_lost_save(self, step: int, failure: m.Failure) -> None:
+        """The ranks have let go of their copy, so this is as if one had failed to write it."""
+        self.books.give_up_save(step)
+        self._own_trouble = m.Trouble(self.books.plan.generation, "error", failure, step)
+
     def finding(self, state: RunState) -> str | m.Failure:
         """Once all have halted and said what they saw: the next generation's cause, or the end."""
         books, lost = self.books, self._roster.losses
@@ -55,8 +61,8 @@ class Watch:
         # A lost host explains a lost link, and so does our own halt.
         troubles = {} if losses else self._before_halt
         troubles |= {name: t for name, t in self._troubles().items() if t.kind != "link"}
-        if self._stuck:
-            troubles[""] = self._stuck
+        if self._own_trouble:
+            troubles[""] = self._own_trouble
         for name, trouble in troubles.items():
             if trouble.kind == "error" and name in self._joiners - books.loaded:
                 self._roster.dismiss(name, trouble.failure)  # It is no reason to end the job.
@@ -111,7 +117,7 @@ class Watch:
         else:
             return False
         failure = m.Failure(f"{text} (if they need longer, raise cluster.watchdog)")
-        self._stuck = m.Trouble(books.plan.generation, "stuck", failure)
+        self._own_trouble = m.Trouble(books.plan.generation, "stuck", failure)
         return True
 
     def _change(self, state: RunState) -> str:

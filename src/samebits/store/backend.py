@@ -17,7 +17,11 @@ class Backend(Protocol):
         """Makes the file, whole and durable, unless it exists. Returns whether it made it."""
 
     def settle(self, name: str) -> None:
-        """Makes sure of this file and those before it, where `create` is known to fall short."""
+        """Makes sure of the file that has this name, and of those before it.
+
+        Its writer may have died halfway through `create`, or `create` may be known to fall short.
+        Raises `FileNotFoundError` on finding that there is none.
+        """
 
     def replace(self, name: str, data: bytes) -> None:
         """Overwrites the file atomically. It need not survive a loss of power."""

@@ -12,6 +12,10 @@ from samebits.store.sealed import seal, unseal
 from samebits.store.shards import Shard, read_shard
 
 
+class ShardLost(Unavailable):
+    """The store has forgotten a shard that it took. Only a new save can help, not a retry."""
+
+
 class Manifest(Struct, frozen=True):
     spec: str
     step: Number
@@ -51,7 +55,7 @@ def write_manifest(
         folder = checkpoint_folder(step, generation)
         there = {f"{folder}/{name}" for name in store.list(folder)}
         if lost := [shard.name for shard in ordered if shard.name not in there]:
-            raise Unavailable(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
+            raise ShardLost(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
     return checkpoint
 
 
@@ -78,10 +82,16 @@ def read_blocks(store: Store, manifest: Manifest, wanted: Mapping[int, Sequence[
 
 def sweep(store: Store, state: RunState) -> None:
     """Deletes retired checkpoints and the remains of failed saves, and nothing else."""
-    for name in store.list("checkpoints"):
-        found = FOLDER_NAME.fullmatch(name)
-        if found and is_garbage(state, int(found[1]), int(found[2])):
-            store.delete(f"checkpoints/{name}")
+    garbage = [
+        f"checkpoints/{found[0]}"
+        for found in map(FOLDER_NAME.fullmatch, store.list("checkpoints"))
+        if found and is_garbage(state, int(found[1]), int(found[2]))
+    ]
+    if store.backend.remote:  # One at a time, deleting can be slower than saving.
+        in_threads(store.delete, garbage)
+    else:
+        for name in garbage:
+            store.delete(name)
 
 
 def manifest_name(checkpoint: Checkpoint) -> str:

@@ -46,7 +46,7 @@ class Directory:
         return created
 
     def settle(self, name: str) -> None:
-        """`create` has synced the file and its folder."""
+        _sync((self._root / name).parent)  # A file's bytes are synced before it has a name.
 
     def replace(self, name: str, data: bytes) -> None:
         path = self._root / name

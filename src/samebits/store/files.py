@@ -65,15 +65,17 @@ class Store:
         """
 
         def attempt() -> bytes:
-            made = self.backend.create(name, [memoryview(data)], False)
-            found = data if made else self.backend.read(name, MAX_DOCUMENT_BYTES)
-            if found is None:  # NFS remembers missing names; on S3 the other writer may yet fail.
+            self.backend.create(name, [memoryview(data)], False)
+            # NFS remembers missing names, and a server that has restarted may have forgotten it.
+            if (found := self._settled(name)) is None:
                 raise OSError("It is said to exist, but can't be read")
-            # Part of the attempt: a server that failed in between may have forgotten the file.
-            self.backend.settle(name)
             return found
 
         return self.retry(f"write {name}", attempt)
+
+    def settled(self, name: str) -> bytes | None:
+        """Like `read`, but what it returns will outlast a loss of power, whoever wrote it."""
+        return self.retry(f"write {name}", lambda: self._settled(name))
 
     def replace(self, name: str, data: bytes) -> None:
         """Overwrites the file atomically. It may not survive a loss of power."""
@@ -123,6 +125,13 @@ class Store:
                     ) from None
             time.sleep(min(pause, max(deadline - time.monotonic(), 0)))
             pause = min(2 * pause, 2.0)
+
+    def _settled(self, name: str) -> bytes | None:
+        try:
+            self.backend.settle(name)
+        except FileNotFoundError:
+            return None
+        return self.backend.read(name, MAX_DOCUMENT_BYTES)
 
 
 def open_store(url: str | os.PathLike[str], patience: float = PATIENCE) -> Store:

@@ -50,20 +50,9 @@ class RunLog:
 
     def __init__(self, store: Store) -> None:
         self.store = store
-        self.state = RunState()
-        self.head = ""
         self._writer = os.urandom(8).hex()
-        with _way_past(store):
-            tail: list[Record] = []
-            for index in range(last_index(store), -1, -1):
-                record = read_record(store, index)
-                if record.state:
-                    self.state, self.head = record.state, record.hash
-                    break
-                tail.append(record)
-            for record in reversed(tail):
-                self._accept(record)
-        self.refresh()
+        self._written = ""  # the hash of the last entry that this writer made durable
+        self._read_tail()
 
     @classmethod
     def open(cls, url: str | os.PathLike[str]) -> "RunLog":
@@ -84,13 +73,17 @@ class RunLog:
         return new
 
     def append(self, entry: Entry) -> bool:
-        """Puts `entry` in the next slot. False means that another writer has it: `refresh`.
+        """Puts `entry` in the next slot. False means that the log has changed: `refresh`.
 
         If this raises `Unavailable`, the entry may be stored. Appending it again is safe.
         """
+        if self.head != self._written and not _stands(self.store, self.state, self.head):
+            self._read_tail()
+            return False
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is not None:
             self._accept(record)
+            self._written = record.hash
         return record is not None
 
     def start(
@@ -162,6 +155,21 @@ class RunLog:
         with _way_past(self.store):
             yield from (read_record(self.store, index) for index in slots if index not in lost)
 
+    def _read_tail(self) -> None:
+        self.state = RunState()
+        self.head = ""
+        with _way_past(self.store):
+            tail: list[Record] = []
+            for index in range(last_index(self.store), -1, -1):
+                record = read_record(self.store, index)
+                if record.state:
+                    self.state, self.head = record.state, record.hash
+                    break
+                tail.append(record)
+            for record in reversed(tail):
+                self._accept(record)
+        self.refresh()
+
     def _accept(self, record: Record) -> None:
         self.state = follow(self.store, self.state, self.head, record)
         self.head = record.hash
@@ -225,9 +233,22 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
     gaps = tuple(Lost(flaw.index, flaw.previous) for flaw in flaws)
     head = found[-1].hash if isinstance(found[-1], Record) else ""
     entry = Rewound(state.step, "damaged entries were skipped", gaps)
-    if not _claim(store, state, head, os.urandom(8).hex(), entry):
+    if not (_stands(store, state, head) and _claim(store, state, head, os.urandom(8).hex(), entry)):
         raise Refused(f"Something is still writing to {store.url}. Stop it first.")
     return flaws
+
+
+def _stands(store: Store, state: RunState, head: str) -> bool:
+    """Makes the last entry durable, which its writer may not have lived to do.
+
+    False means that the store has forgotten it since it was read. To go on would leave a gap.
+    """
+    if not head:
+        return True
+    index = state.entries - 1
+    data = store.settled(entry_name(index))
+    with _way_past(store):
+        return data is not None and parse(store, index, data).hash == head
 
 
 def _claim(store: Store, state: RunState, head: str, writer: str, entry: Entry) -> Record | None:

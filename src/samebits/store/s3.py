@@ -15,6 +15,7 @@ from obstore.store import S3Store
 from samebits.errors import Refused
 
 if TYPE_CHECKING:
+    from obstore import ObjectMeta
     from obstore.store import BackoffConfig
 
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
@@ -62,8 +63,15 @@ class Bucket:
     def settle(self, name: str) -> None:
         """MinIO acknowledges an object before the rename that shows it has reached the disk, and
         forgets it if the power fails. Its sync of the next object commits that rename too.
+
+        That shows nothing if the object was forgotten just before, even if it is back afterwards.
         """
+        before = self._head(name)
         self.replace(f"cluster/settle/{zlib.crc32(name.encode()) % _SETTLE_NAMES}", b"\n")
+        if before is None:
+            raise FileNotFoundError
+        if self._head(name) != before:
+            raise OSError("It changed while it was being made durable")
 
     def replace(self, name: str, data: bytes) -> None:
         with self._translated():
@@ -97,9 +105,7 @@ class Bucket:
         return done
 
     def size(self, name: str) -> int | None:
-        with self._translated(), suppress(FileNotFoundError):
-            return obstore.head(self._client, name)["size"]
-        return None
+        return head["size"] if (head := self._head(name)) else None
 
     def list(self, folder: str) -> list[str]:
         with self._translated():
@@ -113,6 +119,11 @@ class Bucket:
                 obstore.delete(self._client, [item["path"] for item in batch])
             with suppress(FileNotFoundError):
                 obstore.delete(self._client, name)
+
+    def _head(self, name: str) -> "ObjectMeta | None":
+        with self._translated(), suppress(FileNotFoundError):
+            return obstore.head(self._client, name)
+        return None
 
     @contextmanager
     def _translated(self) -> Iterator[None]:
