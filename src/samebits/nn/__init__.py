@@ -40,6 +40,7 @@ from samebits.nn.functional import (
 )
 from samebits.nn.graph import Graph
 from samebits.nn.group import Alone, GradientSink, Group, add_sparse
+from samebits.nn.loss import Loss
 from samebits.nn.lowering import divides
 from samebits.nn.modules import (
     GELU,
@@ -62,7 +63,7 @@ from samebits.nn.modules import (
 from samebits.nn.nodes import Field, Init, ParameterInfo, Use
 from samebits.nn.parameter import Parameter, initial_rows, normal, uniform
 from samebits.nn.program import Arena, Predictor, Program, activation_bytes, group_bytes
-from samebits.nn.tensor import Loss, Tensor, where
+from samebits.nn.tensor import Tensor, where
 from samebits.nn.tracing import trace
 
 __all__ = [

@@ -10,9 +10,10 @@ from numpy.typing import ArrayLike
 from samebits.arithmetic import elementary
 from samebits.nn import tape
 from samebits.nn.group import Array
+from samebits.nn.loss import Loss
 from samebits.nn.ops.base import require
 from samebits.nn.parameter import Parameter
-from samebits.nn.tensor import Fixed, Loss, Operand, Tensor, as_tensor, record, where
+from samebits.nn.tensor import Fixed, Operand, Tensor, as_tensor, record, where
 
 
 def constant(value: ArrayLike) -> Tensor:

@@ -36,7 +36,8 @@ class Parameter(Tensor):
         require(
             isinstance(init, Init | Real) and not getattr(shape, "ndim", 0),
             "A Parameter takes a shape and an initializer, not values. Write "
-            "nn.Parameter((3, 4), init), with a number, nn.normal(std) or nn.uniform(bound).",
+            "nn.Parameter((3, 4), init), with a number, nn.normal(std) or nn.uniform(bound). "
+            "To start from an array, add it to a Parameter of zeros in forward.",
         )
         sizes = np.ravel(shape)
         require(

@@ -1,113 +1,47 @@
-"""Tensors as a model sees them: a global shape and a dtype, but never a value."""
+"""Tensors and their operations, each of which records nodes on the tape."""
 
 import math
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from types import EllipsisType
-from typing import TYPE_CHECKING, Any, NoReturn, Self, overload
+from typing import Any, Self, overload
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from samebits.errors import Refused
-from samebits.nn import hints, ops, tape
-from samebits.nn.nodes import DTYPES, Constant, DType, Node, Shape, Type
+from samebits.nn import ops, tape
+from samebits.nn.nodes import DTYPES, Constant, Node, Type
 from samebits.nn.ops.base import require
 from samebits.nn.tape import Tape
+from samebits.nn.traced import MEAN_USED, BatchMean, Traced
 
 Flag = bool  # Inside Tensor, `bool` is a method.
 Axes = int | Sequence[int] | None
 Index = int | slice | EllipsisType | None
 
 
-class Tensor:
+class Tensor(Traced):
     """The result of a traced operation. If it comes from the batch, axis 0 runs over its rows."""
 
-    __array_ufunc__ = None  # so that `array * tensor` comes to us
     __hash__ = object.__hash__
-
-    def __init__(self, owner: Tape, index: int) -> None:
-        self._owner, self._index = owner, index
-
-    @property
-    def type(self) -> Type:
-        return self._owner.types[self._index]
-
-    def node(self, on: Tape) -> int:
-        """The node that gives this tensor to the next operation on the tape."""
-        require(on is self._owner, "A tensor from an earlier trace was kept and used again.")
-        return self._index
-
-    @property
-    def shape(self) -> Shape:
-        return self.type.shape
-
-    @property
-    def dtype(self) -> DType:
-        return self.type.dtype
-
-    @property
-    def ndim(self) -> int:
-        return len(self.shape)
-
-    @overload
-    def size(self) -> Shape: ...
-
-    @overload
-    def size(self, dim: int) -> int: ...
-
-    def size(self, dim: int | None = None) -> Shape | int:
-        return self.shape if dim is None else self.shape[self.axis(dim)]
-
-    def numel(self) -> int:
-        return self.type.size
-
-    def axis(self, dim: int) -> int:
-        """`dim`, counted from the front."""
-        require(-self.ndim <= dim < self.ndim, f"Shape {self.shape} has no axis {dim}.")
-        return int(dim) % self.ndim
-
-    def __repr__(self) -> str:
-        return f"{type(self).__name__}(shape={self.shape}, dtype={self.dtype})"
-
-    def _no_value(self, *args: object, **kwargs: object) -> NoReturn:
-        raise Refused(
-            f"The model asked for the value of a tensor of shape {self.shape}. forward runs once, "
-            "before there is any data, so Python can't branch on a value or hand it to NumPy. "
-            "Use nn.where to choose between tensors."
-        )
-
-    __bool__ = __float__ = __int__ = __index__ = __array__ = item = numpy = tolist = _no_value
-
-    @classmethod
-    def __torch_function__(cls, function: Any, *args: object, **kwargs: object) -> NoReturn:
-        raise hints.Missing(
-            f"PyTorch's {function.__name__} got a samebits tensor. A model must use the layers "
-            "and functions of samebits.nn, and none of torch."
-        )
-
-    if not TYPE_CHECKING:  # A type checker would then accept any name.
-
-        def __getattr__(self, name):
-            raise hints.missing(self, name)
 
     def __iter__(self) -> Iterator["Tensor"]:
         return (self[i] for i in range(self.size(0)))
 
     def __add__(self, other: "Operand") -> "Tensor":
-        return NotImplemented if _is_loss(other) else _binary("add", self, other)
+        return NotImplemented if isinstance(other, BatchMean) else _binary("add", self, other)
 
     def __radd__(self, other: "Operand") -> "Tensor":
         return _binary("add", other, self)
 
     def __sub__(self, other: "Operand") -> "Tensor":
-        return NotImplemented if _is_loss(other) else _binary("subtract", self, other)
+        return NotImplemented if isinstance(other, BatchMean) else _binary("subtract", self, other)
 
     def __rsub__(self, other: "Operand") -> "Tensor":
         return _binary("subtract", other, self)
 
     def __mul__(self, other: "Operand") -> "Tensor":
-        return NotImplemented if _is_loss(other) else _binary("multiply", self, other)
+        return NotImplemented if isinstance(other, BatchMean) else _binary("multiply", self, other)
 
     def __rmul__(self, other: "Operand") -> "Tensor":
         return _binary("multiply", other, self)
@@ -309,9 +243,11 @@ class Tensor:
     @overload
     def mean(self, dim: int | Sequence[int], keepdim: Flag = False) -> "Tensor": ...
 
-    def mean(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor | Loss":
+    def mean(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor | BatchMean":
         """The mean over some axes. Over all of them, the batch included, it is a Loss."""
         if dim is None and self.type.batch:
+            from samebits.nn.loss import Loss  # It is made of tensors.
+
             return Loss(self)
         total = self.sum(dim, keepdim)
         return total / (self.type.size // total.type.size)
@@ -428,82 +364,8 @@ class Fixed(Tensor):
         return Fixed(self.constant.array().astype(np.float32))
 
 
-class Loss:
-    """The mean of `values` over the whole global batch, or over its elements where `mask` holds.
-
-    The values are summed by the tree, and divided once by their count, outside the model.
-    """
-
-    __array_ufunc__ = None
-
-    def __init__(self, values: Tensor, mask: Operand | None = None) -> None:
-        require(
-            isinstance(values, Tensor) and values.type.batch,
-            f"A Loss takes a tensor that has the batch on axis 0, not {values!r}.",
-        )
-        self.values, self.mask = values.float(), None if mask is None else as_tensor(mask)
-
-    def __add__(self, other: "Loss | Operand") -> "Loss":
-        if not isinstance(other, Loss):
-            return Loss(self.values + _scalar(other), self.mask)
-        if _same(self.mask, other.mask) and self.values.shape == other.values.shape:
-            return Loss(self.values + other.values, self.mask)
-        require(
-            self.mask is None and other.mask is None,
-            "Losses with different masks are means over different counts, and a step divides "
-            "only once. Add their values, and make one nn.Loss(values, mask).",
-        )
-        rows = [each.values.reshape(each.values.type.batch, -1).mean(1) for each in (self, other)]
-        return Loss(rows[0] + rows[1])
-
-    def __mul__(self, factor: Operand) -> "Loss":
-        return Loss(self.values * _scalar(factor), self.mask)
-
-    def __truediv__(self, divisor: Operand) -> "Loss":
-        return Loss(self.values / _scalar(divisor), self.mask)
-
-    def __neg__(self) -> "Loss":
-        return self * -1
-
-    def __sub__(self, other: "Loss | Operand") -> "Loss":
-        return self + -(other if isinstance(other, Loss) else _scalar(other))
-
-    def __rsub__(self, other: Operand) -> "Loss":
-        return -self + other
-
-    def _mixes_rows(self, *args: object) -> NoReturn:
-        raise Refused(_MEAN_USED)
-
-    __radd__ = __add__
-    __rmul__ = __mul__
-    __pow__ = __rtruediv__ = __bool__ = item = sqrt = exp = log = _mixes_rows
-
-
-_MEAN_USED = (
-    "A mean over the batch can only be scaled, added to and returned as the loss. Anything else "
-    "would mix rows of the batch, and a rank holds only some of them."
-)
-
-
-def _same(x: Tensor | None, y: Tensor | None) -> bool:
-    if x is None or y is None:
-        return x is y
-    on = tape.current()
-    return on.same(x.node(on), y.node(on))
-
-
-def _is_loss(value: object) -> bool:
-    return isinstance(value, Loss)
-
-
-def _scalar(value: Operand) -> Tensor:
-    tensor = as_tensor(value)
-    require(tensor.type.size == 1 and not tensor.type.batch, _MEAN_USED)
-    return tensor.reshape()
-
-
 def as_tensor(value: Operand) -> Tensor:
-    require(not _is_loss(value), _MEAN_USED)
+    require(not isinstance(value, BatchMean), MEAN_USED)
     return value if isinstance(value, Tensor) else Fixed(value)
 
 

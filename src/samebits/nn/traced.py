@@ -1,0 +1,96 @@
+"""What a model can know of a traced value: its global shape and dtype, and never its contents."""
+
+from typing import TYPE_CHECKING, Any, NoReturn, overload
+
+from samebits.errors import Refused
+from samebits.nn import hints
+from samebits.nn.nodes import DType, Shape, Type
+from samebits.nn.ops.base import require
+from samebits.nn.tape import Tape
+
+MEAN_USED = (
+    "A mean over the batch can only be scaled, added to and returned as the loss. Anything else "
+    "would mix rows of the batch, and a rank holds only some of them."
+)
+
+
+class Traced:
+    """A node on a tape. `Tensor` adds the operations."""
+
+    __array_ufunc__ = None  # so that `array * tensor` comes to us
+
+    def __init__(self, owner: Tape, index: int) -> None:
+        self._owner, self._index = owner, index
+
+    @property
+    def type(self) -> Type:
+        return self._owner.types[self._index]
+
+    def node(self, on: Tape) -> int:
+        """The node that gives this tensor to the next operation on the tape."""
+        require(on is self._owner, "A tensor from an earlier trace was kept and used again.")
+        return self._index
+
+    @property
+    def shape(self) -> Shape:
+        return self.type.shape
+
+    @property
+    def dtype(self) -> DType:
+        return self.type.dtype
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @overload
+    def size(self) -> Shape: ...
+
+    @overload
+    def size(self, dim: int) -> int: ...
+
+    def size(self, dim: int | None = None) -> Shape | int:
+        return self.shape if dim is None else self.shape[self.axis(dim)]
+
+    def numel(self) -> int:
+        return self.type.size
+
+    def axis(self, dim: int) -> int:
+        """`dim`, counted from the front."""
+        require(-self.ndim <= dim < self.ndim, f"Shape {self.shape} has no axis {dim}.")
+        return int(dim) % self.ndim
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}(shape={self.shape}, dtype={self.dtype})"
+
+    def _no_value(self, *args: object, **kwargs: object) -> NoReturn:
+        raise Refused(
+            f"The model asked for the value of a tensor of shape {self.shape}. forward runs once, "
+            "before there is any data, so Python can't branch on a value or hand it to NumPy. "
+            "Use nn.where to choose between tensors."
+        )
+
+    __bool__ = __float__ = __int__ = __index__ = __array__ = item = numpy = tolist = _no_value
+
+    @classmethod
+    def __torch_function__(cls, function: Any, *args: object, **kwargs: object) -> NoReturn:
+        raise hints.Missing(
+            f"PyTorch's {function.__name__} got a samebits tensor. A model must use the layers "
+            "and functions of samebits.nn, and none of torch."
+        )
+
+    if not TYPE_CHECKING:  # A type checker would then accept any name.
+
+        def __getattr__(self, name):
+            raise hints.missing(self, name)
+
+
+class BatchMean:
+    """A value that exists only once all rows are added up, so no operation takes it. See `Loss`."""
+
+    __array_ufunc__ = None
+
+    def _mixes_rows(self, *args: object) -> NoReturn:
+        raise Refused(MEAN_USED)
+
+    __pow__ = __rtruediv__ = __bool__ = item = sqrt = exp = log = _mixes_rows
