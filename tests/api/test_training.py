@@ -12,6 +12,7 @@ import pytest
 import samebits
 from tests import jobs
 from tests.jobs import SMALLER, TINY
+from tests.store.writer import flip
 
 SETS = [word for key, value in SMALLER.items() for word in ("--set", f"{key}={value}")]
 
@@ -65,6 +66,25 @@ def test_callbacks_get_committed_steps_and_a_finished_run_stays_finished(tmp_pat
         assert (outcome.step, outcome.saved, outcome.reason) == (12, 12, "finished")
     assert seen == samebits.committed_steps(tmp_path)
     assert len(list((tmp_path / "checkpoints").iterdir())) == 3
+
+
+@pytest.mark.parametrize("command", [["train", "--ranks=2"], ["reference"]], ids=" ".join)
+def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_path, command):
+    def resume(until):
+        return jobs.samebits(*command, TINY, *SETS, "--run", tmp_path, "--until", until)
+
+    def damage(folders):
+        for folder in folders:
+            flip(min(folder.glob("*.shard")), 100)
+        return [folder.name for folder in folders]
+
+    samebits.train_reference(TINY, tmp_path, until=6, overrides=SMALLER | {"checkpoint.every": 2})
+    names, done = damage(sorted((tmp_path / "checkpoints").iterdir())[1:]), resume(8)
+    assert done.returncode == 0 and "step 3/8" in done.stdout, done.stderr
+    assert names[0] in done.stdout and jobs.samebits("verify", tmp_path).returncode == 0
+    names, done = damage(sorted((tmp_path / "checkpoints").iterdir())), resume(10)
+    assert done.returncode == 3 and "No whole checkpoint is left" in done.stderr
+    assert len(names) == 2 and all(name in done.stderr for name in names)
 
 
 @pytest.mark.parametrize("command", ["train", "reference"])

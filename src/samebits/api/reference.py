@@ -16,6 +16,7 @@ from samebits.job import Job, resolve
 from samebits.reference import Reference
 from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
+from samebits.store.checkpoints import none_whole
 from samebits.store.memo import StoreMemo
 
 _LOG_SECONDS = 0.25
@@ -35,13 +36,14 @@ def train_reference(
     """Start or resume `job` in this process alone. The arguments are as in `train`."""
     require_counts(threads=threads, until=until)
     job, settings = resolve(job, overrides)
-    spec, deliver = job.seal(StoreMemo(store.open_store(run))), listener(on_step, on_event)
+    place, deliver = store.open_store(run), listener(on_step, on_event)
+    spec = job.seal(StoreMemo(place))
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
-    writer = _Writer(job, run, settings.checkpoint)
+    writer = _Writer(job, place, settings.checkpoint)
     reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
     if reference.steps < last:
-        deliver(events.Started(writer.begin(), reference.steps, last, "one process", "reference"))
+        deliver(writer.begin(last))
         while reference.steps < last:
             for event in writer.step(final=reference.steps + 1 == last):
                 deliver(event)
@@ -51,10 +53,10 @@ def train_reference(
 
 
 class _Writer:
-    """One generation of one process, from the run's last checkpoint."""
+    """One generation of one process, from the run's last whole checkpoint."""
 
-    def __init__(self, job: Job, run: str | PathLike[str], policy: Checkpoints) -> None:
-        self._store, self._policy = store.open_store(run), policy
+    def __init__(self, job: Job, place: store.Store, policy: Checkpoints) -> None:
+        self._store, self._policy = place, policy
         store.probe(self._store)
         self._log = store.RunLog(self._store)
         self._log.start(job.spec.encode(), job.sources)
@@ -64,28 +66,30 @@ class _Writer:
                 f"{'; '.join(lines)}. Use another --run, or fork the run."
             )
         self.reference = Reference(job)
-        if checkpoint := self._log.state.latest:
-            self._load(checkpoint)
+        self._damaged: dict[store.Checkpoint, str] = {}
+        self._checkpoint = self._resume()
         self._logged = self._log.steps_after(self.reference.steps)
         self._generation = self._log.state.generation + 1
         self._pending: list[StepRecord] = []
         self._logged_at = self._saved_at = time.monotonic()
 
-    def begin(self) -> int:
+    def begin(self, last: int) -> events.Started:
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
-        latest = self._log.state.latest
+        damage = " ".join(self._damaged.values())
+        cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
         self._append(
-            store.Generation(self._generation, host.name, (host,), latest, {}, "reference")
+            store.Generation(self._generation, host.name, (host,), self._checkpoint, {}, cause)
         )
-        return self._generation
+        if damage:
+            self._append(store.Retired(tuple(self._damaged), damage))
+        return events.Started(self._generation, self.reference.steps, last, "one process", cause)
 
     def step(self, final: bool) -> list[events.Event]:
         """Take a step, and return what has been committed."""
         try:
             record, now = self.reference.step(), time.monotonic()
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
-            if self._pending:
-                self._append(store.Steps(self._generation, tuple(self._pending)))
+            self._commit()
             self._append(store.Ended(self._generation, "failed", str(error), error.exit_code))
             raise
         if record.digest != self._logged.get(record.step, record).digest:
@@ -97,9 +101,7 @@ class _Writer:
         save = final or self._save_due(record.step, now)
         if not save and now - self._logged_at < _LOG_SECONDS:
             return []
-        self._append(store.Steps(self._generation, tuple(self._pending)))
-        committed: list[events.Event] = [*self._pending]
-        self._pending, self._logged_at = [], now
+        committed: list[events.Event] = [*self._commit()]
         if save:
             self._save(record)
             committed.append(events.Saved(record.step))
@@ -107,6 +109,12 @@ class _Writer:
 
     def end(self, outcome: Literal["finished", "stopped"]) -> None:
         self._append(store.Ended(self._generation, outcome))
+
+    def _commit(self) -> tuple[StepRecord, ...]:
+        records, self._pending, self._logged_at = tuple(self._pending), [], time.monotonic()
+        if records:
+            self._append(store.Steps(self._generation, records))
+        return records
 
     def _save_due(self, step: int, now: float) -> bool:
         overdue = now - self._saved_at >= (self._policy.seconds or _SAVE_SECONDS)
@@ -124,6 +132,17 @@ class _Writer:
             self._append(store.Retired(old))
         store.sweep(self._store, self._log.state)
         self._saved_at = time.monotonic()
+
+    def _resume(self) -> store.Checkpoint | None:
+        for checkpoint in reversed(self._log.state.checkpoints):
+            try:
+                self._load(checkpoint)
+                return checkpoint
+            except Damaged as error:
+                self._damaged[checkpoint] = str(error)
+        if self._damaged:
+            raise none_whole(self._damaged.values())
+        return None
 
     def _load(self, checkpoint: store.Checkpoint) -> None:
         wanted = {block.id: arrays for block, arrays in self.reference.state()}

@@ -3,7 +3,8 @@
 from collections import Counter
 
 from samebits.cluster import messages as m
-from samebits.errors import Damaged, Unavailable
+from samebits.errors import Unavailable
+from samebits.store.checkpoints import none_whole
 from samebits.store.entries import Checkpoint, RunState
 
 # How many generations may fail in each way, with no new step in between, before the job ends.
@@ -48,11 +49,7 @@ class Blame:
             self.damaged[plan.checkpoint] = text
             if self.checkpoint(state):
                 return f"the checkpoint of step {plan.step} is damaged: {text}"
-            return m.Failure(
-                f"No whole checkpoint is left. {' '.join(self.damaged.values())} Restore one from"
-                " a copy, or train again from the start after `samebits rewind RUN --to 0`.",
-                Damaged.exit_code,
-            )
+            return m.Failure.of(none_whole(self.damaged.values()))
         if trouble.kind == "link":
             ends = [name for name, t in troubles.items() for name in (name, plan.host_of(t.peer))]
             return cause + self._suspect(ends, plan, now)

@@ -80,6 +80,13 @@ def read_blocks(store: Store, manifest: Manifest, wanted: Mapping[int, Sequence[
     in_threads(lambda shard: read_shard(store, shard, wanted), needed)
 
 
+def none_whole(problems: Iterable[str]) -> Damaged:
+    return Damaged(
+        f"No whole checkpoint is left. {' '.join(problems)} Restore one from a copy, or train "
+        "again from the start after `samebits rewind RUN --to 0`."
+    )
+
+
 def sweep(store: Store, state: RunState) -> None:
     """Deletes retired checkpoints and the remains of failed saves, and nothing else."""
     garbage = [
