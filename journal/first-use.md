@@ -66,7 +66,10 @@ work, because `Job` reads row 0 to learn the fields.
 - `ignore_index` is not -100 by default. That would change the graph of every stored model.
 - Only dropout draws random numbers, so a variational autoencoder takes its noise from the data.
 - Losses with different masks can't be added, because a step divides once.
-- A parameter can't start from an array, and `export` doesn't merge adapters.
-- After Ctrl-C or SIGTERM, `train` returns, and a script goes on unless it checks `reason`.
+- A parameter can't start from an array. The stored graph has three kinds of initializer, and a
+  fourth would be one that released readers refuse. The error suggests adding the array to zeros.
+- `export` doesn't merge adapters.
+- After SIGTERM, `train` returns, and a script goes on unless it checks `reason`. Ctrl-C once did the
+  same, so a sweep went on to its next run; it now raises.
 - `train | head` ends training without a checkpoint, as a crash would.
 - A mistyped run such as `eval runs/typo` is looked for on the hub, because it has the form of a model's name.

@@ -18,6 +18,7 @@ _HOMES = {
     "audit.report": ["report"],
     "audit.status": ["committed_steps", "status"],
     "audit.verify": ["verify"],
+    "cluster.launch": ["Interrupted"],
     "config": ["DecayGroup", "Optimizer", "Schedule", "Train"],
     "data": ["Arrays", "Tokens", "hold_out"],
     "data.prepare": ["prepare"],

@@ -33,6 +33,29 @@ def test_a_signal_stops_at_a_steps_end_and_loses_nothing(run, number, whom):
     assert run.redid_nothing()
 
 
+CALLER = """
+import sys, threading, samebits
+if sys.argv[3] == "with threads":  # Such a caller, a notebook for one, starts a new interpreter.
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+try:
+    print("returned", samebits.train(sys.argv[1], sys.argv[2], ranks=2).saved)
+except KeyboardInterrupt as interrupted:
+    print("raised", interrupted.outcome.saved)
+"""
+
+
+@pytest.mark.parametrize("caller", ["alone", "with threads"])
+@pytest.mark.parametrize(
+    ("number", "end"), [(signal.SIGINT, "raised"), (signal.SIGTERM, "returned")]
+)
+def test_the_api_saves_and_then_raises_after_ctrl_c(run, caller, number, end):
+    script = run.adopt([sys.executable, "-c", CALLER, str(CONFIG), run.url, caller])
+    run.wait(lambda: run.state.step, "a step")
+    script.send_signal(number)
+    assert script.ends_with(0) == f"{end} {run.state.step}\n"
+    assert run.state.latest.step == run.state.step
+
+
 def test_hosts_of_any_size_come_and_go_and_lose_no_step(run):
     first = run.join(2)
     run.goes_on(1)

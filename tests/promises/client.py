@@ -27,6 +27,8 @@ def main(config, run, options):
             on_event=on_event,
             **json.loads(options),
         )
+    except KeyboardInterrupt as interrupted:
+        outcome = interrupted.outcome
     except samebits.SamebitsError as error:
         say("Error", text=str(error))
         return error.exit_code

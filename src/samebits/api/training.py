@@ -38,7 +38,7 @@ def train(
 
     `ranks` processes in all, by default one for each core, are spread over `hosts` agents on this
     machine. `on_step` gets each committed step, and again if a recovery redoes it. `on_event`
-    also gets checkpoints, new generations and notices.
+    also gets checkpoints, new generations and notices. Ctrl-C saves, and then raises `Interrupted`.
     """
     require_counts(ranks=ranks, hosts=hosts, until=until)
     job, settings = _prepare(job, run, overrides, tp=tp, threads=threads)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 import click
 
 from samebits.cluster.events import Event, Notice, Saved, Started
-from samebits.cluster.launch import Outcome
+from samebits.cluster.launch import Interrupted, Outcome
 from samebits.errors import Unavailable
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 
@@ -29,7 +29,10 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None
             from samebits.tracking import TensorBoard
 
             on_step = stack.enter_context(TensorBoard(tensorboard))
-        outcome = start(on_event=_Display(stack), on_step=on_step)
+        try:
+            outcome = start(on_event=_Display(stack), on_step=on_step)
+        except Interrupted as interrupted:
+            outcome = interrupted.outcome
     saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
     if outcome.reason == "finished":
         click.echo(f"Finished at step {outcome.step}. {saved}")

@@ -23,10 +23,18 @@ from samebits.transport.addresses import LOOPBACK, resolve
 from samebits.transport.loop import Callback, Loop
 from samebits.transport.processes import Child, Pipe
 
-__all__ = ["Outcome", "run_hosts"]
+__all__ = ["Interrupted", "Outcome", "run_hosts"]
 
 STRAGGLER_SECONDS = 3.0
 ECHO_SECONDS = 0.3  # one Ctrl-C can arrive twice: from the terminal, and passed on by a parent
+
+
+class Interrupted(KeyboardInterrupt):
+    """Ctrl-C, raised once training has stopped. `outcome` says what is saved."""
+
+    def __init__(self, outcome: Outcome) -> None:
+        super().__init__(outcome)
+        self.outcome = outcome
 
 
 def run_hosts(
@@ -61,10 +69,13 @@ def run_hosts(
         machine.available_memory(),
         joining,
     )
-    return processes.run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
+    end = processes.run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
+    if isinstance(end, Interrupted):
+        raise end
+    return end
 
 
-def _run_agents(launch: Launch, on_event: Callable[[Event], None]) -> Outcome:
+def _run_agents(launch: Launch, on_event: Callable[[Event], None]) -> Outcome | Interrupted:
     agents: list[Child] = []
     processes.raise_file_limit()
     with ExitStack() as stack:
@@ -88,13 +99,16 @@ class _Launcher:
         for agent in agents:
             Pipe(loop, agent.sock, partial(self._hear, agent), partial(self._closed, agent))
 
-    def run(self) -> Outcome:
+    def run(self) -> Outcome | Interrupted:
         handlers: dict[signal.Signals, Callback] = {
             signal.SIGTERM: partial(self._pass_on, signal.SIGTERM),
             signal.SIGINT: self._interrupt,
         }
         with self._loop.signals(handlers):
             self._loop.run(lambda: self._over or len(self._results) == len(self._agents))
+        return self._outcome() if self._interrupted is None else Interrupted(self._outcome())
+
+    def _outcome(self) -> Outcome:
         results = self._results.values()
         outcomes = [result for result in results if isinstance(result, Outcome)]
         failures = [result for result in results if isinstance(result, Failure)]
