@@ -30,6 +30,19 @@ with 48 leaves it would be 4.0e-6, and PyTorch's is 8.0e-7. The order was left a
 bfloat16 rounding is 4e-3. The test allows 1e-3 for SmolLM2, 2e-4 for distilgpt2, and 5e-5 for
 small ones, where a wrong formula can't hide.
 
+That one product is off doesn't show that nothing else is, so `experiments/gradient_error.py` swaps it
+on both sides, with no mask this time. The whole gap moves with it.
+
+| | median tensor | worst tensor |
+|---|--:|--:|
+| samebits | 4.0e-5 | 5.4e-4 |
+| samebits, with the output layer as 48 products | 4.4e-6 | 8.9e-5 |
+| transformers | 3.6e-6 | 6.8e-5 |
+| transformers, with our three chains in that product | 3.8e-5 | 5.6e-4 |
+
+So it is the canonical order, and no bug. Arithmetic version 1 is frozen with it. A later version should
+cap a chain's length, whatever the grain. We have not measured any effect on training.
+
 ## Eval and generate don't use the trainer's ranks
 
 A training rank holds moments, gradients and exchange buffers, which is four or more times the
