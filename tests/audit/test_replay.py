@@ -9,6 +9,7 @@ from samebits import Refused
 from samebits.audit.inputs import from_script
 from tests import needs
 from tests.audit.runs import CONFIG, command, contents, make_run, rewrite, with_step
+from tests.data.tokenizers import TEXT, byte_level
 from tests.store.writer import flip
 
 SCRIPT = """
@@ -160,6 +161,20 @@ def test_starting_weights_are_needed_only_from_the_start(run, config, tmp_path):
     assert samebits.replay(tuned, overrides={"model.pretrained": str(moved)}).ok
     found = samebits.replay(tuned, overrides=[f"model.pretrained={tmp_path / 'earlier'}"])
     assert found.difference.kind == "state" and "starting weights" in found.difference.detail
+
+
+@pytest.mark.parametrize("data", ['kind = "pydoc"', 'kind = "text"\nfiles = "text.txt"'])
+def test_text_is_read_again_with_the_runs_tokenizer_wherever_that_is(tmp_path, data):
+    byte_level(tmp_path / "words")
+    (tmp_path / "text.txt").write_text(TEXT[:4000])
+    config = CONFIG.replace('files = "tokens.npy"', f'{data}\ntokenizer = "./words"')
+    (tmp_path / "job.toml").write_text(config.replace("vocab = 50", "vocab = 400"))
+    samebits.train_reference(tmp_path / "job.toml", tmp_path / "run", until=2)
+    assert samebits.replay(tmp_path / "run", ranks=1).ok
+    moved = (tmp_path / "words").rename(tmp_path / "moved")
+    with pytest.raises(Refused, match=r"--set data\.tokenizer"):
+        samebits.replay(tmp_path / "run", ranks=1)
+    assert samebits.replay(tmp_path / "run", ranks=1, overrides={"data.tokenizer": str(moved)}).ok
 
 
 def test_across_a_rewind_and_two_forks_with_other_data(run, config, tmp_path):

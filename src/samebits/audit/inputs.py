@@ -95,6 +95,8 @@ class Inputs:
             option = "--data PATH" if section == "data" else "--set model.pretrained=FOLDER"
             if table.get("mask"):
                 option += ", and for masks with --set data.mask=PATH"
+            if table.get("kind") in ("text", "pydoc") and table.get("tokenizer"):
+                option += ", and for the tokenizer with --set data.tokenizer=FOLDER"
             raise Refused(f"{error} If it has moved, say where with {option}.") from None
 
 
@@ -131,7 +133,6 @@ def from_script(path: str | PathLike[str]) -> dict[str, Any]:
 def _training_set(vocab: int, table: config.Table) -> datasets.Dataset:
     if not isinstance(table.get("held_out", 0), int):  # Separate files, which no step reads.
         table = {key: value for key, value in table.items() if not key.startswith("held_out")}
-    table = {key: value for key, value in table.items() if key != "tokenizer"}
     return datasets.from_table(table, Path.cwd(), vocab)[0]
 
 
