@@ -35,7 +35,7 @@ class Reference:
             state[0][:] = job.initial_rows(info, 0, info.shape[0])
             self.arrays[info.name] = state
             self._working[info.name] = np.zeros(info.shape, np.uint16) if info.rounded else state[0]
-        leaf_bytes = nn.activation_bytes(self.graph, self.graph.leaf_rows, 1, False)
+        leaf_bytes = nn.activation_bytes(self.graph, self.graph.leaf_rows, 1).own
         self._most_leaves = max(1, _ACTIVATION_BYTES // max(1, leaf_bytes))
 
     def step(self) -> StepRecord:

@@ -1,7 +1,9 @@
 """Runs a graph for one batch in any layout, with threads for the members of the TP group."""
 
 import threading
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from typing import NamedTuple
 
 import numpy as np
@@ -10,17 +12,28 @@ from samebits import nn
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
 from samebits.config import Train
+from samebits.nn.group import MOST_AHEAD
+from samebits.parallel.buckets import local_shape
 
 
 class Meeting:
     def __init__(self, size):
         self.size, self.barrier, self.slots = size, threading.Barrier(size), [None] * size
+        self.changed, self.memories = threading.Condition(), {}
+        self.arrivals, self.claimed, self.failed = [0] * size, Counter(), False
+
+    def abort(self):
+        self.barrier.abort()
+        with self.changed:
+            self.failed = True
+            self.changed.notify_all()
 
 
 class ThreadGroup:
+    """Members that exchange messages."""
+
     def __init__(self, meeting, index):
         self.meeting, self.size, self.index = meeting, meeting.size, index
-        self.largest = 0
 
     def exchange(self, op, value):
         self.meeting.slots[self.index] = op, value
@@ -30,32 +43,64 @@ class ThreadGroup:
         assert set(ops) == {op}
         return values
 
-    def summed(self, op, leaves, shape, fill):
+    def reduce(self, op, leaves, out, fill, addends=()):
         share, root, mine = leaves // self.size, Span(0, leaves), {}
         for span in tree.cover(root, Span(self.index * share, (self.index + 1) * share)):
-            mine[span] = np.full(shape, np.nan, np.float32)
+            mine[span] = np.full(out.shape, np.nan, np.float32)
             fill(span, mine[span])
-        self.largest = max(self.largest, mine[span].nbytes)
         parts = {span: value for each in self.exchange(op, mine) for span, value in each.items()}
-        return self.total(root, parts)
-
-    def reduce(self, op, leaves, out, fill, addends=()):
-        out[...] = sum(addends, self.summed(op, leaves, out.shape, fill))
-
-    def scatter(self, op, leaves, out, fill, addends=()):
-        whole = self.summed(op, leaves, (self.size * len(out), *out.shape[1:]), fill)
-        out[...] = sum(addends, np.split(whole, self.size)[self.index])
+        out[...] = sum(addends, self.total(root, parts))
 
     def total(self, root, parts):
         return tree.fold(root, parts, np.add)
 
     def gather(self, op, part, out):
         assert part.dtype == out.dtype
-        self.largest = max(self.largest, out.nbytes)
         out[...] = self.exchange(op, part.copy())
 
 
-def on_members(tp, work, group_type=ThreadGroup):
+class SharingGroup(ThreadGroup):
+    """Members that share memory. Only one runs at a time, and as far ahead as its waits let it.
+
+    So a missing wait, or a place that is reused too early, gives wrong numbers and not just a risk.
+    """
+
+    def __init__(self, meeting, index):
+        super().__init__(meeting, index)
+        self.waits = self.series = 0
+
+    def memory(self, nbytes):
+        return self.meeting.memories.setdefault(nbytes, np.full(nbytes, 0xFF, np.uint8))
+
+    def begin(self, label):
+        self.meeting.changed.release()
+        try:
+            self.exchange(label, None)
+        finally:
+            self.meeting.changed.acquire()
+
+    def arrive(self):
+        self.meeting.arrivals[self.index] += 1
+        assert self.meeting.arrivals[self.index] - self.waits <= MOST_AHEAD
+        self.meeting.changed.notify_all()
+
+    def wait(self):
+        meeting, self.waits = self.meeting, self.waits + 1
+        meeting.changed.wait_for(lambda: meeting.failed or min(meeting.arrivals) >= self.waits)
+        if meeting.failed:
+            raise threading.BrokenBarrierError
+
+    def claims(self, count):
+        """Member i takes up to i + 1 blocks, and the last to come takes the rest."""
+        claimed, self.series = self.meeting.claimed, self.series + 1
+        claimed["members", self.series] += 1
+        most = count if claimed["members", self.series] == self.size else self.index + 1
+        first = claimed[self.series]
+        claimed[self.series] = min(count, first + most)
+        return range(first, claimed[self.series])
+
+
+def on_members(tp, work, group_type=SharingGroup):
     """`work(group)` on each member. One member's failure frees the others."""
     if tp == 1:
         return [work(nn.Alone())]
@@ -63,11 +108,12 @@ def on_members(tp, work, group_type=ThreadGroup):
 
     def member(index):
         try:
-            return work(group_type(meeting, index))
+            with meeting.changed if group_type is SharingGroup else nullcontext():
+                return work(group_type(meeting, index))
         except threading.BrokenBarrierError:
             return None
         except BaseException:
-            meeting.barrier.abort()
+            meeting.abort()
             raise
 
     with ThreadPoolExecutor(tp) as pool:
@@ -89,18 +135,17 @@ def random_weights(graph, seed=0, scale=0.3):
     return weights
 
 
-def working_copies(graph, weights, group):
-    copies = {}
-    for info in graph.parameters:
-        weight = weights[info.name]
-        weight = np.split(weight, group.size)[group.index] if info.split else weight
-        copies[info.name] = kernels.rounded(weight) if info.rounded else weight
-    return copies
+def working_copies(graph, weights):
+    return {
+        info.name: kernels.rounded(weights[info.name]) if info.rounded else weights[info.name]
+        for info in graph.parameters
+    }
 
 
 class Sink:
-    def __init__(self, graph, copies):
-        self.shapes = [copies[use.parameter].shape for use in graph.uses]
+    def __init__(self, graph, tp=1):
+        infos = {info.name: info for info in graph.parameters}
+        self.shapes = [local_shape(infos[use.parameter], tp) for use in graph.uses]
         self.uses, self.gradients, self.finished = graph.uses, [], 0
 
     def dense(self, use):
@@ -126,21 +171,29 @@ class Result(NamedTuple):
         return self.loss.tobytes(), self.count, {k: v.tobytes() for k, v in self.gradients.items()}
 
 
-def run(graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_type=ThreadGroup):
-    """The summed loss and its gradients. `micro` counts leaves."""
+def run(graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_type=None):
+    """The summed loss and its gradients, which must be the same in both kinds of group.
+
+    `micro` counts leaves.
+    """
+    if group_type is None:
+        arguments = graph, weights, batch, tp, micro, recompute, step
+        result = run(*arguments, SharingGroup)
+        assert tp == 1 or run(*arguments, ThreadGroup).bits() == result.bits()
+        return result
     root = Span(0, graph.leaves)
 
     def member(group):
-        copies, values, count = working_copies(graph, weights, group), {}, 0
+        copies, values, count = working_copies(graph, weights), {}, 0
         for span in tree.split(root, micro or root.size):
             lo, hi = span.lo * graph.leaf_rows, span.hi * graph.leaf_rows
-            arena = nn.Arena(nn.activation_bytes(graph, hi - lo, tp, recompute))
+            sizes = nn.activation_bytes(graph, hi - lo, tp, recompute, group_type is SharingGroup)
+            arena = nn.Arena(sizes.own)
             arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
             program = nn.Program(graph, hi - lo, group, copies, 7, recompute, arena=arena)
-            sink, group.largest = Sink(graph, copies), 0
+            sink = Sink(graph, tp)
             loss, targets = program.run({k: v[lo:hi] for k, v in batch.items()}, step, lo, sink)
             assert sink.finished == len(graph.uses)
-            assert group.largest <= nn.group_bytes(graph, hi - lo, tp)
             values[span], count = [loss, *sink.gradients], count + targets
         loss, *uses = tree.fold(root, values, lambda a, b: list(map(np.add, a, b)))
         gradients = {}

@@ -41,11 +41,11 @@ def test_decoded_logits_equal_the_training_forward_pass(name, precision, tp):
     batch = harness.token_batch(3, LENGTH + (name == "own"), VOCAB)
     graph = harness.trace(MODELS[name](), batch, precision=precision)
     weights, tokens = harness.random_weights(graph), batch["inputs"]
-    copies = harness.working_copies(graph, weights, nn.Alone())
+    copies = harness.working_copies(graph, weights)
     expected = nn.Predictor(graph, 3, nn.Alone(), copies).run(batch).reshape(3, LENGTH, VOCAB)
 
     def decode(group):
-        decoder = nn.Decoder(graph, group, harness.working_copies(graph, weights, group), 3, LENGTH)
+        decoder = nn.Decoder(graph, group, copies, 3, LENGTH)
         decoder.extend([tokens[1, :40], [], [5]])
         decoder.reset(0)
         decoder.reset(2)

@@ -7,8 +7,8 @@ from samebits import nn
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.nn import planning
-from samebits.nn.ops import entropy
+from samebits.nn import planning, sharing
+from samebits.nn.ops import entropy, products
 from tests.nn import harness, peer
 from tests.nn.peer import torch
 
@@ -142,7 +142,7 @@ def test_dropout_keeps_the_mean_and_is_off_outside_training():
     assert program.run(batch, 1, 0) == (2 * 40 * 600, 40 * 600)
 
 
-def test_dropout_in_unsplit_attention_is_equal_when_members_divide_the_leaves():
+def test_dropout_in_unsplit_attention_is_equal_under_tp():
     class Attending(nn.Module):
         def __init__(self):
             self.down = nn.RowLinear(4, 6)
@@ -171,12 +171,39 @@ TOKENS = harness.token_batch(4, 32, 37)
 def test_fusing_and_narrowing_save_memory_and_change_no_bit(name, tp, monkeypatch):
     graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
     weights = harness.random_weights(graph)
-    planned, size = harness.run(graph, weights, TOKENS, tp), nn.activation_bytes(graph, 4, tp)
+    planned, size = harness.run(graph, weights, TOKENS, tp), sum(nn.activation_bytes(graph, 4, tp))
     monkeypatch.setattr(planning, "_merged", list)
     monkeypatch.setattr(planning, "_narrow", lambda _: None)
     graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
     assert harness.run(graph, weights, TOKENS, tp).bits() == planned.bits()
-    assert nn.activation_bytes(graph, 4, tp) > size
+    assert sum(nn.activation_bytes(graph, 4, tp)) > size
+
+
+@pytest.mark.parametrize("recompute", [False, True])
+@pytest.mark.parametrize("way", ["partial sums", "rows", "blocks", "claimed blocks"])
+@pytest.mark.parametrize("name", MODELS)
+def test_every_way_to_share_a_product_gives_the_same_bits(name, way, recompute, monkeypatch):
+    monkeypatch.setattr(products, "_PARTIAL_SUM_BYTES", 0 if way == "partial sums" else 10**6)
+    monkeypatch.setattr(sharing, "_TILE_COLUMNS", 3)
+    monkeypatch.setattr(sharing, "_COLUMN_CUT_LINES", 10**6 if way == "rows" else -(10**6))
+    monkeypatch.setattr(sharing, "_LEAST_BLOCK", 1 if way == "claimed blocks" else 10**6)
+    graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
+    weights = harness.random_weights(graph)
+    shared = harness.run(graph, weights, TOKENS, 4, 3, recompute)
+    assert shared.bits() == harness.run(graph, weights, TOKENS).bits()
+
+
+def test_the_harness_finds_a_missing_wait(monkeypatch):
+    monkeypatch.setattr(sharing._Touch, "clashes", lambda this, other: other.part is not None)
+    graph = harness.trace(MODELS["llama"](), TOKENS)
+    with pytest.raises(AssertionError):
+        harness.run(graph, harness.random_weights(graph), TOKENS, 4)
+
+
+def test_a_group_holds_what_its_members_have_in_common_once():
+    graph = harness.trace(Llama(LlamaConfig(64, 6, 8, 192, 37)), TOKENS)
+    own, shared = nn.activation_bytes(graph, 1, 8)
+    assert 8 * own + shared < 0.7 * 8 * nn.activation_bytes(graph, 1, 8, shares=False).own
 
 
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
@@ -185,7 +212,7 @@ def test_logits_in_pieces_equal_whole_ones(tp, precision, monkeypatch):
     def outcome():
         graph = harness.trace(Llama(LlamaConfig(8, 1, 4, 8, 1001)), TOKENS, precision=precision)
         result = harness.run(graph, harness.random_weights(graph), TOKENS, tp)
-        return result.bits(), nn.activation_bytes(graph, 4, tp)
+        return result.bits(), sum(nn.activation_bytes(graph, 4, tp))
 
     monkeypatch.setattr(entropy, "_PIECE_ROWS", 23)
     monkeypatch.setattr(entropy, "_PIECE_LOGITS", 0)
@@ -198,7 +225,10 @@ def test_logits_in_pieces_equal_whole_ones(tp, precision, monkeypatch):
 
 def test_recomputation_keeps_little_more_than_one_block():
     graph = harness.trace(Llama(LlamaConfig(64, 12, 4, 192, 37)), TOKENS)
-    assert nn.activation_bytes(graph, 4, 1, True) < nn.activation_bytes(graph, 4, 1, False) / 4
+    assert (
+        sum(nn.activation_bytes(graph, 4, 1, True))
+        < sum(nn.activation_bytes(graph, 4, 1, False)) / 4
+    )
 
 
 @pytest.mark.parametrize("recompute", [False, True])
@@ -214,7 +244,7 @@ def test_no_weight_is_read_before_it_is_announced(name, recompute):
         announced.append(name)
 
     program = nn.Program(graph, 4, nn.Alone(), late, recompute=recompute)
-    loss, _ = program.run(TOKENS, 1, 0, harness.Sink(graph, weights), arrive)
+    loss, _ = program.run(TOKENS, 1, 0, harness.Sink(graph), arrive)
     assert loss.tobytes() == harness.run(graph, weights, TOKENS).loss.tobytes()
     assert announced == [info.name for info in graph.parameters]
 
@@ -230,10 +260,8 @@ def test_a_sink_can_have_earlier_subtrees_added_in_place(tp):
     weights = harness.random_weights(graph)
 
     def member(group):
-        copies = harness.working_copies(graph, weights, group)
-        whole, first, second = (
-            kind(graph, copies) for kind in (harness.Sink, harness.Sink, Adding)
-        )
+        copies = harness.working_copies(graph, weights)
+        whole, first, second = (kind(graph, tp) for kind in (harness.Sink, harness.Sink, Adding))
         nn.Program(graph, 24, group, copies).run(ROWS, 1, 0, whole)
         half, second.gradients = nn.Program(graph, 12, group, copies), first.gradients
         for start, sink in ((0, first), (12, second)):

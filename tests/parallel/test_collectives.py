@@ -1,4 +1,6 @@
-"""One suite for both kinds of group: over shared memory, and over TCP."""
+"""Both kinds of group, on real processes: over TCP, and in shared memory."""
+
+import time
 
 import numpy as np
 import pytest
@@ -6,24 +8,25 @@ import pytest
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
+from samebits.nn.group import MOST_AHEAD
 from samebits.parallel.collectives import GroupMemory, MeshGroup, SharedGroup
 from samebits.parallel.local import run_ranks
 
 SHAPES = [(1, 5), (3, 7, 9), (11,), (301, 130), (2, 65, 257)]
 
 
-@pytest.fixture(params=["shared memory", "tcp"])
-def on_members(request):
-    over_tcp = request.param == "tcp"
+def on_members(size, function):
+    def work(host, rank, memory, mesh):
+        return function(MeshGroup(mesh, range(size)))
 
-    def run(size, leaves, function):
-        def work(host, rank, memory, mesh):
-            return function(MeshGroup(mesh, range(size)) if over_tcp else SharedGroup(memory, rank))
+    return run_ranks([1] * size, lambda host: None, work)
 
-        hosts = [1] * size if over_tcp else [size]
-        return run_ranks(hosts, lambda host: GroupMemory(size, 1 << 18, leaves), work)
 
-    return run
+def on_sharing_members(size, function):
+    def work(host, rank, memory, mesh):
+        return function(SharedGroup(memory, rank))
+
+    return run_ranks([size], lambda host: GroupMemory(size), work)
 
 
 def leaf(index, shape):
@@ -44,7 +47,7 @@ def addends(shape):
 
 
 @pytest.mark.parametrize(("size", "leaves"), [(1, 4), (2, 6), (3, 24), (4, 4), (5, 15), (8, 24)])
-def test_every_member_gets_the_trees_sum(on_members, size, leaves):
+def test_every_member_gets_the_trees_sum(size, leaves):
     def reduce_all(group):
         results = []
         for shape in SHAPES:
@@ -58,26 +61,13 @@ def test_every_member_gets_the_trees_sum(on_members, size, leaves):
     for shape in SHAPES:
         total, (first, second) = subtree(Span(0, leaves), shape), addends(shape)
         expected += [total.tobytes(), (total + first + second).tobytes()]
-    assert on_members(size, leaves, reduce_all) == [expected] * size
+    assert on_members(size, reduce_all) == [expected] * size
     in_rank_order = sum(leaf(index, SHAPES[-1]) for index in range(leaves))
     assert in_rank_order.tobytes() != expected[-2]
 
 
-@pytest.mark.parametrize(("size", "leaves"), [(1, 4), (3, 24), (4, 4), (4, 12)])
-@pytest.mark.parametrize("shape", [(24,), (12, 5, 7)])
-def test_scatter_gives_each_member_its_rows_of_the_sum(on_members, size, leaves, shape):
-    def scatter(group):
-        addend = np.split(leaf(100, shape), size)[group.index]
-        out = np.empty_like(addend)
-        group.scatter("sum", leaves, out, fill, [addend])
-        return out.tobytes()
-
-    expected = subtree(Span(0, leaves), shape) + leaf(100, shape)
-    assert b"".join(on_members(size, leaves, scatter)) == expected.tobytes()
-
-
 @pytest.mark.parametrize("size", [1, 2, 3])
-def test_gather_takes_strided_parts_of_any_type_back_to_back(on_members, size):
+def test_gather_takes_strided_parts_of_any_type_back_to_back(size):
     def part(member, turn):
         dtype = (np.float32, np.uint16, np.int32)[turn % 3]
         return (np.arange(60).reshape(6, 10) * turn + member).astype(dtype)[:, ::2]
@@ -90,10 +80,10 @@ def test_gather_takes_strided_parts_of_any_type_back_to_back(on_members, size):
             wrong += out.tobytes() != np.stack([part(i, turn) for i in range(size)]).tobytes()
         return wrong
 
-    assert on_members(size, size, gather_all) == [0] * size
+    assert on_members(size, gather_all) == [0] * size
 
 
-def test_members_that_call_different_collectives_all_name_both(on_members):
+def test_members_that_call_different_collectives_all_name_both():
     def disagree(group):
         out = np.zeros((3, 4), np.float32)
         with pytest.raises(Refused) as refusal:
@@ -103,6 +93,44 @@ def test_members_that_call_different_collectives_all_name_both(on_members):
                 group.reduce("blocks.0.mlp.down", 3, out, lambda span, buffer: buffer.fill(1))
         return str(refusal.value)
 
-    for message in on_members(3, 3, disagree):
+    for message in on_members(3, disagree):
         assert "member 0 called reduce [3, 4] for blocks.0.mlp.down" in message
         assert "member 2 called gather [3, 4] for blocks.0.keys" in message
+
+
+def test_members_that_begin_different_plans_all_name_both():
+    def disagree(group):
+        with pytest.raises(Refused) as refusal:
+            group.begin(f"plan {group.index // 2}")
+        return str(refusal.value)
+
+    for message in on_sharing_members(3, disagree):
+        assert "member 0 called plan 0, and member 2 called plan 1" in message
+
+
+def test_a_wait_returns_only_once_all_have_arrived_there_however_far_ahead_they_are():
+    def work(group):
+        marks, early = group.memory(4 * group.size).view(np.int32), 0
+        for point in range(1, 300 + MOST_AHEAD):
+            if point % 37 == group.index:
+                time.sleep(0.003)
+            marks[group.index] = point
+            group.arrive()
+            if point >= MOST_AHEAD:
+                group.wait()
+                early += int(marks.min() <= point - MOST_AHEAD)
+        return early
+
+    assert on_sharing_members(4, work) == [0] * 4
+
+
+def test_each_number_is_claimed_once():
+    def work(group):
+        series = []
+        for count in range(60):
+            series.append(list(group.claims(count)))
+            group.begin("the next")
+        return series
+
+    for count, each in enumerate(zip(*on_sharing_members(3, work), strict=True)):
+        assert sorted(number for numbers in each for number in numbers) == list(range(count))

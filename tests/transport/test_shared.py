@@ -19,12 +19,13 @@ def test_a_barrier_shows_every_write_made_before_it(spin):
         stale = 0
         for turn in range(1, rounds + 1):
             values[turn % 2, rank] = turn
-            barrier.wait(spin)
+            barrier.arrive()
+            barrier.wait(0, turn, spin)
             stale += int((values[turn % 2] != turn).sum())
         return stale
 
     def prepare(host):
-        return shared.array((2, ranks), np.int64), shared.Barrier(ranks)
+        return shared.array((2, ranks), np.int64), shared.Gates([ranks])
 
     assert run_ranks([ranks], prepare, work) == [0] * ranks
 
@@ -63,13 +64,15 @@ def test_a_region_grows_after_the_fork_and_keeps_its_bytes():
         seen = []
         for turn, size in enumerate(sizes):
             array = region.array(size, rank, 2)
-            barrier.wait()
+            barrier.arrive()
+            barrier.wait(0, 2 * turn + 1)
             array[size - 1 - rank :][:1] = turn
-            barrier.wait()
+            barrier.arrive()
+            barrier.wait(0, 2 * turn + 2)
             seen.append((len(array), int(array.sum())))
         return seen
 
-    seen = run_ranks([2], lambda host: (shared.Region(), shared.Barrier(2)), work)
+    seen = run_ranks([2], lambda host: (shared.Region(), shared.Gates([2])), work)
     assert seen == [list(zip(sizes, [0, 2, 6, 8], strict=True))] * 2
 
 

@@ -109,8 +109,7 @@ def _summed_loss(
     work = partial(
         _work, graph, dataset, [spans[i :: shape.replicas] for i in range(shape.replicas)]
     )
-    group_bytes = nn.group_bytes(graph, most * graph.leaf_rows, shape.tp)
-    parts = local.run(graph, trained.weights, shape, group_bytes, work, on_message)
+    parts = local.run(graph, trained.weights, shape, work, on_message)
     losses = {span: loss for part in parts for span, (loss, _) in part.items()}
     count = sum(count for part in parts for _, count in part.values())
     return tree.fold(root, losses, operator.add), count

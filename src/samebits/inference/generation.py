@@ -106,8 +106,7 @@ def generate(
             for number, token in news:
                 on_token(number, token, texts[number].add(token))
 
-    group_bytes = nn.decoder_group_bytes(graph, slots, shape.tp) if shape.tp > 1 else 0
-    parts = local.run(graph, trained.weights, shape, group_bytes, partial(_work, plan), on_message)
+    parts = local.run(graph, trained.weights, shape, partial(_work, plan), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
     return [
         msgspec.structs.replace(done[number], text=text.whole(done[number].tokens))

@@ -48,9 +48,8 @@ def predict(
     shape = local.arrange(graph, ranks, tp, threads, leaves)
     rows = graph.leaf_rows * local.micro_batch(graph, leaves, shape)
     shares = np.array_split(np.arange(0, len(dataset), rows), shape.replicas)
-    group_bytes = nn.group_bytes(graph, rows, shape.tp, predicting=True)
     work = partial(_work, graph, dataset, rows, [share.tolist() for share in shares])
-    parts = local.run(graph, trained.weights, shape, group_bytes, work, lambda _: None)
+    parts = local.run(graph, trained.weights, shape, work, lambda _: None)
     return np.concatenate([output for part in parts for output in part])
 
 

@@ -12,7 +12,7 @@ from samebits.arithmetic import kernels
 from samebits.errors import Refused
 from samebits.parallel.collectives import GroupMemory, SharedGroup
 from samebits.parallel.local import LocalMesh, run_ranks
-from samebits.parallel.weights import copy_bytes, lay_out, slices
+from samebits.parallel.weights import copy_bytes, lay_out
 from samebits.trained import Rows
 from samebits.transport import machine, processes, shared
 
@@ -72,7 +72,6 @@ def run(
     graph: nn.Graph,
     source: Rows,
     ranks: Ranks,
-    group_bytes: int,
     work: Callable[[Member], Result],
     on_message: Callable[[Any], None],
 ) -> list[Result]:
@@ -80,7 +79,7 @@ def run(
     count = ranks.replicas * ranks.tp
 
     def prepare(host: int) -> tuple[_Weights, list[GroupMemory]]:
-        groups = [GroupMemory(ranks.tp, group_bytes, graph.grain) for _ in range(ranks.replicas)]
+        groups = [GroupMemory(ranks.tp) for _ in range(ranks.replicas)]
         return _load(graph, source, min(count * ranks.threads, _LOAD_THREADS)), groups
 
     def be_rank(
@@ -90,8 +89,7 @@ def run(
         kernels.configure(threads=ranks.threads)
         replica, index = divmod(rank, ranks.tp)
         group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else nn.Alone()
-        mine = slices(graph, weights, ranks.tp, index)
-        return work(Member(replica, group, mine, mesh.tell if index == 0 else lambda _: None))
+        return work(Member(replica, group, weights, mesh.tell if index == 0 else lambda _: None))
 
     results = run_ranks([count], prepare, be_rank, threads=ranks.threads, on_message=on_message)
     return results[:: ranks.tp]

@@ -1,6 +1,6 @@
 """Write a model here much as in PyTorch. docs/own-models.md is the guide."""
 
-from samebits.nn.decoding import Decoder, decoder_group_bytes, position_limit
+from samebits.nn.decoding import Decoder, position_limit
 from samebits.nn.functional import (
     attention,
     binary_cross_entropy_with_logits,
@@ -41,7 +41,6 @@ from samebits.nn.functional import (
 from samebits.nn.graph import Graph
 from samebits.nn.group import Alone, GradientSink, Group, add_sparse
 from samebits.nn.loss import Loss
-from samebits.nn.lowering import divides
 from samebits.nn.modules import (
     GELU,
     ColumnLinear,
@@ -62,7 +61,7 @@ from samebits.nn.modules import (
 )
 from samebits.nn.nodes import Field, Init, ParameterInfo, Use
 from samebits.nn.parameter import Parameter, initial_rows, normal, uniform
-from samebits.nn.program import Arena, Predictor, Program, activation_bytes, group_bytes
+from samebits.nn.program import Arena, Predictor, Program, activation_bytes
 from samebits.nn.tensor import Tensor, where
 from samebits.nn.tracing import trace
 
@@ -106,14 +105,11 @@ __all__ = [
     "constant",
     "cos",
     "cross_entropy",
-    "decoder_group_bytes",
-    "divides",
     "dropout",
     "embedding",
     "exp",
     "gather",
     "gelu",
-    "group_bytes",
     "initial_rows",
     "layer_norm",
     "linear",

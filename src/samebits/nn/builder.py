@@ -7,16 +7,26 @@ leaf by leaf until it reaches a parameter, and only there is the tree over the b
 
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from samebits.arithmetic import kernels, tree
+from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
-from samebits.nn.group import Alone, Array, GradientSink, Group
+from samebits.nn.group import (
+    Alone,
+    Array,
+    Exchanging,
+    GradientSink,
+    Group,
+    Seat,
+    finishing_merges,
+    subtrees_by_member,
+)
 from samebits.nn.nodes import Shape, Type, padded_size
 from samebits.nn.views import Buffer, View
 
@@ -44,6 +54,8 @@ class Call:
     function: Function
     args: tuple[Any, ...]
     options: dict[str, Any]
+    divisible: bool = False  # every member would make this same call, and may do only some rows
+    patient: bool = False  # nothing depends on it, so it may be put off until members would wait
 
     def views(self) -> Iterator[View]:
         pending = [*self.args, *self.options.values()]
@@ -76,31 +88,25 @@ class Builder:
         leaf_rows: int,
         grain: int,
         bf16: bool,
-        members: int,
-        member: int,
+        seat: Seat,
         training: bool,
         decoding: Decoding | None = None,
     ) -> None:
-        self.leaves = leaves  # of the node being lowered: all of them, or this member's run
-        self.all_leaves = leaves
+        self.leaves = leaves
         self.leaf_rows = leaf_rows
         self.grain = grain
         self.bf16 = bf16
-        self.members = members
-        self.member = member
+        self.members, self.member = seat.members, seat.member
+        self.shares = seat.shares and seat.members > 1
+        self.common = False  # whether what is being lowered is the same on every member
         self.training = training
         self.decoding = decoding
-        self.share = grain // members
+        self.share = grain // self.members
         self.run = Run()
         self.calls: list[Call] = []
         self.weights: dict[str, View] = {}
         self._cheap: dict[Buffer, Call] = {}
         self._remade: dict[Buffer, Buffer] = {}
-
-    @property
-    def first_row(self) -> int:
-        """Where in the micro-batch the rows of the node being lowered begin."""
-        return self.member * self.leaves * self.leaf_rows if self.leaves < self.all_leaves else 0
 
     def leaf_shape(self, kind: Type) -> Shape:
         """The shape of one leaf's part of a tensor, with its split axis whole."""
@@ -120,6 +126,12 @@ class Builder:
     def new(self, shape: Shape, dtype: DTypeLike = np.float32) -> View:
         return self.outside(None, shape, dtype)
 
+    def shared(self, shape: Shape, dtype: DTypeLike = np.float32) -> View:
+        """A value of which each member writes its own part, and may then read all."""
+        out = self.new(shape, dtype)
+        out.buffer.shared = True
+        return out
+
     def outside(self, source: Array | str | None, shape: Shape, dtype: DTypeLike) -> View:
         return View.of(Buffer(math.prod(shape), np.dtype(dtype), source), shape)
 
@@ -136,22 +148,33 @@ class Builder:
     def call(self, function: Function, *args: Any, **options: Any) -> None:
         self.calls.append(Call(function, args, options))
 
+    def rowwise(self, function: Function, *args: Any, **options: Any) -> None:
+        """A call that treats each row alone. See `sharing` for how members may divide it."""
+        self.calls.append(Call(function, args, options, self.shares and self.common))
+
+    @contextmanager
+    def in_common(self, common: bool = True) -> Iterator[None]:
+        before, self.common = self.common, common
+        yield
+        self.common = before
+
     def cheap_call(self, function: Function, out: View, *args: Any, **options: Any) -> None:
         """A call whose inputs backward keeps anyway, and whose result isn't worth keeping too."""
-        self.call(function, out, *args, **options)
-        self._cheap[out.buffer] = self.calls[-1]
+        self.rowwise(function, out, *args, **options)
+        if not self.calls[-1].divisible:  # or members would have to wait for each other again
+            self._cheap[out.buffer] = self.calls[-1]
 
     def remade(self, x: View) -> View:
         """`x` for the backward pass: computed again if a cheap call made it."""
         if (maker := self._cheap.pop(x.buffer, None)) is not None:
             out = self.new(maker.args[0].shape)
-            self.call(maker.function, out.result, *maker.args[1:], **maker.options)
+            self.calls.append(replace(maker, args=(out.result, *maker.args[1:])))
             self._remade[x.buffer] = out.buffer
         return x._replace(buffer=self._remade.get(x.buffer, x.buffer))
 
     def copy(self, x: View) -> View:
         out = self.new(x.shape, x.buffer.dtype)
-        self.call(np.copyto, out.written, x)
+        self.rowwise(np.copyto, out.written, x)
         return out
 
     def packed(self, x: View) -> View:
@@ -164,52 +187,51 @@ class Builder:
     def map(self, function: Function, *inputs: View | float, dtype: DTypeLike = np.float32) -> View:
         """`function(*inputs, out)`, a NumPy ufunc or the like, on views of one shape."""
         out = self.new(next(x.shape for x in inputs if isinstance(x, View)), dtype)
-        self.call(function, *inputs, out.written)
+        self.rowwise(function, *inputs, out.written)
         return out
 
     def add(self, x: View, y: View) -> View:
         """(x + y) + 0. The call that makes one of them may later be given this job too."""
         out = self.new(x.shape)
         if x.packed and y.packed:
-            self.call(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
+            self.rowwise(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
         else:
-            self.call(np.add, x, y, out.written)
-            self.call(np.add, out, 0.0, out.written)
+            self.rowwise(np.add, x, y, out.written)
+            self.rowwise(np.add, out, 0.0, out.written)
         return out
 
-    def tree(self, op: str, shape: Shape, part: Callable[[Span], Call]) -> View:
-        """The tree over the grain's leaves, on every member.
+    def tree(
+        self, op: str, shape: Shape, part: Callable[[Span], Call], addends: Sequence[View] = ()
+    ) -> View:
+        """The tree over the grain's leaves, and then each addend, on every member.
 
         `part(span)` is a call, less its first argument, that writes the value of one subtree. The
         span counts from this member's first leaf.
         """
-        out = self.new(shape)
-        if self.members == 1:
-            whole = part(Span(0, self.grain))
-            target = out.result if whole.function is kernels.matmul else out.written
-            self.call(whole.function, target, *whole.args, **whole.options)
-            return out
-        first = self.member * self.share
-        spans = tree.cover(Span(0, self.grain), Span(first, first + self.share))
+        out, more = self.new(shape), {"addends": list(addends)} if addends else {}
+        subtrees, first = subtrees_by_member(self.grain, self.members), self.member * self.share
+        spans = subtrees[self.member]
         parts = [part(Span(span.lo - first, span.hi - first)) for span in spans]
-        self.call(reduce, out.written, self.run, op, self.grain, tuple(spans), parts)
+        if self.members == 1:
+            (whole,) = parts
+            target = out.result if whole.function is kernels.matmul else out.written
+            self.call(whole.function, target, *whole.args, **whole.options, **more)
+        elif self.shares:
+            values = self.shared((sum(map(len, subtrees)), *shape))
+            for at, each in enumerate(parts, sum(map(len, subtrees[: self.member]))):
+                self.call(each.function, values.at(0, at).written, *each.args, **each.options)
+            terms = [*(values.at(0, at) for at in range(values.shape[0])), *addends]
+            merges = finishing_merges(self.grain, self.members, len(addends))
+            with self.in_common():
+                self.rowwise(kernels.add, out.result, terms, merges)
+        else:
+            self.call(reduce, out.written, self.run, op, self.grain, tuple(spans), parts, **more)
         return out
-
-    def scattered(self, x: View) -> View:
-        """If the last call was the tree that made `x`, has it finish only this member's leaves."""
-        last = self.calls[-1] if self.calls else None
-        if last is None or last.function is not reduce or last.args[0].buffer is not x.buffer:
-            return x
-        whole, *rest = last.args
-        out = self.new(self.own(whole, 0).shape)
-        addends = [self.own(addend, 0) for addend in last.options.get("addends", [])]
-        self.calls[-1] = call(scatter, out.written, *rest, addends=addends)
-        return out.reshape(-1, *x.shape[1:])
 
     def stacked(self, op: str, x: View) -> View:
         """Every member's `x`, along a new first axis."""
-        if self.members == 1:
-            return x.insert(0)
+        if self.members == 1 or self.shares:
+            return self.gathered(op, x.insert(0), 0)
         out = self.new((self.members, *x.shape), x.buffer.dtype)
         self.call(gather, out.result, self.run, op, x)
         return out
@@ -218,9 +240,13 @@ class Builder:
         """Every member's `x`, joined along `axis`."""
         if self.members == 1:
             return x
+        shape = (*x.shape[:axis], self.members * x.shape[axis], *x.shape[axis + 1 :])
+        if self.shares:
+            out = self.shared(shape, x.buffer.dtype)
+            self.call(_put, self.own(out, axis).result, x)
+            return out
         order = [*range(1, axis + 1), 0, *range(axis + 1, len(x.shape) + 1)]
-        joined = self.packed(self.stacked(op, x).permute(*order))
-        return joined.reshape(*x.shape[:axis], -1, *x.shape[axis + 1 :])
+        return self.packed(self.stacked(op, x).permute(*order)).reshape(*shape)
 
     def own(self, x: View, axis: int) -> View:
         """This member's slice of `axis`."""
@@ -269,19 +295,7 @@ def reduce(
     parts: Sequence[Call],
     addends: Sequence[Array] = (),
 ) -> None:
-    run.group.reduce(op, leaves, out, partial(_fill, spans, parts), addends)
-
-
-def scatter(
-    out: Array,
-    run: Run,
-    op: str,
-    leaves: int,
-    spans: Sequence[Span],
-    parts: Sequence[Call],
-    addends: Sequence[Array] = (),
-) -> None:
-    run.group.scatter(op, leaves, out, partial(_fill, spans, parts), addends)
+    cast(Exchanging, run.group).reduce(op, leaves, out, partial(_fill, spans, parts), addends)
 
 
 def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) -> None:
@@ -290,4 +304,12 @@ def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) 
 
 
 def gather(out: Array, run: Run, op: str, part: Array) -> None:
-    run.group.gather(op, part if part.dtype == out.dtype else kernels.rounded(part), out)
+    cast(Exchanging, run.group).gather(op, _like(out, part), out)
+
+
+def _put(out: Array, part: Array) -> None:
+    out[...] = _like(out, part)
+
+
+def _like(out: Array, part: Array) -> Array:
+    return part if part.dtype == out.dtype else kernels.rounded(part)

@@ -11,12 +11,11 @@ import numpy as np
 from samebits.errors import Refused
 from samebits.nn.builder import Builder, Decoding
 from samebits.nn.graph import Graph, needed_nodes
-from samebits.nn.group import Array, Group
+from samebits.nn.group import Array, Group, Seat
 from samebits.nn.lowering import Lowering
 from samebits.nn.nodes import padded_size
 from samebits.nn.ops import OPS, elementwise
 from samebits.nn.ops.base import require
-from samebits.nn.planning import plan
 from samebits.nn.program import Bound, working_copy
 from samebits.nn.views import View
 
@@ -83,7 +82,7 @@ class Decoder:
 
     def _program(self, piece: int) -> Bound:
         group, decoding = self._group, Decoding(piece, self._capacity + _LONGEST_PIECE)
-        b = _lower(self._graph, len(self.lengths), group.size, group.index, decoding)
+        b = _lower(self._graph, len(self.lengths), Seat.of(group), decoding)
         return Bound(b, group, self._outside, None)
 
     def _outside(self, key: str, view: View) -> Array:
@@ -101,18 +100,10 @@ def position_limit(graph: Graph) -> int | None:
     return min((graph.types[table].shape[0] for table in tables), default=None)
 
 
-def decoder_group_bytes(graph: Graph, slots: int, tp: int) -> int:
-    """The size of the largest result of a collective in a Decoder."""
-    programs = (
-        _lower(graph, slots, tp, 0, Decoding(piece, piece)) for piece in (1, _LONGEST_PIECE)
-    )
-    return max(plan(b).group_bytes for b in programs)
-
-
-def _lower(graph: Graph, slots: int, members: int, member: int, decoding: Decoding) -> Builder:
+def _lower(graph: Graph, slots: int, seat: Seat, decoding: Decoding) -> Builder:
     """A program of one token reports its logits. A longer one only fills the cache."""
     tokens, *nodes = _path(graph)
-    lowering = Lowering(graph, slots, members, member, decoding=decoding)
+    lowering = Lowering(graph, slots, seat, decoding=decoding)
     b = lowering.b
     lowering.give(tokens, b.outside(f"tokens/{decoding.tokens}", (slots, 1, decoding.tokens), "i4"))
     lowering.forward(nodes)

@@ -1,26 +1,65 @@
 """What a program needs from the rank that runs it: its TP group, and a place for gradients."""
 
-from collections.abc import Callable, Sequence
-from typing import Any, Protocol
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
+from itertools import pairwise
+from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 
 Array = NDArray[Any]
 Sparse = tuple[Array, Array]
 Fill = Callable[[Span, Array], None]
 
+MOST_AHEAD = 4
+
 
 class Group(Protocol):
-    """The ranks that split one model between them. All call the same collectives in order."""
+    """The ranks that split one model between them: `Alone`, `Sharing` or `Exchanging`."""
 
     @property
     def size(self) -> int: ...
 
     @property
     def index(self) -> int: ...
+
+
+class Alone:
+    """The group of one."""
+
+    size = 1
+    index = 0
+
+
+@runtime_checkable
+class Sharing(Group, Protocol):
+    """Members on one host. They share memory, and each can read all of every weight."""
+
+    def memory(self, nbytes: int) -> Array:
+        """The first bytes of the memory that all members see."""
+
+    def begin(self, label: str) -> None:
+        """Return once every member has ended its last pass, and has come with this label."""
+
+    def arrive(self) -> None:
+        """Mark this member's next point of progress. Up to MOST_AHEAD may be unawaited."""
+
+    def wait(self) -> None:
+        """Return once every member has arrived at the first point that wasn't yet waited for."""
+
+    def claims(self, count: int) -> Iterator[int]:
+        """Numbers under `count`, each given to whichever member asks first.
+
+        All members must have finished one such series before any begins the next.
+        """
+
+
+class Exchanging(Group, Protocol):
+    """Members that can only send each other messages. All call the same collectives in order."""
 
     def reduce(
         self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
@@ -31,35 +70,34 @@ class Group(Protocol):
         one of this member's subtrees. Addends are the same on every member.
         """
 
-    def scatter(
-        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
-    ) -> None:
-        """Like `reduce`, but each member gets only its own equal run of the sum's first axis.
-
-        `out` and the addends are that run, so the buffers to fill are `size` times as long.
-        """
-
     def gather(self, op: str, part: Array, out: Array) -> None:
         """Set `out[i]` to member i's `part`, on every member."""
 
 
-class Alone:
-    """The group of one."""
+class Seat(NamedTuple):
+    """All that a member's calls depend on."""
 
-    size = 1
-    index = 0
+    members: int
+    member: int
+    shares: bool
 
-    def reduce(
-        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
-    ) -> None:
-        fill(Span(0, leaves), out)
-        for addend in addends:
-            out += addend
+    @classmethod
+    def of(cls, group: Group) -> "Seat":
+        return cls(group.size, group.index, isinstance(group, Sharing))
 
-    scatter = reduce
 
-    def gather(self, op: str, part: Array, out: Array) -> None:
-        out[0] = part
+@cache
+def subtrees_by_member(leaves: int, members: int) -> list[list[Span]]:
+    """The subtrees that hold each member's equal run of the leaves."""
+    edges = [member * leaves // members for member in range(members + 1)]
+    return [tree.cover(Span(0, leaves), Span(*run)) for run in pairwise(edges)]
+
+
+@cache
+def finishing_merges(leaves: int, members: int, addends: int) -> tuple[int, ...]:
+    """The schedule that adds all members' subtrees, and then so many addends."""
+    spans = [span for spans in subtrees_by_member(leaves, members) for span in spans]
+    return tree.merges(Span(0, leaves), spans) + (1,) * addends
 
 
 class GradientSink(Protocol):

@@ -1,23 +1,18 @@
-"""Turns a graph into one member's calls: the tape forward, and then the tape backward.
-
-Between split layers, every member would do the same work on the same values. So where it can,
-each member takes its own run of the micro-batch's leaves there: a tree over the grain leaves each
-member only that run, and a split layer gathers its input. A value's first axis shows which it is.
-"""
+"""Turns a graph into one member's calls: the tape forward, and then the tape backward."""
 
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import reduce
 from itertools import groupby
 
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
-from samebits.nn.builder import Builder, Call, Decoding, Run, call, reduce
+from samebits.nn.builder import Builder, Call, Decoding, Run, call
 from samebits.nn.graph import Graph, learning_nodes, needed_nodes
-from samebits.nn.group import Array, GradientSink
+from samebits.nn.group import Array, GradientSink, Seat
 from samebits.nn.nodes import Field
 from samebits.nn.ops import OPS
 from samebits.nn.ops.base import (
@@ -32,23 +27,16 @@ from samebits.nn.ops.products import split_product
 from samebits.nn.views import View
 
 
-def divides(tp: int, leaves: int) -> bool:
-    """Whether a group's members share out a micro-batch's leaves between split layers."""
-    # Equal runs of leaves are subtrees only when their number is a power of two.
-    return tp.bit_count() == 1 and leaves % tp == 0
-
-
 class Lowering:
     def __init__(
         self,
         graph: Graph,
         rows: int,
-        members: int,
-        member: int,
+        seat: Seat,
         training: bool = False,
         decoding: Decoding | None = None,
     ) -> None:
-        graph.check_degree(members)
+        graph.check_degree(seat.members)
         leaf_rows = 1 if decoding else graph.leaf_rows
         if rows <= 0 or rows % leaf_rows:
             raise Refused(f"{rows} rows are not whole leaves of train.leaf_rows = {leaf_rows}.")
@@ -58,30 +46,27 @@ class Lowering:
             leaf_rows=leaf_rows,
             grain=graph.grain,
             bf16=graph.precision == "bf16",
-            members=members,
-            member=member,
+            seat=seat,
             training=training,
             decoding=decoding,
         )
         self._parameters = {info.name: info for info in graph.parameters}
         self._values: dict[int, View] = {}
-        self._backwards: dict[int, tuple[Backward | None, int]] = {}
-        self._gathered: dict[View, View] = {}
-        self._divides = divides(members, self.b.leaves) and not decoding
+        self._backwards: dict[int, Backward | None] = {}
 
     def loss(self) -> None:
         """Makes the program report the summed loss, and then the mask of what counts in it."""
         b, graph = self.b, self.graph
         self.forward(needed_nodes(graph.nodes, [graph.loss, graph.mask]))
-        by_leaf = b.row_sums(b.packed(self._value(graph.loss)).reshape(b.leaves, -1))
+        by_leaf = b.row_sums(b.packed(self._values[graph.loss]).reshape(b.leaves, -1))
         total = b.new((1,))
         b.call(kernels.column_sums, total.written, by_leaf.reshape(-1, 1), leaves=b.leaves)
         b.call(_report, b.run, total)
-        b.call(_report, b.run, self._value(graph.mask))
+        b.call(_report, b.run, self._values[graph.mask])
 
     def report(self, index: int) -> None:
         """Makes the program report the whole value of a node, whose calls are already made."""
-        b, kind, value = self.b, self.graph.types[index], self._value(index)
+        b, kind, value = self.b, self.graph.types[index], self._values[index]
         if kind.split is not None:
             value = b.gathered("output", value, kind.split + 1)
             value = value.cut(kind.split + 1, 0, kind.shape[kind.split])
@@ -101,7 +86,7 @@ class Lowering:
             elif node.op == "constant":
                 value = b.repeated(b.fixed(graph.constants[node.ints[0]].array()))
             elif node.op == "parameter":
-                value = b.repeated(self._weight(node.name, b.shape(kind)[1:]))
+                value = b.repeated(self._weight(node.name))
             else:
                 value = self._operation(index)
             self._values[index] = value
@@ -109,13 +94,14 @@ class Lowering:
     def _operation(self, index: int) -> View:
         b, node, kind = self.b, self.graph.nodes[index], self.graph.types[index]
         types = [self.graph.types[i] for i in node.inputs]
-        if node.op != "embedding" and all(each.split is None for each in (kind, *types)):
-            b.leaves = min(self._values[i].shape[0] for i in node.inputs)
-        inputs = [self._value(i) for i in node.inputs]
+        inputs = [self._values[i] for i in node.inputs]
         site = Site(index, node, kind, types, inputs, self._known_gradient(index))
-        value, backward = OPS[node.op].lower(b, site)
-        self._backwards[index], b.leaves = (backward, b.leaves), b.all_leaves
-        return b.scattered(value) if self._divides else value
+        with b.in_common(self._is_unsplit(index, *node.inputs)):
+            value, self._backwards[index] = OPS[node.op].lower(b, site)
+        return value
+
+    def _is_unsplit(self, *indices: int) -> bool:
+        return all(self.graph.types[index].split is None for index in indices)
 
     def _known_gradient(self, index: int) -> View | None:
         """If a node is the loss, but for the mask, its gradient needn't wait for backward."""
@@ -131,30 +117,18 @@ class Lowering:
             and (kind.shape, kind.batch) == (mask.shape, mask.batch)
             and sum(node.inputs.count(index) for node in graph.nodes) == 1
         )
-        return b.map(np.multiply, self._value(graph.mask), 1.0) if known else None
+        return b.map(np.multiply, self._values[graph.mask], 1.0) if known else None
 
-    def _value(self, index: int) -> View:
-        return self._with_leaves(self._values[index], self.b.leaves, self._label(index))
-
-    def _with_leaves(self, x: View, leaves: int, label: str) -> View:
-        if x.shape[0] >= leaves:
-            return x if x.shape[0] == leaves else self.b.own(x, 0)
-        if x not in self._gathered:
-            self._gathered[x] = self.b.gathered(label, x, 0)
-        return self._gathered[x]
-
-    def _label(self, index: int) -> str:
-        return self.graph.nodes[index].label(index)
-
-    def _weight(self, name: str, shape: tuple[int, ...]) -> View:
+    def _weight(self, name: str) -> View:
         """The parameter as float32. Products read the working copy itself, from `b.weights`."""
-        b, rounded = self.b, self._parameters[name].rounded
+        b, info = self.b, self._parameters[name]
         if name not in b.weights:
-            b.weights[name] = b.outside(f"weight/{name}", shape, "u2" if rounded else "f4")
+            whole = b.outside(f"weight/{name}", info.shape, info.copy_dtype)
+            b.weights[name] = b.own(whole, 0) if info.split else whole
             b.call(_announce, b.run, name)
-        if not rounded:
+        if not info.rounded:
             return b.weights[name]
-        widened = b.new(shape)
+        widened = b.new(b.weights[name].shape)
         b.call(kernels.convert, widened.written, b.weights[name])
         return widened
 
@@ -170,54 +144,45 @@ class Lowering:
                 # The backward calls will read these new values, so the first ones needn't be kept.
                 fresh = blocks[index]
                 self.forward(i for i in fresh if i in self._values)
-            backward, leaves = self._backwards.get(index, (None, 0))
-            if backward is None:
+            if (backward := self._backwards.get(index)) is None:
                 self._deliver(use, index, gradients)
                 use += 1
                 continue
-            dy = self._with_leaves(self._sum(index, gradients), leaves, f"{self._label(index)}.dy")
-            b.leaves = leaves
-            results = backward(dy)
-            b.leaves = b.all_leaves
+            dy = self._sum(index, gradients)
+            with b.in_common(self._is_unsplit(index, *node.inputs)):
+                results = backward(dy)
             for source, gradient in zip(node.inputs, results, strict=True):
-                if isinstance(gradient, DenseGradient):
-                    gradient = self._over_all_leaves(source, gradient.call, leaves)
                 if graph.types[source].learns:
                     pending[source].append(gradient)
 
     def _sum(self, index: int, gradients: Sequence[Gradient]) -> View:
         """One product for all column-parallel readers, then the others' gradients as they came."""
-        b, label = self.b, f"{self._label(index)}.backward"
+        b, label = self.b, f"{self.graph.nodes[index].label(index)}.backward"
         terms = [each for each in gradients if isinstance(each, View)]
         if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
-            product = split_product(b, label, columns).reshape(*b.shape(self.graph.types[index]))
-            divided = self._values[index].shape[0] < b.leaves
-            terms.insert(0, b.scattered(product) if divided else product)
-        leaves = min(term.shape[0] for term in terms)
-        total, *rest = (self._with_leaves(term, leaves, label) for term in terms)
-        for term in rest:
-            total = b.add(total, term)
-        return total
-
-    def _over_all_leaves(self, index: int, subtree: Call, leaves: int) -> DenseGradient:
-        """A parameter's gradient, from a call that takes the tree over so many leaves."""
-        b = self.b
-        if leaves == b.all_leaves:
-            return DenseGradient(subtree)
-        out, mine = b.new(self._values[index].shape[1:]), (Span(b.member, b.member + 1),)
-        b.call(reduce, out.written, b.run, self._label(index), b.members, mine, [subtree])
-        return DenseGradient(call(_tree_of_rows, out.reshape(1, -1)))
+            product = split_product(b, label, columns)
+            terms.insert(0, product.reshape(*b.shape(self.graph.types[index])))
+        with b.in_common(self._is_unsplit(index)):
+            return reduce(b.add, terms)
 
     def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
         b, first = self.b, gradients[0]
         if isinstance(first, SparseGradient):
-            b.call(_deliver_sparse, b.run, use, first.call)
+            b.calls.append(Call(_deliver_sparse, (b.run, use, first.call), {}, patient=True))
             return
         if not isinstance(first, DenseGradient):
-            total = b.packed(self._sum(index, gradients))
-            rows = total.reshape(total.shape[0], -1)
-            first = self._over_all_leaves(index, call(_tree_of_rows, rows), total.shape[0])
-        b.call(_deliver_dense, b.run, use, first.call)
+            total = b.packed(self._sum(index, gradients)).reshape(b.leaves, -1)
+        elif b.shares and self._is_unsplit(index):
+            total, summing = b.new(self._values[index].shape[1:]), first.call
+            with b.in_common():
+                b.rowwise(summing.function, total.written, *summing.args, **summing.options)
+            total = total.reshape(1, -1)
+        else:
+            b.calls.append(Call(_deliver_dense, (b.run, use, first.call), {}, patient=True))
+            return
+        b.calls.append(
+            Call(_deliver_dense, (b.run, use, call(_tree_of_rows, total)), {}, patient=True)
+        )
 
 
 def _blocks(graph: Graph) -> dict[int, range]:

@@ -8,7 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.nn.builder import Builder, Call, gather, reduce, scatter
+from samebits.nn import sharing
+from samebits.nn.builder import Builder, Call, reduce
 from samebits.nn.views import Buffer, View
 
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.
@@ -22,17 +23,24 @@ class Plan(NamedTuple):
     calls: list[Call]
     offsets: dict[Buffer, int]
     arena_bytes: int
-    group_bytes: int  # the largest array that a collective fills
+    shared_bytes: int  # of the group's memory, in which the shared buffers have their offsets
 
 
 def plan(b: Builder) -> Plan:
-    calls = _merged(_needed(b.calls))
-    touches = _touches(calls)
+    calls = _needed(b.calls)
+    calls = _merged(sharing.reordered(calls) if b.shares else calls)
     if b.bf16:
-        _narrow(touches)
-    copies: dict[object, int] = {reduce: 1, gather: 1, scatter: b.members}
-    sizes = (c.args[0].buffer.nbytes * copies[c.function] for c in calls if c.function in copies)
-    return Plan(calls, *_places(touches), max(sizes, default=0))
+        _narrow(_touches(calls))
+    calls, lives = sharing.divided(b, calls) if b.shares else (calls, {})
+    shared_offsets, shared_bytes = _places(lives)
+    if b.shares:
+        # Members that disagreed on any of this would read each other's numbers wrongly.
+        waits = sum(call.function is sharing.wait for call in calls)
+        label = f"plan {hash((waits, *((x.nbytes, life) for x, life in lives.items()))):x}"
+        calls.insert(0, Call(sharing.begin, (b.run, label), {}))
+    touches = _touches(calls).items()
+    offsets, arena_bytes = _places({x: (at[0][0], at[-1][0]) for x, at in touches if not x.shared})
+    return Plan(calls, offsets | shared_offsets, arena_bytes, shared_bytes)
 
 
 def _needed(calls: Sequence[Call]) -> list[Call]:
@@ -65,7 +73,7 @@ def _merged(calls: Sequence[Call]) -> list[Call]:
         source = None
         if call.function is kernels.add and len(call.args) == 2:
             source = _add_earlier(calls, touches, *call.args)
-        elif call.function is np.copyto:
+        elif call.function is np.copyto and not call.divisible:
             source = _spare_source(index, touches, *call.args)
         if source is None:
             kept.append(call)
@@ -79,7 +87,7 @@ def _merged(calls: Sequence[Call]) -> list[Call]:
 def _spare_source(index: int, touches: Touches, out: View, x: View | float) -> Buffer | None:
     if not (isinstance(x, View) and x.whole and out.whole and x.buffer.outside is None):
         return None
-    last_read = touches[x.buffer.root][-1][0] == index
+    last_read = touches[x.buffer.root][-1][0] == index and not x.buffer.root.shared
     return x.buffer.root if last_read and touches[out.buffer][0][0] == index else None
 
 
@@ -98,7 +106,7 @@ def _add_earlier(
     target = maker.args[0]
     if len(touches[buffer]) != 2 or not later.whole or made(earlier) == made(later):
         return None
-    if maker.function in (kernels.matmul, reduce, scatter) and target.whole:
+    if maker.function in (kernels.matmul, reduce) and target.whole:
         addends = maker.options.get("addends", [])
         maker.options["addends"] = [*addends, earlier.reshape(*target.shape)]
     elif maker.function is kernels.norm_backward and "addend" not in maker.options:
@@ -115,10 +123,10 @@ def _narrow(touches: Touches) -> None:
             buffer.dtype = np.dtype(np.uint16)
 
 
-def _places(touches: Touches) -> tuple[dict[Buffer, int], int]:
-    """Each buffer gets the lowest place that is free from its first call to its last."""
-    starts = [(each[0][0], False, buffer) for buffer, each in touches.items()]
-    ends = [(each[-1][0], True, buffer) for buffer, each in touches.items()]
+def _places(lives: dict[Buffer, tuple[int, int]]) -> tuple[dict[Buffer, int], int]:
+    """Each buffer gets the lowest place that is free from its first moment to its last."""
+    starts = [(first, False, buffer) for buffer, (first, _) in lives.items()]
+    ends = [(last, True, buffer) for buffer, (_, last) in lives.items()]
     offsets: dict[Buffer, int] = {}
     taken: list[tuple[int, int]] = []
     top = 0

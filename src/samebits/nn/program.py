@@ -4,7 +4,7 @@ import mmap
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -12,7 +12,7 @@ from samebits import text
 from samebits.errors import Refused
 from samebits.nn.builder import Builder, Call
 from samebits.nn.graph import Graph, needed_nodes
-from samebits.nn.group import Array, GradientSink, Group
+from samebits.nn.group import Array, GradientSink, Group, Seat, Sharing
 from samebits.nn.lowering import Lowering
 from samebits.nn.planning import plan
 from samebits.nn.views import View
@@ -45,9 +45,10 @@ class Bound:
     def __init__(
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
     ) -> None:
-        calls, self._offsets, nbytes, _ = plan(b)
+        calls, self._offsets, nbytes, shared_bytes = plan(b)
         # Fewer rows can need more memory, if the members can't divide them.
         self._memory = (arena if arena and len(arena.memory) >= nbytes else Arena(nbytes)).memory
+        self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
         self._outside = outside
         self.run = b.run
         self.run.group = group
@@ -69,7 +70,8 @@ class Bound:
         if type(item) is View:
             buffer = item.buffer.root
             if buffer.outside is None:
-                return item.on(self._memory[self._offsets[buffer] :][: buffer.nbytes])
+                memory = self._shared if buffer.shared else self._memory
+                return item.on(memory[self._offsets[buffer] :][: buffer.nbytes])
             if isinstance(buffer.outside, str):
                 return item.on(self._outside(buffer.outside, item))
             return item.on(buffer.outside)
@@ -92,20 +94,18 @@ def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
     return weight
 
 
-def _for_loss(
-    graph: Graph, rows: int, members: int, member: int, training: bool, recompute: bool
-) -> Builder:
-    lowering = Lowering(graph, rows, members, member, training)
+def _for_loss(graph: Graph, rows: int, seat: Seat, training: bool, recompute: bool) -> Builder:
+    lowering = Lowering(graph, rows, seat, training)
     lowering.loss()
     if training:
         lowering.backward(recompute)
     return lowering.b
 
 
-def _for_output(graph: Graph, rows: int, members: int, member: int) -> Builder:
+def _for_output(graph: Graph, rows: int, seat: Seat) -> Builder:
     if graph.output is None:
         raise Refused("The model's loss is not cross_entropy or mse_loss, so it predicts nothing.")
-    lowering = Lowering(graph, rows, members, member)
+    lowering = Lowering(graph, rows, seat)
     lowering.forward(needed_nodes(graph.nodes, [graph.output]))
     lowering.report(graph.output)
     return lowering.b
@@ -114,7 +114,7 @@ def _for_output(graph: Graph, rows: int, members: int, member: int) -> Builder:
 class Program:
     """One member's forward and backward pass for micro-batches of `rows` rows.
 
-    `weights` are this member's working copies, which must stay where they are. Without
+    `weights` are the whole working copies, which must stay where they are. Without
     `training` there is no dropout and no backward pass.
     """
 
@@ -129,7 +129,7 @@ class Program:
         training: bool = True,
         arena: Arena | None = None,
     ) -> None:
-        b = _for_loss(graph, rows, group.size, group.index, training, recompute)
+        b = _for_loss(graph, rows, Seat.of(group), training, recompute)
         b.run.seed = seed
         self._bound = Bound(b, group, partial(working_copy, weights), arena)
 
@@ -153,7 +153,7 @@ class Predictor:
     """The forward pass up to what enters the model's first cross_entropy or mse_loss."""
 
     def __init__(self, graph: Graph, rows: int, group: Group, weights: Mapping[str, Array]) -> None:
-        b = _for_output(graph, rows, group.size, group.index)
+        b = _for_output(graph, rows, Seat.of(group))
         self._bound = Bound(b, group, partial(working_copy, weights), None)
 
     def run(self, batch: Mapping[str, Array]) -> Array:
@@ -162,28 +162,20 @@ class Predictor:
         return output.reshape(-1, *output.shape[2:])
 
 
-def activation_bytes(graph: Graph, rows: int, tp: int, recompute: bool = False) -> int:
-    """The size of the arena that any member's training program needs."""
-    members = range(tp if _members_differ(graph, tp) else 1)
-    return max(_sizes(graph, rows, tp, member, recompute)[0] for member in members)
+class PassBytes(NamedTuple):
+    own: int  # the arena that any member's training program needs
+    shared: int  # once for the group
 
 
-def group_bytes(graph: Graph, rows: int, tp: int, predicting: bool = False) -> int:
-    """The largest array that a collective fills in a Program, or a Predictor, of up to `rows`."""
-    if tp == 1:
-        return 0
-    counts = {rows, rows - rows % (tp * graph.leaf_rows) or rows}
-    if predicting:
-        return max(plan(_for_output(graph, count, tp, 0)).group_bytes for count in counts)
-    return max(_sizes(graph, count, tp, 0, False)[1] for count in counts)
-
-
-def _sizes(graph: Graph, rows: int, tp: int, member: int, recompute: bool) -> tuple[int, int]:
-    key = rows, tp, member, recompute
+def activation_bytes(
+    graph: Graph, rows: int, tp: int, recompute: bool = False, shares: bool = True
+) -> PassBytes:
+    key = rows, tp, shares, recompute
     if key not in graph.known_sizes:
-        planned = plan(_for_loss(graph, rows, tp, member, True, recompute))
-        graph.known_sizes[key] = planned.arena_bytes, planned.group_bytes
-    return graph.known_sizes[key]
+        seats = (Seat(tp, i, shares) for i in range(tp if _members_differ(graph, tp) else 1))
+        plans = [plan(_for_loss(graph, rows, seat, True, recompute)) for seat in seats]
+        graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
+    return PassBytes(*graph.known_sizes[key])
 
 
 def _members_differ(graph: Graph, tp: int) -> bool:

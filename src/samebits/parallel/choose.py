@@ -172,8 +172,7 @@ def _seconds(
     passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
     seconds = _leaves(busiest) * max(1, graph.flops) * graph.leaf_rows / tp / CORE_FLOPS
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
-    # Members that share out the leaves between split layers repeat less of each other's work.
-    columns = COLUMNS_A_TP_RANK * (tp - 1) / (2 if nn.divides(tp, layout.micro_batch) else 1)
+    columns = COLUMNS_A_TP_RANK * (tp - 1) / 2
     seconds *= 1 + columns / width
     seconds += passes * _pass_seconds(graph, tp)
     seconds *= COST_OF_LOCKSTEP if tp > 1 else 1

@@ -7,8 +7,10 @@ from samebits import nn
 from samebits.parallel.buckets import Buckets
 from samebits.parallel.layout import Layout
 from samebits.parallel.shares import Shares
+from samebits.parallel.snapshot import writers
 from samebits.spec import Spec
 from samebits.state import optimizer
+from samebits.store.shards import SHARD_BYTES
 
 # Measured: an interpreter with NumPy and samebits loaded, and what each fork of it comes to own.
 HOST_BYTES = 40 << 20
@@ -22,7 +24,7 @@ class Memory(NamedTuple):
 
     weights: int  # the one working copy
     state: int  # owned master weights, moments and summed gradients
-    snapshot: int  # held only while a checkpoint is written
+    snapshot: int  # shards being written; more are copied ahead only into memory that is free
     gradients: int  # the replicas' stacks and rings
     exchange: int  # on the way to or from other hosts
     activations: int
@@ -83,10 +85,11 @@ class Estimates:
         exchange = 4 * self._dense / layout.tp * (merged * (1 - share) + received * share)
         if share < 1:
             exchange += share * sum(info.copy_bytes for info in spec.graph.parameters)
+        being_written = len(ranks) * writers(max(1, len(ranks))) * SHARD_BYTES
         return Memory(
             weights=self._copy_bytes(host, trainable_only=False),
             state=int(4 * state * share),
-            snapshot=int(checkpoint_bytes(spec) * share),
+            snapshot=min(int(checkpoint_bytes(spec) * share), being_written),
             gradients=4 * gradients,
             exchange=int(exchange),
             activations=activations,
@@ -121,9 +124,9 @@ class Estimates:
         if leaves not in self._activations:
             graph, tp = self.spec.graph, self.layout.tp
             rows = leaves * graph.leaf_rows
-            arena = nn.activation_bytes(graph, rows, tp, self.layout.recompute)
-            collectives = 2 * nn.group_bytes(graph, rows, tp) if tp > 1 else 0
-            self._activations[leaves] = arena + collectives + COMPUTING_BYTES
+            shares = not any(ranks % tp for ranks in self.layout.ranks)
+            own, shared = nn.activation_bytes(graph, rows, tp, self.layout.recompute, shares)
+            self._activations[leaves] = own + shared // tp + COMPUTING_BYTES
         return self._activations[leaves]
 
     def _copy_bytes(self, host: int, trainable_only: bool) -> int:

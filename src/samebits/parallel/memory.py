@@ -16,32 +16,11 @@ from samebits.parallel.shares import Pass, Shares
 from samebits.parallel.weights import copy_bytes, lay_out
 from samebits.spec import Spec
 from samebits.transport import shared
+from samebits.transport.shared import Gates
 
 # Room for a ballot: the digest's lanes, the losses of a rank's subtrees, and a time for each host.
 BALLOT_BYTES = 8192
 BALLOT_BYTES_A_HOST = 16
-
-
-class Gates:
-    """Gate i opens once in each round, when `parties[i]` arrivals have come.
-
-    Only the last arrival wakes the waiters. The next round's arrivals must not start before that.
-    """
-
-    def __init__(self, parties: list[int]) -> None:
-        self._parties = parties
-        self._arrivals = shared.Counters(max(1, len(parties)))
-        self._rounds = shared.Counters(max(1, len(parties)))
-
-    def arrive(self, gate: int = 0) -> None:
-        if self._arrivals.add(gate) == self._parties[gate]:
-            self._arrivals.set(gate, 0)
-            self._rounds.add(gate)
-
-    def wait(self, gate: int, rounds: int, spin: bool = False) -> None:
-        """Return once the gate has opened `rounds` times."""
-        if self._parties[gate]:
-            self._rounds.wait(gate, rounds, spin)
 
 
 class Stack:
@@ -141,10 +120,10 @@ class HostMemory:
         self.result_out = Gates([1])
 
         rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
-        self.arena_bytes = nn.activation_bytes(graph, rows, layout.tp, layout.recompute)
-        self.groups = {}
-        if layout.tp > 1:
-            nbytes = nn.group_bytes(graph, rows, layout.tp)
-            for first in layout.column_on(host, 0):
-                if first + layout.tp <= ranks.stop:
-                    self.groups[first] = GroupMemory(layout.tp, nbytes, graph.grain)
+        self.groups = {
+            first: GroupMemory(layout.tp)
+            for first in layout.column_on(host, 0)
+            if layout.tp > 1 and first + layout.tp <= ranks.stop
+        }
+        shares = len(self.groups) * layout.tp == len(ranks)
+        self.arena_bytes = nn.activation_bytes(graph, rows, layout.tp, layout.recompute, shares).own

@@ -1,8 +1,4 @@
-"""The working copy of the weights: where each parameter lies in it, and a rank's slices of it."""
-
-from collections.abc import Mapping
-
-import numpy as np
+"""The working copy of the weights, and where each parameter lies in it."""
 
 from samebits import nn
 from samebits.arithmetic.kernels import Array
@@ -23,11 +19,3 @@ def lay_out(graph: nn.Graph, memory: Array) -> dict[str, Array]:
         weights[info.name] = memory[: info.copy_bytes].view(info.copy_dtype).reshape(info.shape)
         memory = memory[padded_size(info.copy_bytes, _LINE) :]
     return weights
-
-
-def slices(graph: nn.Graph, weights: Mapping[str, Array], tp: int, column: int) -> dict[str, Array]:
-    """What the rank with TP index `column` reads of each parameter."""
-    return {
-        info.name: np.split(weights[info.name], tp)[column] if info.split else weights[info.name]
-        for info in graph.parameters
-    }

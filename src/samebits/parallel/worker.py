@@ -27,7 +27,6 @@ from samebits.parallel.sink import Sink
 from samebits.parallel.snapshot import Snapshot
 from samebits.parallel.stopwatch import Stopwatch
 from samebits.parallel.vote import Ballot, Poll, merge
-from samebits.parallel.weights import slices
 from samebits.state import digest, optimizer
 from samebits.store import Manifest, Store
 from samebits.transport import shared
@@ -55,7 +54,7 @@ class Worker:
         self.job, self.layout, self.rank = job, layout, rank
         self.group = _group(layout, rank, memory, mesh)
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
-        self._weights = slices(job.spec.graph, memory.weights, layout.tp, rank % layout.tp)
+        self._weights = memory.weights
         ranks = layout.ranks_on(memory.host)
         if len(ranks) >= layout.tp:  # the host has every column, and so reads all of the copy
             shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
@@ -203,7 +202,7 @@ class Worker:
         return self._program(len(rows), False).run(dataset.read(rows), 0, 0, None, self._before_use)
 
     def weights(self) -> Mapping[str, Array]:
-        """This rank's slices of the working copy, once all of them have arrived."""
+        """This host's working copy, once all that it needs has arrived."""
         self._copies.wait_for_all()
         return self._weights
 

@@ -143,20 +143,23 @@ class Counters:
             wait.wake(self._words, at)
 
 
-class Barrier:
-    """Holds each of `parties` processes until all have come. Sleepers wake once a round."""
+class Gates:
+    """Gate i opens once in each round, when `parties[i]` arrivals have come.
 
-    _ARRIVED, _ROUND = range(2)
+    Only the last arrival wakes the waiters. The next round's arrivals must not start before that.
+    """
 
-    def __init__(self, parties: int) -> None:
+    def __init__(self, parties: list[int]) -> None:
         self._parties = parties
-        self._counters = Counters(2)
+        self._arrivals = Counters(max(1, len(parties)))
+        self._rounds = Counters(max(1, len(parties)))
 
-    def wait(self, spin: bool = False) -> None:
-        counters = self._counters
-        next_round = counters.get(self._ROUND) + 1
-        if counters.add(self._ARRIVED) == self._parties:
-            counters.set(self._ARRIVED, 0)
-            counters.add(self._ROUND)
-        else:
-            counters.wait(self._ROUND, next_round, spin)
+    def arrive(self, gate: int = 0) -> None:
+        if self._arrivals.add(gate) == self._parties[gate]:
+            self._arrivals.set(gate, 0)
+            self._rounds.add(gate)
+
+    def wait(self, gate: int, rounds: int, spin: bool = False) -> None:
+        """Return once the gate has opened `rounds` times."""
+        if self._parties[gate]:
+            self._rounds.wait(gate, rounds, spin)

@@ -23,10 +23,8 @@ def _rotary_tables(frequencies: bytes, length: int) -> tuple[Array, Array]:
     return elementary.cos(angles).astype(np.float32), elementary.sin(angles).astype(np.float32)
 
 
-def _dropout_seeds(
-    out: Array, run: Run, name: str, row: int, per_row: int, heads: int, first: int
-) -> None:
-    start = (run.first_row + row) * per_row * heads
+def _dropout_seeds(out: Array, run: Run, name: str, per_row: int, heads: int, first: int) -> None:
+    start = run.first_row * per_row * heads
     words = random.words(run.seed, name, run.step, start, len(out) * heads)
     out[...] = words.reshape(-1, heads)[:, first : first + out.shape[1]]
 
@@ -90,6 +88,7 @@ class _Heads:
         members, member = (1, 0) if site.type.split is None else (b.members, b.member)
         self.held = self.heads // members
         self.first = member * self.held
+        self.used = range(self.first // self.group, -(-(self.first + self.held) // self.group))
         self.spans_members = kv_heads % members != 0
         leaves, rows, self.length, _ = site.inputs[0].shape
         self.sequences = leaves * rows
@@ -114,7 +113,7 @@ class _Heads:
             options["offsets"] = b.outside("offsets/", (self.sequences,), np.int32)
         if rate and b.training:
             seeds = b.new((self.sequences, self.held), np.uint32)
-            where = b.first_row, site.type.shape[0] // site.type.batch, self.heads, self.first
+            where = site.type.shape[0] // site.type.batch, self.heads, self.first
             b.call(_dropout_seeds, seeds.written, b.run, site.node.name, *where)
             options |= {"dropout": rate, "seeds": seeds}
         operands = q.operand, k.operand, v.operand
@@ -147,7 +146,8 @@ class _Heads:
         if not self.spans_members:
             return self._by_head(x)
         whole = self._by_head(self.b.gathered(f"{self.site.label}.{what}", x, 3))
-        return whole.cut(1, self.first // self.group, -(-(self.first + self.held) // self.group))
+        # Copied even by a member that uses all heads, so that all let go of `whole` together.
+        return self.b.copy(whole.cut(1, self.used.start, self.used.stop))
 
     def _shared(self, x: View, what: str) -> View:
         """For each head that this member uses, the tree over all query heads that share it."""
@@ -160,9 +160,8 @@ class _Heads:
             b.call(kernels.add, out.result, [sharers.at(1, i) for i in range(group)], merges)
             return out.reshape(x.shape[0], -1, self.dim)
         everyone = b.stacked(f"{self.site.label}.{what}.backward", x)
-        used = range(self.first // group, -(-(self.first + self.held) // group))
-        out = b.new((x.shape[0], len(used), self.dim))
-        for index, head in enumerate(used):
+        out = b.new((x.shape[0], len(self.used), self.dim))
+        for index, head in enumerate(self.used):
             places = (divmod(head * group + i, self.held) for i in range(group))
             values = [everyone.at(0, member).at(1, local) for member, local in places]
             b.call(kernels.add, out.at(1, index).written, values, merges)
@@ -173,7 +172,7 @@ class _Heads:
         if not self.spans_members:
             return x
         width = self.site.inputs[1].shape[-1]
-        start = self.b.member * width - self.first // self.group * self.dim
+        start = self.b.member * width - self.used.start * self.dim
         return x.reshape(x.shape[0], -1).cut(1, start, start + width)
 
     def _rotated(self, x: View, inverse: bool = False) -> View:

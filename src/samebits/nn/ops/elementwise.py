@@ -228,14 +228,19 @@ class Activation(Elementwise):
         def backward(dy: View) -> list[Gradient]:
             dx, *dup = (b.new(x.shape) for _ in site.inputs)
             gated = [*up, *(view.result for view in dup)]
-            b.call(kernels.activation_backward, dx.result, b.rows(dy), x, name, *gated)
+            b.rowwise(kernels.activation_backward, dx.result, b.rows(dy), x, name, *gated)
             return [view.reshape(*shape) for view in (dx, *dup)]
 
         return out.reshape(*shape), backward
 
 
-def _dropout_factors(out: Array, run: Run, name: str, rate: float, row: int, size: int) -> None:
-    draws = random.uniform(run.seed, name, run.step, (run.first_row + row) * size, out.size)
+def _dropout_factors(
+    out: Array, starts: Array, run: Run, name: str, rate: float, size: int
+) -> None:
+    """`starts` has each row's first index in the micro-batch, of which a row has `size`."""
+    draws = random.uniform(
+        run.seed, name, run.step, run.first_row * size + starts.item(0), out.size
+    )
     kept = draws.reshape(out.shape) >= np.float32(rate)
     np.multiply(kept, np.float32(1 / (1 - rate)), out=out)
 
@@ -255,9 +260,10 @@ class Dropout(Elementwise):
             return x, None
         factors = b.new((b.leaves if kind.batch else 1, *b.leaf_shape(kind)))
         row_size = kind.size // kind.batch if kind.batch else 0
-        b.call(
-            _dropout_factors, factors.written, b.run, site.node.name, rate, b.first_row, row_size
-        )
+        rows = b.rows(factors)
+        starts = b.fixed(np.arange(0, rows.size, rows.shape[1])[:, None])
+        with b.in_common():
+            b.rowwise(_dropout_factors, rows.written, starts, b.run, site.node.name, rate, row_size)
         if kind.split is not None:
             factors = b.own(factors, kind.split + 1)
         factors = factors.stretch(x.shape)

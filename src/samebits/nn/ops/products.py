@@ -24,18 +24,35 @@ from samebits.nn.ops.base import (
     require_inner_axis,
 )
 from samebits.nn.ops.elementwise import broadcast, broadcast_splits, unbroadcast
+from samebits.nn.sharing import LEAST_ROWS, grid
 from samebits.nn.views import View
+
+# What an element of a partial sum costs, written and read again, in bytes of operands read.
+_PARTIAL_SUM_BYTES = 16
 
 
 def _product(b: Builder, left: View, right: View, addends: Sequence[View] = ()) -> View:
     out = b.new((left.shape[0], right.shape[1]))
     operands = left.operand, right.operand
-    b.call(kernels.matmul, out.result, *operands, addends=list(addends), bf16=b.bf16)
+    b.rowwise(kernels.matmul, out.result, *operands, addends=list(addends), bf16=b.bf16)
     return out
 
 
-def split_product(b: Builder, op: str, pairs: Sequence[tuple[View, View]]) -> View:
+def split_product(
+    b: Builder, op: str, pairs: Sequence[tuple[View, View]], addends: Sequence[View] = ()
+) -> View:
     """The sum of products over split axes. Leaf g chains through slice g of each pair in turn."""
+    shape, depth = (pairs[0][0].shape[0], pairs[0][1].shape[1]), sum(x.shape[1] for x, _ in pairs)
+    if b.shares and _pooling_pays(b, *shape, depth):
+        lefts = [b.shared((shape[0], x.shape[1] * b.members)) for x, _ in pairs]
+        for left, (x, _) in zip(lefts, pairs, strict=True):
+            b.call(kernels.convert, b.own(left, 1).result, x.operand)
+        out, rights = b.new(shape), [_whole(weight) for _, weight in pairs]
+        operands = ([x.operand for x in side] for side in (lefts, rights))
+        with b.in_common():
+            options = {"leaves": b.grain, "addends": list(addends), "bf16": b.bf16}
+            b.rowwise(kernels.matmul, out.result, *operands, **options)
+        return out
 
     def part(span: Span) -> Call:
         lefts, rights = [], []
@@ -45,7 +62,24 @@ def split_product(b: Builder, op: str, pairs: Sequence[tuple[View, View]]) -> Vi
             rights.append(right.cut(0, span.lo * width, span.hi * width).operand)
         return call(kernels.matmul, lefts, rights, leaves=span.size, bf16=b.bf16)
 
-    return b.tree(op, (pairs[0][0].shape[0], pairs[0][1].shape[1]), part)
+    return b.tree(op, shape, part, addends)
+
+
+def _pooling_pays(b: Builder, rows: int, columns: int, depth: int) -> bool:
+    """Whether to share the operands, and each take the whole tree for a block of the result.
+
+    The other way is for each to share a partial sum of all of the result.
+    """
+    down, over = grid(b.members, rows, columns)
+    operands = (
+        (2 * rows + b.members * (rows / down + columns / over)) * depth * (2 if b.bf16 else 4)
+    )
+    return rows >= LEAST_ROWS * b.members and operands < _PARTIAL_SUM_BYTES * rows * columns
+
+
+def _whole(weight: View) -> View:
+    """The matrix of which `weight` is this member's rows."""
+    return View.of(weight.buffer, (weight.buffer.size // weight.shape[1], weight.shape[1]))
 
 
 def _parameter_gradients(
@@ -120,10 +154,9 @@ class RowLinear(Op):
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         x, weight = b.rows(site.inputs[0]), b.weights[site.types[1].parameter]
-        out = split_product(b, site.label, [(x, weight)])
-        b.calls[-1].options["addends"] = [
-            bias.at(0, 0).insert(0).stretch(out.shape) for bias in site.inputs[2:]
-        ]
+        shape = x.shape[0], weight.shape[1]
+        biases = [bias.at(0, 0).insert(0).stretch(shape) for bias in site.inputs[2:]]
+        out = split_product(b, site.label, [(x, weight)], biases)
 
         def backward(dy: View) -> list[Gradient]:
             dy = b.rows(dy)
@@ -181,7 +214,7 @@ def check_ids(ids: Array, count: int, what: str) -> None:
 def _look_up(out: Array, ids: Array, table: Array, first: int, count: int, what: str) -> None:
     """Rows of `table`, which starts at id `first`, plus 0. Zeros stand for the rows it lacks."""
     check_ids(ids, count, what)
-    rows = ids - first
+    rows, table = ids.reshape(-1) - first, table.reshape(-1, out.shape[1])
     kernels.add(out, [table.take(rows, axis=0, mode="clip")])
     if first or len(table) < count:
         out[(rows < 0) | (rows >= len(table))] = 0
@@ -238,9 +271,11 @@ class Embedding(Op):
             lo, hi = (leaf * held // b.share for leaf in span)
             return call(look_up, ids, table.cut(0, lo, hi), first + lo)
 
-        if kind.split is None:
+        if kind.split is None or b.shares:
             out = b.new((ids.size, dim))
-            b.call(look_up, out.written, ids, table, first)
+            with b.in_common():
+                # With one axis, the table isn't divided along with the rows.
+                b.rowwise(look_up, out.written, ids.insert(1), _whole(table).reshape(-1), 0)
         else:
             out = b.tree(site.label, (ids.size, dim), part)
 

@@ -131,7 +131,7 @@ class Norm(Op):
         def backward(dy: View) -> list[Gradient]:
             dy, dx, products = b.rows(dy), b.new(x.shape), b.new(x.shape)
             outputs = dx.result, products.written
-            b.call(kernels.norm_backward, *outputs, dy, x, gain, eps, center=center)
+            b.rowwise(kernels.norm_backward, *outputs, dy, x, gain, eps, center=center)
             sums = [call(kernels.column_sums, each, leaves=b.leaves) for each in (products, dy)]
             return [dx.reshape(*shape), *map(DenseGradient, sums[: len(affine)])]
 
