@@ -58,9 +58,15 @@ class Buckets:
                 at += dense[index]
         # Between hosts a bucket would stay in the ring for as long as the network takes.
         one_host = max(layout.ranks) == layout.size
-        self.ring_size = max((stop for _, stop in taken), default=0) if one_host else 0
+        alone = layout.replicas == 1
+        has_ring = one_host and not alone
+        self.ring_size = max((stop for _, stop in taken), default=0) if has_ring else 0
         # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
-        self.move_early = not one_host or len(self.buckets) > OPEN_USES + 1
+        self.move_early = not alone and (not one_host or len(self.buckets) > OPEN_USES + 1)
+        # A lone replica has nothing to merge. Its owners sum a parameter's gradient where its first
+        # use left it, at level 0, unless that is sparse.
+        first = {use.parameter: index for index, use in reversed(list(enumerate(graph.uses)))}
+        self.in_place = {name: use for name, use in first.items() if alone and dense[use]}
 
 
 def sparse_header(shape: tuple[int, ...]) -> int:

@@ -131,7 +131,8 @@ class DenseBucket:
             terms, merges = [values[node] for node in order], tree.merges(routes.root, order)
             if not routes.is_first(use):
                 terms, merges = [*terms, out], (*merges, 1)
-            self._finishes.append(kernels.add.bind(out, terms, merges))
+            if len(terms) > 1 or not np.may_share_memory(terms[0], out):
+                self._finishes.append(kernels.add.bind(out, terms, merges))
 
     def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
         for owner, calls, buffers in self._sends.get(early, ()):

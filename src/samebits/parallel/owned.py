@@ -11,6 +11,7 @@ from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
 from samebits.job import Job
 from samebits.parallel.copies import Parcel, Seal
+from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
 from samebits.spec import Spec
 from samebits.state import digest, optimizer
@@ -30,19 +31,26 @@ class _Stretch(NamedTuple):
 class Owned:
     """Where the working copy is float32, its rows are the master weights, held just once."""
 
-    def __init__(self, spec: Spec, rank: int, memory: HostMemory, parcels: list[Parcel]) -> None:
+    def __init__(
+        self, spec: Spec, layout: Layout, rank: int, memory: HostMemory, parcels: list[Parcel]
+    ) -> None:
         self._spec, self._rank = spec, rank
         pieces = [piece for runs in memory.ownership.runs for piece in runs.get(rank, {}).values()]
+        self.gradients: dict[str, Array] = {}
         shapes = []
         for piece in pieces:
             info = piece.info
-            count = optimizer.slots(spec, info) - (not info.rounded) + info.trainable
+            count = optimizer.slots(spec, info) - (not info.rounded)
+            if (use := memory.buckets.in_place.get(info.name)) is not None:
+                whole = memory.stacks[rank].dense(use, 0)
+                self.gradients[info.name] = whole[piece.local_rows(layout.tp)]
+            elif info.trainable:
+                count += 1
             shapes.append((count, *piece.shape))
-        self.gradients: dict[str, Array] = {}
         held = {}
         for piece, space in zip(pieces, _carve(shapes), strict=True):
             name, arrays = piece.info.name, list(space)
-            if piece.info.trainable:
+            if piece.info.trainable and name not in self.gradients:
                 self.gradients[name] = arrays.pop()
             if not piece.info.rounded:
                 arrays.insert(0, memory.weights[name][piece.rows])

@@ -59,7 +59,7 @@ class Worker:
         if len(ranks) >= layout.tp:  # the host has every column, and so reads all of the copy
             shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
         self._copies = Copies(layout, rank, memory, mesh)
-        self.owned = Owned(job.spec, rank, memory, self._copies.own)
+        self.owned = Owned(job.spec, layout, rank, memory, self._copies.own)
         self._poll = Poll(layout, rank, memory, mesh)
         self._pacer = Pacer(memory.even_shares, memory.levels)
         self._clock = Stopwatch()
@@ -135,9 +135,12 @@ class Worker:
         """Each bucket's weights leave as soon as they are written, the first layers' first."""
         self._detach()
         lanes = [self.owned.frozen_lanes]
+        # What other threads updated would have to come back from their caches to be hashed.
+        kernels.configure(self.layout.isa, 1)
         for bucket in buckets:
             lanes.append(self.owned.update(bucket, decision))
             self._copies.publish(bucket, step)
+        kernels.configure(self.layout.isa, self.layout.threads[self._memory.host])
         return digest.add(lanes)
 
     def _move_gradients(self, step: int) -> int | None:
