@@ -15,7 +15,7 @@ from samebits.job import Job, resolve
 from samebits.state.record import StepRecord
 from samebits.store import open_store
 from samebits.store.memo import StoreMemo
-from samebits.transport import machine
+from samebits.transport.processes import default_ranks
 
 OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]
@@ -42,7 +42,7 @@ def train(
     """
     require_counts(ranks=ranks, hosts=hosts, until=until)
     job, settings = _prepare(job, run, overrides, tp=tp, threads=threads)
-    ranks = ranks or _default_ranks(settings, hosts)
+    ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
     if ranks < hosts:
         raise Refused(f"{hosts} hosts need at least {hosts} ranks in all, not {ranks}.")
     return run_hosts(
@@ -82,7 +82,7 @@ def join(
         job,
         settings,
         fspath(run),
-        [ranks or _default_ranks(settings, 1)],
+        [ranks or default_ranks(settings.layout.tp, settings.layout.threads)],
         until=until,
         address=address,
         secret_file=None if secret_file is None else Path(secret_file),
@@ -120,9 +120,3 @@ def _prepare(
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.
     job.seal(StoreMemo(open_store(run)))
     return job, replace(settings, layout=layout)
-
-
-def _default_ranks(settings: Settings, hosts: int) -> int:
-    tp = settings.layout.tp or 1
-    fitting = machine.core_count() // (settings.layout.threads or 1) // tp
-    return max(fitting, -(-hosts // tp)) * tp

@@ -57,7 +57,7 @@ def replay(
     first: int | None = None,
     last: int | None = None,
     *,
-    ranks: int = 1,
+    ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
     job: jobs.Job | str | PathLike[str] | None = None,
@@ -74,6 +74,8 @@ def replay(
     Steps before a fork are replayed in its parent; `parents` are their places if they have moved,
     nearest first. `on_step` gets each step that matched.
     """
+    wishes = config.convert({"tp": tp, "threads": threads}, config.LayoutWishes, "layout")
+    ranks = processes.default_ranks(tp, threads) if ranks is None else ranks
     processes.require_ranks(ranks)
     log = RunLog.open(run)
     first = log.state.first_step + 1 if first is None else first
@@ -88,7 +90,6 @@ def replay(
         inputs = Inputs(given.data, given.weights)
     else:
         inputs = Inputs(None if data is None else datasets.as_dataset(data), None, overrides)
-    wishes = config.convert({"tp": tp, "threads": threads}, config.LayoutWishes, "layout")
     equal = 0
 
     def matched(record: StepRecord) -> None:

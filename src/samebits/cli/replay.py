@@ -22,7 +22,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
     "--from", "first", type=options.COUNT, metavar="STEP", help="[default: the run's first]"
 )
 @click.option("--to", "last", type=options.COUNT, metavar="STEP", help="[default: its last]")
-@click.option("--ranks", type=options.COUNT, default=1, show_default=True, help="Processes to use.")
+@click.option("--ranks", type=options.COUNT, help="Processes to use. [default: one a core]")
 @options.tp
 @options.threads
 @click.option(

@@ -24,6 +24,7 @@ from typing import Any, NoReturn, TypeVar
 import cloudpickle
 
 from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.transport import machine
 from samebits.transport.frames import Header, Tag
 from samebits.transport.link import Link, views
 from samebits.transport.loop import Callback, Loop
@@ -273,6 +274,12 @@ def portable(error: BaseException, where: str = "") -> SamebitsError:
         return error
     text = "".join(traceback.format_exception(error)).rstrip()
     return SamebitsError(f"{where} raised an exception.\n{text}" if where else text)
+
+
+def default_ranks(tp: int | None, threads: int | None, hosts: int = 1) -> int:
+    """Whole TP groups that fill this machine's cores, and at least a rank for each host."""
+    tp = tp or 1
+    return max(machine.core_count() // (threads or 1) // tp, -(-hosts // tp)) * tp
 
 
 def require_ranks(count: int) -> None:
