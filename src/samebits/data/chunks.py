@@ -74,10 +74,10 @@ class CheckedFiles:
         )
 
     def read(self, index: int, start: int, stop: int) -> memoryview:
-        """Bytes `start` to `stop` of an extent, as they were when it was sealed."""
-        if self._hashes is None:
-            self._hashes = self._hash_all(None)
+        """Bytes `start` to `stop` of an extent, as they were when it was sealed, if it was."""
         extent = self.extents[index]
+        if self._hashes is None:
+            return memoryview(self._map(index))[extent.offset + start : extent.offset + stop]
         low = start // CHUNK * CHUNK
         high = min(-(-stop // CHUNK) * CHUNK, extent.size)
         # Hash a copy: the mapped bytes could change between the check and their use.

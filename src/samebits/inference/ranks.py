@@ -18,7 +18,7 @@ from samebits.transport import machine, processes, shared
 
 Result = TypeVar("Result")
 _Weights = dict[str, NDArray[Any]]
-_LOAD_ELEMENTS = 1 << 25  # only embeddings are cut: a transposed matrix is read whole anyway
+_LOAD_ELEMENTS = 1 << 20  # so that a part's temporary arrays are reused, and stay in cache
 _LOAD_THREADS = 4
 _MICRO_BATCH_TARGETS = 512
 

@@ -94,11 +94,7 @@ def sweep(store: Store, state: RunState) -> None:
         for found in map(FOLDER_NAME.fullmatch, store.list("checkpoints"))
         if found and is_garbage(state, int(found[1]), int(found[2]))
     ]
-    if store.backend.remote:  # One at a time, deleting can be slower than saving.
-        in_threads(store.delete, garbage)
-    else:
-        for name in garbage:
-            store.delete(name)
+    store.each(store.delete, garbage)
 
 
 def manifest_name(checkpoint: Checkpoint) -> str:

@@ -10,7 +10,7 @@ from samebits.spec import Spec
 from samebits.state import digest
 from samebits.state.blocks import Block, blocks_of
 from samebits.state.optimizer import Floats, slots
-from samebits.store.checkpoints import Manifest, read_blocks, read_manifest
+from samebits.store.checkpoints import Manifest, read_manifest
 from samebits.store.entries import Checkpoint
 from samebits.store.files import Store, in_threads
 from samebits.store.shards import Shard, check_header, read_shard
@@ -25,6 +25,9 @@ class Contents:
         self._where = f"The checkpoint {store.path(checkpoint.folder)}"
         self._parameters = {info.name: (slots(spec, info), info) for info in spec.graph.parameters}
         sizes = {block.id: block.size for shard in self.manifest.shards for block in shard.blocks}
+        self._homes = {
+            b.id: i for i, shard in enumerate(self.manifest.shards) for b in shard.blocks
+        }
         misfit = Damaged(f"{self._where} doesn't hold the blocks of the run's spec.")
         total = sum(4 * count * math.prod(info.shape) for count, info in self._parameters.values())
         if total != sum(sizes.values()):
@@ -36,7 +39,8 @@ class Contents:
     def read(self, blocks: Sequence[Block]) -> list[Floats]:
         """Each block's array, checked against its checksum."""
         arrays = {block.id: [np.empty(self._shape(block), np.float32)] for block in blocks}
-        read_blocks(self.store, self.manifest, arrays)
+        shards = [self.manifest.shards[i] for i in sorted({self._homes[id] for id in arrays})]
+        self.store.each(lambda shard: read_shard(self.store, shard, arrays), shards)
         return [arrays[block.id][0] for block in blocks]
 
     def check(self, visit: Callable[[int, dict[int, Floats]], None] | None = None) -> None:

@@ -104,6 +104,10 @@ class Store:
         """The names of the files and folders directly in `folder`, sorted."""
         return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder)))
 
+    def each(self, call: Callable[[Item], Result], items: Sequence[Item]) -> Sequence[Result]:
+        """`call`, which makes small requests, on each item: several at a time in a bucket."""
+        return in_threads(call, items) if self.backend.remote else [call(item) for item in items]
+
     def path(self, name: str) -> str:
         """How a message shows the file."""
         return f"{self.url}/{name}"

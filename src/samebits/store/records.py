@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.errors import Damaged
 from samebits.store.entries import Entry, Illegal, Number, RunState, fold
-from samebits.store.files import Store, in_threads
+from samebits.store.files import Store
 from samebits.store.sealed import unseal
 
 FOLDER_ENTRIES = 1000
@@ -125,11 +125,8 @@ def _read_all(store: Store, entries: int) -> Iterator[Record | Damaged]:
         except Damaged as error:
             return error
 
-    if not store.backend.remote:
-        yield from map(read, range(entries))
-        return
     for first in range(0, entries, _READ_AHEAD):
-        yield from in_threads(read, range(first, min(first + _READ_AHEAD, entries)))
+        yield from store.each(read, range(first, min(first + _READ_AHEAD, entries)))
 
 
 def _where(store: Store, index: int) -> str:
