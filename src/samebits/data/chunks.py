@@ -74,10 +74,10 @@ class CheckedFiles:
         )
 
     def read(self, index: int, start: int, stop: int) -> memoryview:
-        """Bytes `start` to `stop` of an extent, as they were when it was sealed, if it was."""
-        extent = self.extents[index]
+        """Bytes `start` to `stop` of an extent, as they were when it was sealed."""
         if self._hashes is None:
-            return memoryview(self._map(index))[extent.offset + start : extent.offset + stop]
+            self._hashes = self._hash_all(None)
+        extent = self.extents[index]
         low = start // CHUNK * CHUNK
         high = min(-(-stop // CHUNK) * CHUNK, extent.size)
         # Hash a copy: the mapped bytes could change between the check and their use.
@@ -94,6 +94,12 @@ class CheckedFiles:
                     f"{first} and {last}. Restore the file, or start a new run."
                 )
         return data[start - low : stop - low]
+
+    def peek(self, index: int, start: int, stop: int) -> memoryview:
+        """Like `read`, but if nothing has been sealed, the file's own pages, unchecked."""
+        if self._hashes is not None:
+            return self.read(index, start, stop)
+        return memoryview(self._map(index))[self.extents[index].offset :][start:stop]
 
     def _map(self, index: int) -> mmap.mmap:
         extent = self.extents[index]

@@ -127,7 +127,7 @@ class Published:
         stop = entry.shape[0] if stop is None else stop
         dtype, first = TYPES[entry.dtype], entry.data_offsets[0]
         row = math.prod(entry.shape[1:]) * dtype.itemsize
-        data = self._files.read(index, first + start * row, first + stop * row)
+        data = self._files.peek(index, first + start * row, first + stop * row)
         return np.frombuffer(data, dtype).reshape(stop - start, *entry.shape[1:])
 
     def _check(self, folder: Path) -> None:
