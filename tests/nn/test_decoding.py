@@ -5,6 +5,7 @@ from samebits import nn
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.nn.ops import attention
 from tests.nn import harness
 
 VOCAB, LENGTH = 37, 90
@@ -60,6 +61,27 @@ def test_decoded_logits_equal_the_training_forward_pass(name, precision, tp):
             decoder.extend([[1], [], []])
 
     harness.on_members(tp, decode)
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def test_prompts_of_any_lengths_share_pieces_and_none_is_padded_to_another(monkeypatch, precision):
+    lengths = [3, 700, 1, 0, 330, 2]  # The long ones span pieces, and one fills its slot.
+    batch = harness.token_batch(len(lengths), 700, VOCAB)
+    graph = harness.trace(MODELS["llama"](), batch, precision=precision)
+    copies = harness.working_copies(graph, harness.random_weights(graph))
+    expected = nn.Predictor(graph, len(lengths), nn.Alone(), copies).run(batch)
+    computed, remember = [], attention._remember
+
+    def counted(cache, new, *where):
+        computed.append(new.shape[0] * new.shape[1])
+        remember(cache, new, *where)
+
+    monkeypatch.setattr(attention, "_remember", counted)
+    decoder = nn.Decoder(graph, nn.Alone(), copies, len(lengths), 700)
+    logits = decoder.extend([row[:n] for row, n in zip(batch["inputs"], lengths, strict=True)])
+    for i in np.flatnonzero(lengths):
+        assert logits[i].tobytes() == expected[i, lengths[i] - 1].tobytes()
+    assert sum(lengths) <= sum(computed) / 4 < sum(lengths) + 64  # keys and values of two layers
 
 
 @pytest.mark.parametrize(

@@ -74,9 +74,13 @@ def call(function: Function, *args: Any, **options: Any) -> Call:
 
 
 class Decoding(NamedTuple):
-    """Each row is `tokens` new positions of a sequence whose past is in a key/value cache."""
+    """New tokens of `slots` sequences, whose past is in a key/value cache.
+
+    If `tokens` is 1, each sequence has a row. Otherwise all their tokens lie end to end in one.
+    """
 
     tokens: int
+    slots: int
     capacity: int
 
 

@@ -7,6 +7,7 @@ does the same arithmetic on a token whatever is around it, so the logits equal t
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from samebits.errors import Refused
 from samebits.nn.builder import Builder, Decoding
@@ -19,9 +20,8 @@ from samebits.nn.ops.base import require
 from samebits.nn.program import Bound, working_copy
 from samebits.nn.views import View
 
-# A prompt goes through in pieces. Each length of piece has its own program, so there are few.
-_PIECE_STEP = 16
-_LONGEST_PIECE = 128
+# Prompts go through in pieces. Each length of piece has its own program, so there are few.
+_LONGEST_PIECE = 512
 
 
 class Decoder:
@@ -40,7 +40,8 @@ class Decoder:
         self._graph, self._group, self._weights = graph, group, weights
         self._capacity = capacity
         self._arrays: dict[str, Array] = {}
-        self._programs = {1: self._program(1)}
+        self._programs: dict[int, Bound] = {}
+        self._path = _path(graph)
 
     def reset(self, slot: int) -> None:
         """Empty a slot for another sequence."""
@@ -56,34 +57,44 @@ class Decoder:
                 length + len(new) <= self._capacity,
                 f"{length + len(new)} tokens don't fit a decoder made for {self._capacity}.",
             )
-        done = 0
-        while (left := max(map(len, tokens)) - 1 - done) > 0:
-            piece = min(padded_size(left, _PIECE_STEP), _LONGEST_PIECE)
-            self._run(piece, [new[:-1][done : done + piece] for new in tokens])
-            done += piece
-        (logits,) = self._run(1, [new[-1:] for new in tokens])
+        # All but each slot's last token lie end to end, so that no prompt is padded to another's.
+        ids = np.concatenate([np.asarray(new[:-1], np.int32) for new in tokens])
+        slots = np.repeat(np.arange(len(tokens)), [len(new[:-1]) for new in tokens])
+        for at in range(0, len(ids), _LONGEST_PIECE):
+            self._fill(ids[at : at + _LONGEST_PIECE], slots[at : at + _LONGEST_PIECE])
+        (logits,) = self._run(
+            1,
+            tokens=np.array([new[-1] if len(new) else 0 for new in tokens]),
+            slots=np.arange(len(tokens)),
+            positions=np.minimum(self.lengths, self._capacity - 1),
+        )
+        self.lengths = [n + bool(len(new)) for n, new in zip(self.lengths, tokens, strict=True)]
         return logits.reshape(len(tokens), -1)
 
-    def _run(self, piece: int, tokens: Sequence[Sequence[int] | Array]) -> list[Array]:
-        """Short rows are filled out. What the filling puts in the cache is overwritten unread."""
-        if piece not in self._programs:
-            self._programs[piece] = self._program(piece)
-        shape, offsets = (len(tokens), piece), np.array(self.lengths, np.int32)
-        ids = np.zeros(shape, np.int32)
-        for slot, new in enumerate(tokens):
-            ids[slot, : len(new)] = new
-        positions = np.minimum(offsets[:, None] + np.arange(piece), self._capacity - 1)
-        given = {f"tokens/{piece}": ids, f"positions/{piece}": positions, "offsets/": offsets}
-        for key in given.keys() & self._arrays.keys():
-            self._arrays[key][:] = given[key].reshape(-1)
-        results = self._programs[piece]()
-        self.lengths = [length + len(new) for length, new in zip(self.lengths, tokens, strict=True)]
-        return results
+    def _fill(self, ids: Array, slots: Array) -> None:
+        """Put tokens in the cache. Those that fill out the piece go where none is read yet."""
+        piece = padded_size(len(ids), 16 if len(ids) < 128 else 64)
+        edges, filling = np.searchsorted(slots, range(len(self.lengths) + 1)), piece - len(ids)
+        positions = np.arange(len(ids)) + (self.lengths - edges[:-1])[slots]
+        self._run(
+            piece,
+            edges,
+            tokens=np.pad(ids, (0, filling)),
+            slots=np.pad(slots, (0, filling)),
+            positions=np.pad(positions, (0, filling), constant_values=self._capacity - 1),
+        )
+        self.lengths = (self.lengths + np.diff(edges)).tolist()
 
-    def _program(self, piece: int) -> Bound:
-        group, decoding = self._group, Decoding(piece, self._capacity + _LONGEST_PIECE)
-        b = _lower(self._graph, len(self.lengths), Seat.of(group), decoding)
-        return Bound(b, group, self._outside, None)
+    def _run(self, piece: int, edges: ArrayLike = 0, **by_token: Array) -> list[Array]:
+        if piece not in self._programs:
+            decoding = Decoding(piece, len(self.lengths), self._capacity + 1)
+            b = _lower(self._graph, self._path, Seat.of(self._group), decoding)
+            self._programs[piece] = Bound(b, self._group, self._outside, None)
+        given: dict[str, ArrayLike] = {"offsets/": self.lengths, "edges/": edges}
+        given |= {f"{name}/{piece}": values for name, values in by_token.items()}
+        for key in given.keys() & self._arrays.keys():
+            self._arrays[key][:] = given[key]
+        return self._programs[piece]()
 
     def _outside(self, key: str, view: View) -> Array:
         if key.startswith("weight/"):
@@ -100,12 +111,13 @@ def position_limit(graph: Graph) -> int | None:
     return min((graph.types[table].shape[0] for table in tables), default=None)
 
 
-def _lower(graph: Graph, slots: int, seat: Seat, decoding: Decoding) -> Builder:
+def _lower(graph: Graph, path: Sequence[int], seat: Seat, decoding: Decoding) -> Builder:
     """A program of one token reports its logits. A longer one only fills the cache."""
-    tokens, *nodes = _path(graph)
-    lowering = Lowering(graph, slots, seat, decoding=decoding)
+    tokens, *nodes = path
+    rows = decoding.slots if decoding.tokens == 1 else 1
+    lowering = Lowering(graph, rows, seat, decoding=decoding)
     b = lowering.b
-    lowering.give(tokens, b.outside(f"tokens/{decoding.tokens}", (slots, 1, decoding.tokens), "i4"))
+    lowering.give(tokens, b.outside(f"tokens/{decoding.tokens}", (rows, 1, decoding.tokens), "i4"))
     lowering.forward(nodes)
     if decoding.tokens == 1:
         lowering.report(nodes[-1])

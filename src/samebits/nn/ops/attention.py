@@ -6,11 +6,13 @@ whole heads, it gathers the heads that its queries use, and gets the gradient of
 
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import pairwise
+from typing import Any
 
 import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random, tree
-from samebits.nn.builder import Builder, Run
+from samebits.nn.builder import Builder, Decoding, Function, Run
 from samebits.nn.group import Array
 from samebits.nn.nodes import Node, Type
 from samebits.nn.ops.base import Gradient, Lowered, Op, Site, require, require_dtype
@@ -29,8 +31,26 @@ def _dropout_seeds(out: Array, run: Run, name: str, per_row: int, heads: int, fi
     out[...] = words.reshape(-1, heads)[:, first : first + out.shape[1]]
 
 
-def _remember(cache: Array, new: Array, positions: Array) -> None:
-    cache[np.arange(len(cache))[:, None], positions] = new
+def _remember(cache: Array, new: Array, slots: Array, positions: Array) -> None:
+    cache[slots, positions] = new
+
+
+def _end_to_end(
+    out: Array,
+    q: Array,
+    k: Array,
+    v: Array,
+    scale: float,
+    edges: Array,
+    offsets: Array,
+    **rest: Any,
+) -> None:
+    """Attention for one row of queries, in which sequence i runs from edge i to the next."""
+    for slot, (start, stop) in enumerate(pairwise(edges.tolist())):
+        if start < stop:
+            new, own = np.s_[:, start:stop], np.s_[slot : slot + 1]
+            kernels.attention(out[new], q[new], k[own], v[own], scale, offsets=offsets[own], **rest)
+    out[:, edges[-1] :] = 0
 
 
 class Attention(Op):
@@ -107,10 +127,13 @@ class _Heads:
             "bf16": b.bf16,
             "causal": causal,
         }
+        attend: Function = kernels.attention
         if b.decoding:
-            k = self._cached(k, "keys", b.decoding.capacity)
-            v = self._cached(v, "values", b.decoding.capacity)
-            options["offsets"] = b.outside("offsets/", (self.sequences,), np.int32)
+            k, v = self._cached(k, "keys", b.decoding), self._cached(v, "values", b.decoding)
+            options["offsets"] = b.outside("offsets/", (b.decoding.slots,), np.int32)
+            if b.decoding.tokens > 1:
+                attend = _end_to_end
+                options["edges"] = b.outside("edges/", (b.decoding.slots + 1,), np.int32)
         if rate and b.training:
             seeds = b.new((self.sequences, self.held), np.uint32)
             where = site.type.shape[0] // site.type.batch, self.heads, self.first
@@ -118,7 +141,7 @@ class _Heads:
             options |= {"dropout": rate, "seeds": seeds}
         operands = q.operand, k.operand, v.operand
         out = b.new(q.shape)
-        b.call(kernels.attention, out.result, *operands, scale, **options)
+        b.call(attend, out.result, *operands, scale, **options)
 
         def backward(dy: View) -> list[Gradient]:
             dy = b.packed(dy).reshape(*q.shape)
@@ -188,12 +211,13 @@ class _Heads:
         b.call(kernels.rotary, out.result, x, cos, sin, self.positions.reshape(-1), inverse)
         return out
 
-    def _cached(self, x: View, what: str, capacity: int) -> View:
+    def _cached(self, x: View, what: str, decoding: Decoding) -> View:
         b, dtype = self.b, np.uint16 if self.b.bf16 else np.float32
-        shape = (self.sequences, capacity, *x.shape[2:])
+        shape = (decoding.slots, decoding.capacity, *x.shape[2:])
         cache = b.outside(f"{what}/{self.site.number}", shape, dtype)
         if b.bf16:
             x, exact = b.new(x.shape, dtype), x
             b.call(kernels.convert, b.rows(x).written, b.rows(exact).operand)
-        b.call(_remember, cache, x, self.positions)
+        slots = b.outside(f"slots/{self.length}", self.positions.shape, np.int32)
+        b.call(_remember, cache, x, slots, self.positions)
         return cache
