@@ -28,8 +28,14 @@ void *scratch(size_t bytes) {
     return at;
 }
 
-// A job cut into a grid of parts along one or two axes.
-typedef struct { const Job *job; Loop loop; const char *axes; long parts[2]; } Grid;
+// A job cut into a grid of parts along one or two axes. `edge` adds up the parts' weights.
+typedef struct {
+    const Job *job;
+    Loop loop;
+    const char *axes;
+    long parts[2];
+    float edge[MAX_THREADS + 1];
+} Grid;
 
 static long part_unit(char axis) { return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 8 : 1; }
 
@@ -47,16 +53,23 @@ static void choose_grid(Grid *grid, long threads) {
     }
 }
 
+// Where piece `index` of `count` begins. Weights count only if no piece could round to nothing.
+static long cut(long units, long index, long count, const float *edge, long step) {
+    double share = (edge[index * step] - *edge) / (edge[count * step] - *edge);
+    return units < 6 * count ? units * index / count : (long)(units * share + 0.5);
+}
+
 static int run_part(const Grid *grid, long part) {
     Job narrowed = *grid->job, *job = &narrowed;
     size_t bytes = job->arrays * sizeof(Array);
     job->array = memcpy(alloca(bytes), grid->job->array, bytes);
     for (int i = 0; i < 2 && grid->axes[i]; i++) {
         char axis = grid->axes[i];
-        long index = i ? part % grid->parts[1] : part / grid->parts[1];
-        long unit = part_unit(axis), units = pieces(SIZE(axis), unit);
-        long start = job->start[axis - 'A'] = units * index / grid->parts[i] * unit;
-        SIZE(axis) = least(units * (index + 1) / grid->parts[i] * unit, SIZE(axis)) - start;
+        long unit = part_unit(axis), units = pieces(SIZE(axis), unit), count = grid->parts[i];
+        long step = i ? 1 : grid->parts[1], index = part / step % count;
+        const float *edge = grid->edge + (i ? part - index : 0);
+        long start = job->start[axis - 'A'] = cut(units, index, count, edge, step) * unit;
+        SIZE(axis) = least(cut(units, index + 1, count, edge, step) * unit, SIZE(axis)) - start;
         for (Array *x = job->array; x < job->array + job->arrays; x++) {
             char *found = strchr(x->axes, axis);
             if (found && x->at) x->at += start * x->step[found - x->axes];
@@ -68,6 +81,7 @@ static int run_part(const Grid *grid, long part) {
 static struct {
     Word threads, busy, jobs, unfinished, sleepers, failed;
     _Alignas(64) Word unclaimed[MAX_THREADS]; // a flag for each part
+    _Alignas(64) float seconds[MAX_THREADS], bonus[MAX_THREADS]; // a part weighs 1 + its bonus
     _Alignas(64) Grid grid;
 } team = {.threads = 1};
 
@@ -80,7 +94,11 @@ static void wait_for_change(Word *word, uint32_t old) {
 
 static void claim(long part) {
     if (!team.unclaimed[part] || !atomic_exchange(&team.unclaimed[part], 0)) return;
+    struct timespec began, ended;
+    clock_gettime(CLOCK_MONOTONIC, &began);
     if (run_part(&team.grid, part)) team.failed = 1;
+    clock_gettime(CLOCK_MONOTONIC, &ended);
+    team.seconds[part] = ended.tv_sec - began.tv_sec + 1e-9 * (ended.tv_nsec - began.tv_nsec);
     if (--team.unfinished == 0 && team.sleepers) wake_all(&team.unfinished);
 }
 
@@ -93,19 +111,31 @@ static void serve(uint32_t thread) {
     }
 }
 
+// Cores differ in speed, so a thread that was quick with a long product gets more of the next jobs.
+static void reweigh(long parts) {
+    float mean = 0;
+    for (long i = 0; i < parts; i++) mean += team.seconds[i] / parts;
+    for (long i = 0; i < parts && mean > 2e-4f; i++) {
+        float bonus = 0.98f * team.bonus[i] + 0.3f * (1 - team.seconds[i] / mean);
+        team.bonus[i] = bonus < -0.45f ? -0.45f : bonus > 0.45f ? 0.45f : bonus;
+    }
+}
+
 // Runs a job that touches `elements` values. If another caller has the team, this one works alone.
 static int run(Loop loop, const Job *job, const char *axes, long elements) {
     long threads = least(least(team.threads, MAX_THREADS), elements / PART_ELEMENTS);
     if (threads < 2 || atomic_exchange(&team.busy, 1)) return loop(job);
-    team.grid = (Grid){job, loop, axes, {1, 1}};
+    team.grid.job = job, team.grid.loop = loop, team.grid.axes = axes;
     choose_grid(&team.grid, threads);
     const long parts = team.unfinished = team.grid.parts[0] * team.grid.parts[1];
+    for (long i = 0; i < parts; i++) team.grid.edge[i + 1] = team.grid.edge[i] + 1 + team.bonus[i];
     for (long part = 0; part < parts; part++) team.unclaimed[part] = 1;
     team.jobs++;
     if (team.sleepers) wake_all(&team.jobs);
     // The caller also takes what nobody has begun, so a thread that has no core delays nobody.
     for (long part = 0; part < parts; part++) claim(part);
     for (uint32_t left; (left = team.unfinished) > 0;) wait_for_change(&team.unfinished, left);
+    if (axes[0] == 'M') reweigh(parts);
     int failed = atomic_exchange(&team.failed, 0);
     team.busy = 0;
     return -failed;

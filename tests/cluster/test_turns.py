@@ -50,11 +50,12 @@ def test_replicas_swap_cores_until_stopped(ranks):
     assert (places(ranks), timers.due) == (CPUS, [])
 
 
-@pytest.mark.parametrize("reason", ["short steps", "one replica", "two NUMA nodes"])
+@pytest.mark.parametrize("reason", ["short steps", "one replica", "two NUMA nodes", "threads"])
 def test_nothing_moves_where_it_would_not_help(ranks, monkeypatch, reason):
     if reason == "two NUMA nodes":
         monkeypatch.setattr(machine, "memory_nodes", frozenset)
     timers = Timers()
-    turns = Turns(timers, [ranks] if reason == "one replica" else [[rank] for rank in ranks])
-    turns.after_step(0.01 if reason == "short steps" else 1.0)
+    replicas = [ranks] if reason == "one replica" else [[rank] for rank in ranks]
+    turns = Turns(timers, replicas, threads=2 if reason == "threads" else 1)
+    turns.after_step({"short steps": 0.01, "threads": 0.5}.get(reason, 1.0))
     assert (places(ranks), timers.due) == (CPUS, [])

@@ -140,7 +140,8 @@ class ForkServer:
         replicas = groupby(
             zip(ranks, self._children, strict=True), lambda pair: pair[0] // layout.tp
         )
-        self._turns = Turns(loop, [[child for _, child in members] for _, members in replicas])
+        groups = [[child for _, child in members] for _, members in replicas]
+        self._turns = Turns(loop, groups, layout.threads[start.host])
 
     def _kill(self) -> None:
         self._turns.stop()

@@ -16,6 +16,7 @@ from samebits.transport.processes import Child
 
 TURNS_A_STEP = 24
 SHORTEST_TURN = 0.02  # seconds; a move empties a rank's caches
+SHORTEST_TEAM_TURN = 0.2  # a rank's threads must also learn the speeds of their new cores
 FEWEST_TURNS = 4  # in a step; fewer would even nothing out
 
 Replica = Sequence[Child]
@@ -24,8 +25,9 @@ Replica = Sequence[Child]
 class Turns:
     """Passes each replica's cores on to the next one. A rank never leaves its NUMA node."""
 
-    def __init__(self, loop: Loop, replicas: Sequence[Replica]) -> None:
+    def __init__(self, loop: Loop, replicas: Sequence[Replica], threads: int = 1) -> None:
         self._loop, self._replicas = loop, replicas
+        self._shortest = SHORTEST_TURN if threads == 1 else SHORTEST_TEAM_TURN
         self._rings: list[tuple[list[Replica], deque[list[set[int]]]]] | None = None
         self._step_seconds = 0.0
         self._moving = False
@@ -57,7 +59,7 @@ class Turns:
         ]
 
     def _move(self) -> None:
-        self._moving = bool(self._rings) and self._step_seconds >= FEWEST_TURNS * SHORTEST_TURN
+        self._moving = bool(self._rings) and self._step_seconds >= FEWEST_TURNS * self._shortest
         if not self._moving:
             return
         for replicas, places in self._rings or ():
@@ -65,7 +67,7 @@ class Turns:
             for replica, place in zip(replicas, places, strict=True):
                 for rank, cores in zip(replica, place, strict=True):
                     _pin(rank, cores)
-        self._loop.later(max(SHORTEST_TURN, self._step_seconds / TURNS_A_STEP), self._move)
+        self._loop.later(max(self._shortest, self._step_seconds / TURNS_A_STEP), self._move)
 
 
 def _pin(rank: Child, cores: set[int]) -> None:
