@@ -10,6 +10,7 @@ from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
 from samebits.job import Job
+from samebits.nn.group import Writer
 from samebits.state import digest, optimizer
 from samebits.state.blocks import Block, blocks_of
 from samebits.state.optimizer import Floats
@@ -100,11 +101,8 @@ class _Dense:
     def __init__(self, values: list[Floats]) -> None:
         self.values = values
 
-    def dense(self, use: int) -> tuple[Floats, tuple[()]]:
-        return self.values[use], ()
+    def dense(self, use: int, writer: Writer) -> None:
+        writer(self.values[use], ())()
 
     def sparse(self, use: int, rows: NDArray[np.int64], values: Floats) -> None:
         self.values[use][rows] = values
-
-    def done(self, use: int) -> None:
-        pass

@@ -148,17 +148,16 @@ class Sink:
         self.shapes = [local_shape(infos[use.parameter], tp) for use in graph.uses]
         self.uses, self.gradients, self.finished = graph.uses, [], 0
 
-    def dense(self, use):
+    def dense(self, use, writer):
         assert use == self.finished and not self.uses[use].sparse
         self.gradients.append(np.full(self.shapes[use], np.nan, np.float32))
-        return self.gradients[use], []
+        writer(self.gradients[use], [])()
+        self.finished += 1
 
     def sparse(self, use, rows, values):
         assert use == self.finished and self.uses[use].sparse and (np.diff(rows) > 0).all()
         self.gradients.append(np.zeros(self.shapes[use], np.float32))
         self.gradients[use][rows] = values
-
-    def done(self, use):
         self.finished += 1
 
 

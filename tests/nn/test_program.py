@@ -252,8 +252,8 @@ def test_no_weight_is_read_before_it_is_announced(name, recompute):
 @pytest.mark.parametrize("tp", [1, 2])
 def test_a_sink_can_have_earlier_subtrees_added_in_place(tp):
     class Adding(harness.Sink):
-        def dense(self, use):
-            return self.gradients[use], [self.gradients[use]]
+        def dense(self, use, writer):
+            writer(self.gradients[use], [self.gradients[use]])()
 
     ours, _ = LOSSES["two losses and a penalty"]
     graph = harness.trace(MLP(ours), ROWS, leaf_rows=6)

@@ -57,6 +57,11 @@ class Call:
     divisible: bool = False  # every member would make this same call, and may do only some rows
     patient: bool = False  # nothing depends on it, so it may be put off until members would wait
 
+    def bind(self, *first: Any, **more: Any) -> Callable[[], object]:
+        """Once its views are real arrays: the call, with these arguments too, ready to repeat."""
+        bind = getattr(self.function, "bind", None) or partial(partial, self.function)
+        return bind(*first, *self.args, **self.options, **more)
+
     def views(self) -> Iterator[View]:
         pending = [*self.args, *self.options.values()]
         while pending:
@@ -303,8 +308,7 @@ def reduce(
 
 
 def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) -> None:
-    part = parts[spans.index(span)]
-    part.function(out, *part.args, **part.options)
+    parts[spans.index(span)].bind(out)()
 
 
 def gather(out: Array, run: Run, op: str, part: Array) -> None:

@@ -14,6 +14,9 @@ from samebits.arithmetic.tree import Span
 Array = NDArray[Any]
 Sparse = tuple[Array, Array]
 Fill = Callable[[Span, Array], None]
+# Given `out` and what to add to it in turn, a call that writes one use's gradient in every pass of
+# its program. `out` may be an addend. A writer is hashable, so that a sink can keep the call.
+Writer = Callable[[Array, Sequence[Array]], Callable[[], object]]
 
 MOST_AHEAD = 4
 
@@ -103,14 +106,11 @@ def finishing_merges(leaves: int, members: int, addends: int) -> tuple[int, ...]
 class GradientSink(Protocol):
     """Takes one micro-batch's gradient of the summed loss, for each use in `Graph.uses` in turn."""
 
-    def dense(self, use: int) -> tuple[Array, Sequence[Array]]:
-        """Where to write the gradient, and what to add to it in turn. `out` may be an addend."""
+    def dense(self, use: int, writer: Writer) -> None:
+        """Have `writer` write the gradient somewhere."""
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
         """Take the gradient of these sorted, distinct local rows. The other rows' is zero."""
-
-    def done(self, use: int) -> None:
-        """The gradient of this use has been written."""
 
 
 def add_sparse(left: Sparse, right: Sparse) -> Sparse:

@@ -2,7 +2,8 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 from functools import reduce
 from itertools import groupby
 
@@ -13,7 +14,7 @@ from samebits.errors import Refused
 from samebits.nn.builder import Builder, Call, Decoding, Run, call
 from samebits.nn.graph import Graph, learning_nodes, needed_nodes
 from samebits.nn.group import Array, GradientSink, Seat
-from samebits.nn.nodes import Field
+from samebits.nn.nodes import Field, Shape
 from samebits.nn.ops import OPS
 from samebits.nn.ops.base import (
     Backward,
@@ -166,23 +167,20 @@ class Lowering:
             return reduce(b.add, terms)
 
     def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
-        b, first = self.b, gradients[0]
+        b, first, shape = self.b, gradients[0], self._values[index].shape[1:]
         if isinstance(first, SparseGradient):
             b.calls.append(Call(_deliver_sparse, (b.run, use, first.call), {}, patient=True))
             return
         if not isinstance(first, DenseGradient):
-            total = b.packed(self._sum(index, gradients)).reshape(b.leaves, -1)
+            gradient, shape = _tree_of_rows(b.packed(self._sum(index, gradients))), (-1,)
         elif b.shares and self._is_unsplit(index):
-            total, summing = b.new(self._values[index].shape[1:]), first.call
+            total, summing = b.new(shape), first.call
             with b.in_common():
                 b.rowwise(summing.function, total.written, *summing.args, **summing.options)
-            total = total.reshape(1, -1)
+            gradient, shape = _tree_of_rows(total.insert(0)), (-1,)
         else:
-            b.calls.append(Call(_deliver_dense, (b.run, use, first.call), {}, patient=True))
-            return
-        b.calls.append(
-            Call(_deliver_dense, (b.run, use, call(_tree_of_rows, total)), {}, patient=True)
-        )
+            gradient = first.call
+        b.calls.append(Call(_deliver_dense, (b.run, use, gradient, shape), {}, patient=True))
 
 
 def _blocks(graph: Graph) -> dict[int, range]:
@@ -213,9 +211,18 @@ def _report(run: Run, value: Array) -> None:
     run.results.append(np.array(value, order="C"))
 
 
-def _tree_of_rows(out: Array, rows: Array, addends: Sequence[Array] = ()) -> None:
-    flat = [addend.reshape(-1) for addend in addends]
-    kernels.column_sums(out.reshape(-1), rows, leaves=len(rows), addends=flat)
+def _tree_of_rows(x: View) -> Call:
+    return call(kernels.column_sums, x.reshape(x.shape[0], -1), leaves=x.shape[0])
+
+
+@dataclass(frozen=True, slots=True)
+class _Writer:
+    gradient: Call
+    shape: Shape
+
+    def __call__(self, out: Array, addends: Sequence[Array]) -> Callable[[], object]:
+        addends = [addend.reshape(self.shape) for addend in addends]
+        return self.gradient.bind(out.reshape(self.shape), addends=addends)
 
 
 def _sink(run: Run) -> GradientSink:
@@ -224,12 +231,9 @@ def _sink(run: Run) -> GradientSink:
     return run.sink
 
 
-def _deliver_dense(run: Run, use: int, gradient: Call) -> None:
-    out, addends = _sink(run).dense(use)
-    gradient.function(out, *gradient.args, **gradient.options, addends=addends)
-    _sink(run).done(use)
+def _deliver_dense(run: Run, use: int, gradient: Call, shape: Shape) -> None:
+    _sink(run).dense(use, _Writer(gradient, shape))
 
 
 def _deliver_sparse(run: Run, use: int, gradient: Call) -> None:
     _sink(run).sparse(use, *gradient.function(*gradient.args))
-    _sink(run).done(use)

@@ -52,7 +52,7 @@ class Bound:
         self._outside = outside
         self.run = b.run
         self.run.group = group
-        self.calls = [self._bind(call) for call in calls]
+        self.calls = [self._real(call).bind() for call in calls]
 
     def __call__(self) -> list[Array]:
         self.run.results = []
@@ -60,11 +60,6 @@ class Bound:
             for call in self.calls:
                 call()
         return self.run.results
-
-    def _bind(self, call: Call) -> Callable[[], object]:
-        call = self._real(call)
-        bind = getattr(call.function, "bind", None) or partial(partial, call.function)
-        return bind(*call.args, **call.options)
 
     def _real(self, item: Any) -> Any:
         if type(item) is View:

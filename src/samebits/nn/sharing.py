@@ -59,8 +59,7 @@ def wait(run: Run) -> None:
 
 def _claim(run: Run, blocks: Sequence[Call]) -> None:
     for number in cast(Sharing, run.group).claims(len(blocks)):
-        block = blocks[number]
-        block.function(*block.args, **block.options)
+        blocks[number].bind()()
 
 
 def grid(parts: int, rows: int, columns: int) -> Grid:

@@ -67,8 +67,12 @@ class Estimates:
         spec, layout, buckets = self.spec, self.layout, self._buckets
         ranks = layout.ranks_on(host)
         share = len(ranks) / layout.size
+
+        def summed(info: nn.ParameterInfo) -> bool:
+            return info.trainable and info.name not in buckets.in_place
+
         state = sum(
-            _size(info) * (optimizer.slots(spec, info) - (not info.rounded) + info.trainable)
+            _size(info) * (optimizer.slots(spec, info) - (not info.rounded) + summed(info))
             for info in spec.graph.parameters
         )
         gradients = activations = 0

@@ -1,9 +1,10 @@
 """Where backward writes: a stack that adds a replica's micro-batches by the tree."""
 
-from collections.abc import Sequence
+from collections.abc import Callable
 
 from samebits import nn
 from samebits.arithmetic.kernels import Array
+from samebits.nn.group import Writer
 from samebits.parallel.buckets import OPEN_USES
 from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
@@ -23,6 +24,7 @@ class Sink:
         self._bucket_of = [index for index, each in enumerate(self._buckets) for _ in each.uses]
         self._has_ring = bool(memory.buckets.ring_size)
         self._clock = clock
+        self._calls: dict[object, Callable[[], object]] = {}
 
     def begin(self, this: Pass, steps: int) -> None:
         """Get ready for a pass of this worker's nth step."""
@@ -41,16 +43,18 @@ class Sink:
         for bucket in range(len(self._buckets)):
             self._early.arrive(bucket)
 
-    def dense(self, use: int) -> tuple[Array, Sequence[Array]]:
-        if self._in_ring:
-            # A bucket overlaps none of the OPEN_USES before it, and owners read buckets in order.
-            if (bucket := self._bucket_of[use]) >= self._free:
-                with self._clock.paused():
-                    self._read.wait(bucket - OPEN_USES - 1, self._steps)
-                self._free = bucket + 1
-            return self._stack.dense(use, None), ()
-        addends = [self._stack.dense(use, level) for level in self._pass.addends]
-        return self._stack.dense(use, self._pass.level), addends
+    def dense(self, use: int, writer: Writer) -> None:
+        # A bucket overlaps none of the OPEN_USES before it, and owners read buckets in order.
+        if self._in_ring and (bucket := self._bucket_of[use]) >= self._free:
+            with self._clock.paused():
+                self._read.wait(bucket - OPEN_USES - 1, self._steps)
+            self._free = bucket + 1
+        levels = (None,) if self._in_ring else (self._pass.level, *self._pass.addends)
+        if (writer, levels) not in self._calls:
+            out, *addends = (self._stack.dense(use, level) for level in levels)
+            self._calls[writer, levels] = writer(out, addends)
+        self._calls[writer, levels]()
+        self._done(use)
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
         everything = slice(0, 2**31 - 1)
@@ -58,8 +62,9 @@ class Sink:
             earlier = self._stack.read_sparse(use, level, everything)
             rows, values = nn.add_sparse(earlier, (rows, values))
         self._stack.write_sparse(use, self._pass.level, rows, values)
+        self._done(use)
 
-    def done(self, use: int) -> None:
+    def _done(self, use: int) -> None:
         bucket = self._bucket_of[use]
         if use == self._buckets[bucket].uses[-1]:
             if self._pass.last:
