@@ -1,25 +1,26 @@
 // Attention, one head and one block of queries at a time. Probabilities are never stored.
 //
 // Scores are held as [key][query], so each query has its own lane and its softmax is a plain walk
-// over its keys. A block stops at its last query's key. Masked keys before that add exact zeros.
+// over its keys. Chains skip the tiles that are wholly masked. Other masked keys add exact zeros.
 #pragma once
 #include "functions.h"
 #include "tile.h"
 
-enum { BLOCK = TILE_COLUMNS, KEYS_TOGETHER = TOGETHER / TILE_VECTORS };
+enum { BLOCK = TILE_COLUMNS, FEW = TOGETHER / TILE_VECTORS }; // of queries, and of keys
 enum { OUT, QUERY, KEY, VALUE, SEEDS, OFFSETS, D_KEY = OFFSETS, D_VALUE, D_OUT }; // the arrays
 
-typedef struct { Floats at[TILE_VECTORS]; } Line; // a value for each query of a block
-
-#define QUERIES(j) UNROLLED(j, TILE_VECTORS)
+#define QUERIES(j) UNROLLED(j, TILE_VECTORS) // a Line has a value for each query of a block
 
 // A head's packed keys and values, and the working memory of its current block.
 typedef struct {
     Mode mode;
-    long causal, lines, panels, left_stride, key_stride, query_stride;
-    long position, keys; // of the block's first query, and how many keys the block sees
-    float *left_keys, *left_values, *right, *block;
-    Line *scores, *slopes, *words, *sums, *d_keys, *d_values;
+    long causal, lines, panels, line_stride, key_stride, query_stride;
+    float scale, kept;
+    int32_t drop_under;
+    const uint32_t *seed; // NULL without dropout
+    long position, keys;  // of the block's first query, and how many keys the block sees
+    float *left_keys, *left_values, *right, *queries, *d_outs;
+    Line *scores, *slopes, *d_keys, *d_values;
 } Head;
 
 // Some positions of one head, as lines of features.
@@ -28,73 +29,65 @@ INLINE Operand positions(const Array *x, long b, long h, long from, long count) 
     return (Operand){at, count, x->size[3], x->step[1], x->step[3], x->half};
 }
 
-// A line of `out` for each row of a, whose tiles are `stride` floats apart, times the panel b.
-INLINE void multiply(Line *out, Stretch s, long rows, const float *a, long stride, int row_step,
-                     int k_step, const float *b, Mode mode) {
-    for (; rows > 0; rows -= TILE_ROWS, a += stride, out += TILE_ROWS)
-        if (paired(mode)) run_stretch((Tile *)out, s, a, row_step, k_step, b, PAIRED);
-        else run_stretch((Tile *)out, s, a, row_step, k_step, b, EXACT);
-}
-
-// out[key][query] = the chain over features, or `masked` where the query doesn't see the key.
-static void score(const Head *head, Line *out, const float *keys, Operand queries, float masked) {
-    Stretch s = {words_for(queries.depth, head->mode)};
-    pack_right(head->block, 0, queries, head->mode);
-    multiply(out, s, head->keys, keys, head->left_stride, 1, TILE_ROWS, head->block, head->mode);
-    for (long n = 1; head->causal && head->position + n < head->keys; n++) QUERIES(j) {
-        Floats *x = &out[head->position + n].at[j];
-        *x = first_lanes(n - j * LANES, all(masked), *x);
-    }
-    CELLS(i, j, KEYS_TOGETHER) out[head->keys + i].at[j] = all(masked);
-}
-
-// Turns scores into exp((score - max) * scale), and returns 1 / their sum in key order. With
-// `dots`, also takes the chain of those exponentials times the slopes.
-INLINE Line softmax_lanes(Head head, float scale, Line *dots) {
-    Line top, sum = {0}, *scores = head.scores, *slopes = head.slopes;
-    QUERIES(j) top.at[j] = all(-FLT_MAX);
-    for (long key = 0; key < head.keys; key++)
-        QUERIES(j) top.at[j] = larger(scores[key].at[j], top.at[j]);
-    for (long key = 0; key < head.keys; key += KEYS_TOGETHER) {
-        Line e[KEYS_TOGETHER];
-        CELLS(i, j, KEYS_TOGETHER) e[i].at[j] = (scores[key + i].at[j] - top.at[j]) * scale;
-        exp_together((Floats *)e, TOGETHER, SOFTMAX_FLOOR);
-        CELLS(i, j, KEYS_TOGETHER) {
-            sum.at[j] += scores[key + i].at[j] = e[i].at[j];
-            if (dots) dots->at[j] = fused(e[i].at[j], slopes[key + i].at[j], dots->at[j]);
-        }
-    }
-    QUERIES(j) sum.at[j] = 1 / sum.at[j];
-    return sum;
-}
-
-// From scores and dP, makes P in `scores` and dS = P * (dP - sum(P * dP)) * scale in `slopes`.
-INLINE void softmax_backward(Head head, float scale) {
-    Line dots = {0}, inverse = softmax_lanes(head, scale, &dots);
-    for (long key = 0; key < head.keys; key++) QUERIES(j) {
-        Floats p = head.scores[key].at[j] *= inverse.at[j], *slope = &head.slopes[key].at[j];
-        *slope = p * (*slope - dots.at[j] * inverse.at[j]) * scale;
-    }
-}
-
 INLINE Words mix(Words x) {
     x = (x ^ x >> 16) * 0x7FEB352D;
     x = (x ^ x >> 15) * 0x846CA68B;
     return x ^ x >> 16;
 }
 
-// Zeroes the dropped entries of `x` and scales the rest.
-static void drop(const Job *job, const Head *head, Line *x, long b, long h) {
-    const Array *seeds = &job->array[SEEDS];
-    if (!seeds->at) return;
-    uint32_t seed = *(uint32_t *)(seeds->at + b * seeds->step[0] + h * seeds->step[1]);
-    int32_t under = job->integer[DROP_UNDER];
-    Mask scale = (Mask)all(job->real[1]);
-    QUERIES(j) {
-        Words hash = mix((Words)lane_numbers() + (uint32_t)(seed + head->position + j * LANES));
-        for (long key = 0; key < head->keys; key++, hash += 0x9E3779B9)
-            x[key].at[j] *= (Floats)(scale & ((Mask)(mix(hash) >> 8) >= under));
+// Zeroes the dropped entries of `count` keys, and scales the rest.
+INLINE void drop(Head head, Line *x, long key, int count) {
+    if (__builtin_expect(head.seed != NULL, 0)) CELLS(i, j, count) {
+        Words query = (Words)lane_numbers() + (uint32_t)(*head.seed + head.position + j * LANES);
+        Mask hash = (Mask)(mix(mix(query) + (uint32_t)(key + i) * 0x9E3779B9) >> 8);
+        x[i].at[j] *= (Floats)((Mask)all(head.kept) & (hash >= head.drop_under));
     }
+}
+
+// Fills `scores` from the queries, and returns each one's largest. Or fills `slopes` with dP, from
+// the output's gradient. Each is a chain over features.
+INLINE Line score(Head head, Operand x, int slopes) {
+    const long stride = head.line_stride, seen = head.causal ? head.position + 1 : head.keys;
+    const float *a = slopes ? head.left_values : head.left_keys, masked = slopes ? 0 : -INFINITY;
+    Line top, tile[TILE_ROWS], *out = slopes ? head.slopes : head.scores;
+    QUERIES(j) top.at[j] = all(-FLT_MAX);
+    pack_right(head.queries, 0, x, head.mode);
+    for (long key = 0; key < head.keys; key += TILE_ROWS) {
+        Left keys = {a + key * stride, TILE_ROWS, stride, 1};
+        chains(tile, NULL, keys, head.queries, words_for(x.depth, head.mode), head.mode);
+        if (key + TILE_ROWS > seen) CELLS(i, j, TILE_ROWS) {
+            long blind = key + i < head.keys ? key + i + 1 - seen : BLOCK;
+            tile[i].at[j] = first_lanes(blind - j * LANES, all(masked), tile[i].at[j]);
+        }
+        if (slopes) drop(head, tile, key, TILE_ROWS);
+        CELLS(i, j, TILE_ROWS) top.at[j] = larger(out[key + i].at[j] = tile[i].at[j], top.at[j]);
+    }
+    return top;
+}
+
+// Stores a few keys' lines as the words of chains over keys.
+INLINE void put_words(Line *words, long key, const Line *x, Mode mode) {
+    words += key >> paired(mode);
+    if (paired(mode)) QUERIES(j) words->at[j] = pair_across(x[0].at[j], x[FEW - 1].at[j]);
+    else CELLS(i, j, FEW) words[i].at[j] = mode == EXACT ? x[i].at[j] : to_bf16(x[i].at[j]);
+}
+
+// Turns scores into e = exp((score - top) * scale), and returns 1 / their sum in key order. With
+// `dots`, also takes the chain of e times the slopes. Without, leaves e dropped and as words.
+INLINE Line exponentiate(Head head, Line top, Line *dots) {
+    Line sum = {0}, e[FEW], *scores = head.scores;
+    for (long key = 0; key < round_up(head.keys, TILE_ROWS); key += FEW) {
+        Floats x[FEW][TILE_VECTORS];
+        CELLS(i, j, FEW) x[i][j] = (scores[key + i].at[j] - top.at[j]) * head.scale;
+        exp_together(*x, SOFTMAX_FLOOR);
+        CELLS(i, j, FEW) sum.at[j] += e[i].at[j] = x[i][j];
+        if (dots) CELLS(i, j, FEW)
+            dots->at[j] = fused(x[i][j], head.slopes[key + i].at[j], dots->at[j]);
+        else drop(head, e, key, FEW);
+        put_words(scores, key, e, dots ? EXACT : head.mode);
+    }
+    QUERIES(j) sum.at[j] = 1 / sum.at[j];
+    return sum;
 }
 
 // Writes lines of sums * scale + 0 to one panel of features.
@@ -104,100 +97,115 @@ INLINE void put_lines(Operand to, long panel, const Line *sums, const float *sca
               sums[i].at[j] * (scales ? scales[i] : 1) + 0.0f);
 }
 
-// out[query][:] = the chain over keys of weights[key][query] * the packed right operand.
-static void sum_over_keys(Head head, Operand out, Line *weights, const float *scales) {
-    Stretch s = {words_for(head.keys, head.mode)};
-    QUERIES(j) weights[head.keys].at[j] = all(0);
-    for (long k = 0; head.mode != EXACT && k < s.words; k++) QUERIES(j)
-        head.words[k].at[j] = HAS_DOT ? pair_across(weights[2 * k].at[j], weights[2 * k + 1].at[j])
-                                      : to_bf16(weights[k].at[j]);
-    const float *a = (float *)(head.mode == EXACT ? weights : head.words), *b = head.right;
-    for (long panel = 0; panel < head.panels; panel++, b += head.key_stride) {
-        multiply(head.sums, s, out.width, a, TILE_ROWS, 1, BLOCK, b, head.mode);
-        put_lines(out, panel, head.sums, scales);
+// out[query][:] = the chain over keys of words[key][query] * the packed right operand.
+INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float *scales) {
+    const int rows = BLOCK % TILE_ROWS ? 4 : TILE_ROWS;
+    Line sums[BLOCK], tile[TILE_ROWS];
+    for (long panel = 0; panel < head.panels; panel++, head.right += head.key_stride) {
+        for (long row = 0; row < out.width; row += rows) {
+            long keys = head.causal ? least(head.keys, head.position + row + rows) : head.keys;
+            Left queries = {(float *)words + row, rows, 1, BLOCK};
+            chains(tile, NULL, queries, head.right, words_for(keys, head.mode), head.mode);
+            CELLS(i, j, rows) sums[row + i].at[j] = tile[i].at[j];
+        }
+        put_lines(out, panel, sums, scales);
     }
 }
 
-// Continues sums[panel][key][:], the chain over queries of weights[key][query] * x[query][:].
-static void sum_over_queries(Head head, Line *sums, Line *weights, Operand x) {
-    Stretch s = {words_for(x.width, head.mode), .resumes = 1};
-    for (long key = 0; head.mode != EXACT && key < head.keys; key++) {
-        Row line = {(char *)&weights[key], x.width, 0};
-        UNROLLED(j, TILE_VECTORS >> HAS_DOT)
-            weights[key].at[j] = words_along(line, j * LANES << HAS_DOT, mode_of(1));
+// Continues a tile of sums[panel][key][:], the chain over queries of words[key][query] * b.
+INLINE void sum_over_queries(Head head, Line *sums, long key, const Line *words, const float *b,
+                             long queries) {
+    const long blind = head.causal ? most(key - head.position, 0) >> paired(head.mode) : 0;
+    const long steps = words_for(queries, head.mode) - blind;
+    const int resumes = head.position > (head.causal ? key : 0);
+    const Left keys = {(float *)words + blind, TILE_ROWS, BLOCK, 1};
+    for (long panel = 0; panel < head.panels; panel++, sums += head.lines, b += head.query_stride) {
+        Line tile[TILE_ROWS];
+        chains(tile, resumes ? sums + key : NULL, keys, b + blind * BLOCK, steps, head.mode);
+        CELLS(i, j, TILE_ROWS) sums[key + i].at[j] = tile[i].at[j];
     }
-    memset(weights + head.keys, 0, TILE_ROWS * sizeof(Line));
-    pack_right(head.block, head.query_stride, transposed(x), head.mode);
-    for (long panel = 0; panel < head.panels; panel++, sums += head.lines) {
-        const float *b = head.block + panel * head.query_stride;
-        multiply(sums, s, head.keys, (float *)weights, TILE, BLOCK, 1, b, head.mode);
+}
+
+// P and dS = P * (dP - sum(P * dP)) * scale are made a tile at a time, and used at once.
+INLINE void differentiate(Head head, Operand dq, Operand q, Operand d_out) {
+    const Mode mode = head.mode;
+    Line top = score(head, q, 0), mean = {0}, p[FEW], ds[FEW], along[2][TILE_ROWS];
+    score(head, d_out, 1);
+    Line inverse = exponentiate(head, top, &mean);
+    QUERIES(j) mean.at[j] *= inverse.at[j];
+    pack_right(head.queries, head.query_stride, transposed(q), mode);
+    pack_right(head.d_outs, head.query_stride, transposed(d_out), mode);
+    for (long key = 0; key < head.keys; key += TILE_ROWS) {
+        _Pragma("GCC unroll 1") for (long at = key; at < key + TILE_ROWS; at += FEW) {
+            CELLS(i, j, FEW) p[i].at[j] = head.scores[at + i].at[j] * inverse.at[j];
+            CELLS(i, j, FEW)
+                ds[i].at[j] = p[i].at[j] * (head.slopes[at + i].at[j] - mean.at[j]) * head.scale;
+            drop(head, p, at, FEW);
+            put_words(head.slopes, at, ds, mode);
+            if (!paired(mode)) put_words(along[0], at - key, p, mode);
+            else UNROLLED(i, FEW) UNROLLED(n, 2) along[n][at - key + i].at[0] =
+                pair_along((n ? ds : p)[i].at[0], (n ? ds : p)[i].at[1]);
+        }
+        const Line *slopes = paired(mode) ? along[1] : head.slopes + key;
+        sum_over_queries(head, head.d_keys, key, slopes, head.queries, q.width);
+        sum_over_queries(head, head.d_values, key, along[0], head.d_outs, q.width);
     }
+    sum_over_keys(head, dq, head.slopes, NULL);
 }
 
 // Lays out scratch memory: once to measure it, and again to use it.
-static int start_heads(Head *head, const Job *job, int backward) {
-    long keys = job->array[KEY].size[1], panels = pieces(SIZE('D'), BLOCK);
-    long left_stride = stride_for(SIZE('D'), TILE_ROWS), left = left_room(keys, left_stride);
-    *head = (Head){mode_of(job->integer[ATTEND_BF16]), job->integer[CAUSAL], keys + TILE_ROWS,
-                   panels, left_stride, stride_for(keys, BLOCK), stride_for(BLOCK, BLOCK)};
-    for (uintptr_t pass = 0, at = 0, lines = head->lines * BLOCK; pass < 2; pass++) {
+INLINE int start_heads(Head *head, int backward) {
+    const long lines = head->lines, panels = head->panels;
+    for (uintptr_t pass = 0, at = 0; pass < 2; pass++) {
         if (pass && !(at = (uintptr_t)scratch(at))) return -1;
 #define TAKE(part, floats) head->part = (void *)at, at += 4 * (floats)
-        TAKE(left_keys, left), TAKE(right, panels * head->key_stride);
-        TAKE(block, panels * head->query_stride), TAKE(sums, (BLOCK + TILE_ROWS) * BLOCK);
-        TAKE(scores, lines), TAKE(words, lines);
-        if (backward) TAKE(slopes, lines), TAKE(left_values, left);
-        if (backward) TAKE(d_keys, panels * lines), TAKE(d_values, panels * lines);
+        TAKE(left_keys, lines * head->line_stride), TAKE(right, panels * head->key_stride);
+        TAKE(queries, panels * head->query_stride), TAKE(d_outs, panels * head->query_stride);
+        TAKE(scores, lines * BLOCK), TAKE(slopes, backward * lines * BLOCK);
+        if (backward) TAKE(left_values, lines * head->line_stride);
+        if (backward) TAKE(d_keys, panels * lines * BLOCK), TAKE(d_values, panels * lines * BLOCK);
     }
     return 0;
 }
 
-INLINE int attend(const Job *job, int backward) {
-    const Array *x = job->array;
-    const long length = SIZE('T'), group = job->integer[GROUP];
+INLINE int attend(const Job *job, int backward, Mode mode) {
+    const Array *x = job->array, *seeds = &x[SEEDS];
+    const long length = SIZE('T'), group = job->integer[GROUP], capacity = x[KEY].size[1];
     const long first_head = job->integer[FIRST_HEAD] + job->start['H' - 'A'];
-    Head head;
-    if (start_heads(&head, job, backward)) return -1;
+    Head head = {mode, job->integer[CAUSAL], capacity + TILE_ROWS, pieces(SIZE('D'), BLOCK),
+                 round_up(words_for(SIZE('D'), mode), LANES), stride_for(capacity, BLOCK),
+                 stride_for(BLOCK, BLOCK), job->real[0], job->real[1], job->integer[DROP_UNDER]};
+    if (start_heads(&head, backward)) return -1;
     for (long b = 0; b < SIZE('B'); b++) for (long h = 0; h < SIZE('H'); h++) {
         long offset = !backward && x[OFFSETS].at ? index_at(&x[OFFSETS], b) : 0;
-        long keys = head.causal ? offset + length : x[KEY].size[1];
+        long keys = head.causal ? offset + length : capacity;
         long sharing = least(group - (first_head + h) % group, SIZE('H') - h);
+        if (seeds->at) head.seed = (void *)(seeds->at + b * seeds->step[0] + h * seeds->step[1]);
         if (h == 0 || (first_head + h) % group == 0) {
             Operand k = positions(&x[KEY], b, (first_head + h) / group, 0, keys);
             Operand v = positions(&x[VALUE], b, (first_head + h) / group, 0, keys);
-            pack_left(head.left_keys, head.left_stride, k, head.mode);
-            if (backward) pack_left(head.left_values, head.left_stride, v, head.mode);
-            pack_right(head.right, head.key_stride, transposed(backward ? k : v), head.mode);
+            pack_right(head.right, head.key_stride, transposed(backward ? k : v), mode);
+            pack_lines(head.left_keys, head.line_stride, k, mode);
+            if (backward) pack_lines(head.left_values, head.line_stride, v, mode);
         }
-        if (backward) memset(head.d_keys, 0, 2 * head.panels * head.lines * sizeof(Line));
         for (long first = 0; first < length; first += BLOCK) {
             Operand q = positions(&x[QUERY], b, h, first, least(BLOCK, length - first));
             Operand out = positions(&x[OUT], b, h, first, q.width);
             head.position = offset + first;
             head.keys = head.causal ? head.position + q.width : keys;
-            if (!backward && length == 1 && !x[SEEDS].at) {
+            if (backward) {
+                differentiate(head, out, q, positions(&x[D_OUT], b, h, first, q.width));
+                continue;
+            }
+            if (length == 1 && !head.seed) {
                 // A decoding step fills its lanes with the heads that share these keys.
                 q.line_step = x[QUERY].step[2], out.line_step = x[OUT].step[2];
                 q.width = out.width = least(sharing, BLOCK), h += q.width - 1;
             }
-            score(&head, head.scores, head.left_keys, q, -INFINITY);
-            if (!backward) {
-                Line inverse = softmax_lanes(head, job->real[0], NULL);
-                drop(job, &head, head.scores, b, h);
-                sum_over_keys(head, out, head.scores, (float *)&inverse);
-                continue;
-            }
-            Operand d_out = positions(&x[D_OUT], b, h, first, q.width);
-            score(&head, head.slopes, head.left_values, d_out, 0);
-            drop(job, &head, head.slopes, b, h);
-            softmax_backward(head, job->real[0]);
-            drop(job, &head, head.scores, b, h);
-            sum_over_keys(head, out, head.slopes, NULL);
-            sum_over_queries(head, head.d_keys, head.slopes, q);
-            sum_over_queries(head, head.d_values, head.scores, d_out);
+            Line inverse = exponentiate(head, score(head, q, 0), NULL);
+            sum_over_keys(head, out, head.scores, (float *)&inverse);
         }
-        for (long i = 0; backward && i < head.panels; i++) {
-            long at = i * head.lines;
+        for (long i = 0, at = 0; backward && i < head.panels; i++, at += head.lines) {
             put_lines(positions(&x[D_KEY], b, h, 0, keys), i, head.d_keys + at, NULL);
             put_lines(positions(&x[D_VALUE], b, h, 0, keys), i, head.d_values + at, NULL);
         }
@@ -205,5 +213,7 @@ INLINE int attend(const Job *job, int backward) {
     return 0;
 }
 
-static int attention(const Job *job) { return attend(job, 0); }
-static int attention_backward(const Job *job) { return attend(job, 1); }
+#define ATTEND(backward) \
+    job->integer[ATTEND_BF16] ? attend(job, backward, mode_of(1)) : attend(job, backward, EXACT)
+static int attention(const Job *job) { return ATTEND(0); }
+static int attention_backward(const Job *job) { return ATTEND(1); }

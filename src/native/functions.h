@@ -14,26 +14,21 @@ INLINE Floats horner(const float *coefficients, int count, Floats x) {
     return total;
 }
 
-enum { TOGETHER = LANES == 16 ? 8 : 4 };
+enum { TOGETHER = 4 }; // more would not fit in the registers
 
 // x = e^x = 2^n * e^r, for x up to 89, and 0 under `floor`. Each step waits for the one before,
-// so it is taken for up to TOGETHER vectors at a time.
-INLINE void exp_together(Floats *x, int count, float floor) {
+// so it is taken for TOGETHER vectors at a time.
+INLINE void exp_together(Floats *x, float floor) {
     static const float series[] = {0.0013814559f, 0.008368735f, 0.04166839f, 0.16666521f,
                                    0.49999994f,   1.0f,         1.0f};
     Floats shifted[TOGETHER], r[TOGETHER], p[TOGETHER];
-    UNROLLED(i, count) shifted[i] = fused(x[i], all(1.442695f), all(12583039.0f));
-    UNROLLED(i, count) r[i] = fused(shifted[i] - 12583039.0f, all(-0.693359375f), x[i]);
-    UNROLLED(i, count) r[i] = fused(shifted[i] - 12583039.0f, all(2.1219444e-4f), r[i]);
-    UNROLLED(i, count) p[i] = all(series[0]);
-    UNROLLED(k, 6) UNROLLED(i, count) p[i] = fused(p[i], r[i], all(series[k + 1]));
-    UNROLLED(i, count) p[i] *= (Floats)((Words)shifted[i] << 23);
-    UNROLLED(i, count) x[i] = if_less(x[i], all(floor), all(0), p[i]);
-}
-
-INLINE Floats bounded_exp(Floats x, float floor) {
-    exp_together(&x, 1, floor);
-    return x;
+    UNROLLED(i, TOGETHER) shifted[i] = fused(x[i], all(1.442695f), all(12583039.0f));
+    UNROLLED(i, TOGETHER) r[i] = fused(shifted[i] - 12583039.0f, all(-0.693359375f), x[i]);
+    UNROLLED(i, TOGETHER) r[i] = fused(shifted[i] - 12583039.0f, all(2.1219444e-4f), r[i]);
+    UNROLLED(i, TOGETHER) p[i] = all(series[0]);
+    UNROLLED(k, 6) UNROLLED(i, TOGETHER) p[i] = fused(p[i], r[i], all(series[k + 1]));
+    UNROLLED(i, TOGETHER) p[i] *= (Floats)((Words)shifted[i] << 23);
+    UNROLLED(i, TOGETHER) x[i] = if_less(x[i], all(floor), all(0), p[i]);
 }
 
 // Each activation takes one exp, of this. A sigmoid is 0 under -80, so nothing is subnormal.
@@ -91,8 +86,8 @@ INLINE void accumulate(Sum *sum, long i, Floats x, Floats y) {
 
 // Adds the upper half of the lanes to the lower until one is left, and then +0.
 INLINE float total(Sum sum) {
-    float lanes[16];
-    memcpy(lanes, &sum, sizeof lanes);
-    UNROLLED(pass, 4) UNROLLED(i, 8 >> pass) lanes[i] += lanes[i + (8 >> pass)];
-    return lanes[0] + 0.0f;
+    Floats *x = sum.lanes;
+    UNROLLED(pass, 2) UNROLLED(i, 8 / LANES >> pass) x[i] += x[i + (8 / LANES >> pass)];
+    UNROLLED(pass, __builtin_ctz(LANES)) *x = zip(*x, *x, 0) + zip(*x, *x, 1);
+    return x[0][0] + 0.0f;
 }

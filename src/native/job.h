@@ -35,11 +35,11 @@ typedef struct {
     X(convert, "!x:RC x:RC", 0, 0, "RC")                                                           \
     X(row_sums, "!~f:R x:RC ?x:RC", 0, 0, "R")                                                     \
     X(scatter_add, "!f:VC ~i:R x:RC", 0, 0, "C")                                                   \
-    X(activation, "!x:RC x:RC ?x:RC", 1, 0, "RC")                                                  \
-    X(activation_backward, "!x:RC x:RC x:RC ?x:RC !?x:RC", 1, 0, "RC")                             \
-    X(norm, "!x:RC x:RC f:C ?f:C", 1, 1, "R")                                                      \
-    X(norm_backward, "!x:RC !f:RC x:RC x:RC f:C ?x:RC", 1, 1, "R")                                 \
-    X(rotary, "!x:RHD x:RHD f:PE f:PE ~i:R", 1, 0, "R")                                            \
+    X(activation, "!x:RC f:RC ?f:RC", 1, 0, "RC")                                                  \
+    X(activation_backward, "!x:RC f:RC f:RC ?f:RC !?x:RC !?x:RC", 1, 0, "RC")                      \
+    X(norm, "!x:RC f:RC f:C ?f:C", 1, 1, "R")                                                      \
+    X(norm_backward, "!x:RC !f:RC f:RC f:RC f:C ?f:RC", 1, 1, "R")                                 \
+    X(rotary, "!x:RHD f:RHD f:PE f:PE ~i:R", 1, 0, "R")                                            \
     X(attention, "!x:BTHD x:BTHD x:BSGD x:BSGD ?~i:BH ?~i:B", 5, 2, "BH")                          \
     X(attention_backward, "!x:BTHD x:BTHD x:BTGD x:BTGD ?~i:BH !x:BTHD !x:BTHD x:BTHD", 5, 2, "BH")\
     X(softmax, "!f:RC x:RC", 0, 0, "R")                                                            \

@@ -15,6 +15,9 @@ enum {
     THIN_ROWS = LANES == 16 ? 16 : 4,
 };
 
+// A stretch of words for one tile. The chains start from +0 or resume from the stack at `top`.
+// They end by being added to the `merges` values under `top`, and are left on the stack.
+typedef struct { int words, resumes, top, merges; } Stretch;
 typedef struct { long leaf, pair, k; int top, started; } Cursor;
 typedef struct { const Array *a; long k, depth; } Slice;
 typedef struct {
@@ -62,19 +65,31 @@ INLINE Operand operand(Slice s, int right, long from, long count) {
 static void pack(float *to, long stride, const Chunk *chunk, int right, long from, long count,
                  Mode mode) {
     for (const Slice *s = chunk->slice; s < chunk->slice + chunk->slices; s++) {
-        (right ? pack_right : pack_left)(to, stride, operand(*s, right, from, count), mode);
+        if (right) pack_right(to, stride, operand(*s, 1, from, count), mode);
+        else read_operand((Sink){to, stride, TILE_ROWS}, operand(*s, 0, from, count), mode);
         to += words_for(s->depth, mode) * (right ? TILE_COLUMNS : TILE_ROWS);
     }
 }
 
-// Not inlined, so that the accumulators have the registers to themselves.
-static __attribute__((noinline)) void run_chunk(Tile *stack, const Chunk *chunk, const float *a,
-                                                const float *b, Mode mode) {
+INLINE void follow(Line *stack, const Chunk *chunk, const float *a, const float *b, Mode mode) {
     for (const Stretch *s = chunk->stretch; s < chunk->stretch + chunk->stretches; s++) {
-        if (paired(mode)) run_stretch(stack, *s, a, 1, TILE_ROWS, b, PAIRED);
-        else run_stretch(stack, *s, a, 1, TILE_ROWS, b, EXACT);
-        a += s->words * TILE_ROWS, b += s->words * TILE_COLUMNS;
+        const long words = s->words;
+        Line sums[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
+        chains(sums, s->resumes ? top : NULL, (Left){a, TILE_ROWS, 1, TILE_ROWS}, b, words, mode);
+        a += words * TILE_ROWS, b += words * TILE_COLUMNS;
+        for (int merges = s->merges; merges > 0; merges--) {
+            top -= TILE_ROWS;
+            CELLS(i, j, TILE_ROWS) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
+        }
+        CELLS(i, j, TILE_ROWS) top[i].at[j] = sums[i].at[j];
     }
+}
+
+// Not inlined, so that the accumulators have the registers to themselves.
+static __attribute__((noinline)) void run_chunk(Line *stack, const Chunk *chunk, const float *a,
+                                                const float *b, Mode mode) {
+    if (paired(mode)) follow(stack, chunk, a, b, PAIRED);
+    else follow(stack, chunk, a, b, EXACT);
 }
 
 // Asks for a tile's output and addends, which arrive while its chains run.
@@ -123,10 +138,7 @@ static int thin_product(const Job *job, long words, long depth, Mode mode) {
             memset(top, 0, 4 * level);
             for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3) {
                 Slice s = {x, x->size[1] / leaves * leaf, x->size[1] / leaves};
-                for (long i = 0; i < rows; i++) VECTORS(k, words_for(s.depth, mode)) {
-                    Row row = row_of(x, least(i, m - 1), s.k, s.depth);
-                    *(Floats *)(a + i * a_stride + k) = words_along(row, k << paired(mode), mode);
-                }
+                pack_lines(a, a_stride, operand(s, 0, 0, m), mode);
                 read_operand((Sink){top, wide, 0, a, m, a_stride}, operand(s, 1, left, size), mode);
             }
             for (long merges = job->integer[1 + leaf]; merges > 0; merges--, top -= level)
@@ -158,7 +170,8 @@ static int matmul(const Job *job) {
     const long tall = block_size(m, tallest, 2 * TILE_ROWS);
 
     const long a_stride = stride_for(room, TILE_ROWS), b_stride = stride_for(room, TILE_COLUMNS);
-    const long a_room = left_room(tall, a_stride), b_room = narrow / TILE_COLUMNS * b_stride;
+    const long a_room = pieces(tall + LANES, TILE_ROWS) * a_stride;
+    const long b_room = narrow / TILE_COLUMNS * b_stride;
     float *a = scratch(4 * (a_room + b_room + depth * (whole ? TILE : tall * wide)));
     if (!a) return -1;
     float *b = a + a_room;
@@ -175,7 +188,7 @@ static int matmul(const Job *job) {
                 for (long i = 0; i < rows; i += TILE_ROWS)
                     for (long j = 0; j < count; j += TILE_COLUMNS, stack += !whole * depth * TILE) {
                         if (last) prefetch_tile(job, row + i, column + j);
-                        run_chunk((Tile *)stack, &chunk, a + i / TILE_ROWS * a_stride,
+                        run_chunk((Line *)stack, &chunk, a + i / TILE_ROWS * a_stride,
                                   b + j / TILE_COLUMNS * b_stride, mode);
                         if (last) finish_tile(job, stack, row + i, rows - i, column + j, count - j);
                     }

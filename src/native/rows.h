@@ -7,23 +7,32 @@
 #define FLOAT_ROW(n, r) ((Row){ROW(n, r).at, SIZE('C'), 0})
 #define FLOAT(n, r) (*(float *)ROW(n, r).at)
 
-// A stack machine on strips short enough that its stack stays in the first-level cache.
+// Goes along a row TOGETHER vectors at a time. The body is compiled twice: for whole strips, whose
+// length `n` is a constant, and for the rest. IN(row) is where vector j of the strip is.
+enum { STRIP = TOGETHER * LANES };
+#define STRIPS(size) UNROLLED(rest, 2) for (long at = rest * (size / STRIP * STRIP), \
+    n = rest ? size - at : STRIP; n && at + n <= size; at += n)
+#define IN(row) columns(row, at, n), j * LANES
+
+// A stack machine on strips short enough that its stack stays in the first-level cache. The
+// processor's own prefetching loses track of many inputs.
 static int add(const Job *job) {
-    enum { STRIP = 8 };
-    ROWS(r) for (long at = 0; at < SIZE('C'); at += STRIP * LANES) {
-        Floats stack[MAX_DEPTH][STRIP], sum[STRIP];
+    enum { WIDE = 8, PREFETCH = 1024 };
+    ROWS(r) for (long at = 0; at < SIZE('C'); at += WIDE * LANES) {
+        Floats stack[MAX_DEPTH][WIDE], sum[WIDE];
         for (int n = 1, top = 0;; n++, top++) {
-            Row x = ROW(n, r);
-            UNROLLED(i, STRIP) sum[i] = load(x, at + i * LANES);
+            Row x = columns(ROW(n, r), at, SIZE('C') - at);
+            UNROLLED(i, WIDE) sum[i] = load(x, i * LANES);
+            UNROLLED(i, WIDE * LANES / 16) __builtin_prefetch(x.at + PREFETCH + 64 * i, 0, 2);
             for (long merges = job->integer[n - 1]; merges > 0; merges--) {
                 top--;
-                UNROLLED(i, STRIP) sum[i] = stack[top][i] + sum[i];
+                UNROLLED(i, WIDE) sum[i] = stack[top][i] + sum[i];
             }
             if (n == job->arrays - 1) break;
-            UNROLLED(i, STRIP) stack[top][i] = sum[i];
+            UNROLLED(i, WIDE) stack[top][i] = sum[i];
         }
         Row out = ROW(0, r);
-        UNROLLED(i, STRIP) store(out, at + i * LANES, sum[i] + 0.0f);
+        UNROLLED(i, WIDE) store(out, at + i * LANES, sum[i] + 0.0f);
     }
     return 0;
 }
@@ -56,20 +65,21 @@ static int scatter_add(const Job *job) {
     return 0;
 }
 
-// The exps of a strip come first, so that they can be taken together.
+// Backward can give the forward result again too, for a caller that didn't keep it.
 INLINE int activate_rows(const Job *job, long kind, int backward) {
     ROWS(r) {
-        Row out = ROW(0, r), dy = ROW(1, r), x = ROW(1 + backward, r), up = ROW(2 + backward, r);
-        Row dup = backward ? ROW(4, r) : up;
-        for (long at = 0; at < x.size; at += TOGETHER * LANES) {
+        Row dx = ROW(0, r), dy = FLOAT_ROW(1, r), x = FLOAT_ROW(1 + backward, r);
+        Row up = FLOAT_ROW(2 + backward, r), dup = ROW(4 * backward, r), out = ROW(5 * backward, r);
+        STRIPS(x.size) {
             Floats e[TOGETHER];
-            UNROLLED(j, TOGETHER) e[j] = exponent(load(x, at + j * LANES), kind);
-            if (kind != RELU) exp_together(e, TOGETHER, EXP_FLOOR);
-            for (long j = 0, i = at; j < TOGETHER && i < x.size; j++, i += LANES) {
-                Activated y = activate(load(x, i), e[j], kind);
-                Floats g = backward ? load(dy, i) : y.value, gated = up.at ? g * load(up, i) : g;
-                store(out, i, backward ? gated * y.slope : gated);
-                if (backward && dup.at) store(dup, i, g * y.value);
+            UNROLLED(j, TOGETHER) e[j] = exponent(load(IN(x)), kind);
+            if (kind != RELU) exp_together(e, EXP_FLOOR);
+            UNROLLED(j, TOGETHER) {
+                Activated y = activate(load(IN(x)), e[j], kind);
+                Floats u = up.at ? load(IN(up)) : all(1), g = backward ? load(IN(dy)) : u;
+                if (out.at) store(IN(out), y.value * u);
+                if (backward) store(IN(dx), g * u * y.slope);
+                if (backward && dup.at) store(IN(dup), g * y.value);
             }
         }
     }
@@ -99,7 +109,7 @@ INLINE Moments moments(Row x, int center, float eps) {
 static int norm(const Job *job) {
     Row gain = FLOAT_ROW(2, 0), bias = FLOAT_ROW(3, 0);
     ROWS(r) {
-        Row out = ROW(0, r), x = ROW(1, r);
+        Row out = ROW(0, r), x = FLOAT_ROW(1, r);
         Moments m = moments(x, job->integer[0], job->real[0]);
         VECTORS(i, x.size) {
             Floats y = (load(x, i) - m.mean) * m.scale * load(gain, i);
@@ -113,8 +123,8 @@ static int norm_backward(const Job *job) {
     Row gain = FLOAT_ROW(4, 0);
     int center = job->integer[0];
     ROWS(r) {
-        Row dx = ROW(0, r), products = FLOAT_ROW(1, r), dy = ROW(2, r), x = ROW(3, r);
-        Row addend = ROW(5, r);
+        Row dx = ROW(0, r), products = FLOAT_ROW(1, r), dy = FLOAT_ROW(2, r), x = FLOAT_ROW(3, r);
+        Row addend = FLOAT_ROW(5, r);
         Moments m = moments(x, center, job->real[0]);
         Sum dots = {0}, sum = {0};
         VECTORS(i, x.size) {
@@ -141,7 +151,7 @@ static int rotary(const Job *job) {
         long position = index_at(&job->array[4], r);
         Row cos = {ROW(2, position).at, half, 0}, sin = {ROW(3, position).at, half, 0};
         for (long h = 0; h < heads; h++) {
-            Row from = {ROW(1, r).at + h * x->step[1], half, x->half};
+            Row from = {ROW(1, r).at + h * x->step[1], half, 0};
             Row to = {ROW(0, r).at + h * out->step[1], half, out->half};
             VECTORS(i, half) {
                 Floats c = load(cos, i), s = load(sin, i) * sign;
@@ -161,10 +171,13 @@ INLINE float exponentials(Row out, Row x, float *largest) {
     UNROLLED(pass, __builtin_ctz(LANES)) tops = larger(zip(tops, tops, 0), zip(tops, tops, 1));
     float top = *largest = tops[0] + 0.0f;
     Sum sum = {0};
-    VECTORS(i, x.size) {
-        Floats e = first_lanes(x.size - i, bounded_exp(load(x, i) - top, SOFTMAX_FLOOR), all(0));
-        store(out, i, e);
-        accumulate(&sum, i, e, all(1));
+    STRIPS(x.size) {
+        Floats e[TOGETHER];
+        UNROLLED(j, TOGETHER) e[j] = load(IN(x)) - top;
+        exp_together(e, SOFTMAX_FLOOR);
+        UNROLLED(j, TOGETHER) store(IN(out), e[j]);
+        UNROLLED(j, TOGETHER)
+            accumulate(&sum, j * LANES, first_lanes(n - j * LANES, e[j], all(0)), all(1));
     }
     return total(sum);
 }

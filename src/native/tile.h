@@ -143,39 +143,34 @@ INLINE void read_operand(Sink s, Operand x, Mode mode) {
     else READ(0, mode_of(1));
 }
 
-static void pack_left(float *to, long stride, Operand x, Mode mode) {
-    read_operand((Sink){to, stride, TILE_ROWS}, x, mode);
-}
-
 static void pack_right(float *to, long stride, Operand x, Mode mode) {
     read_operand((Sink){to, stride, TILE_COLUMNS}, x, mode);
+}
+
+// Packs lines whose values are contiguous as they are, [line][word], `stride` floats apart.
+INLINE void pack_lines(float *to, long stride, Operand x, Mode mode) {
+    for (long i = 0; i < x.width; i++) VECTORS(k, words_for(x.depth, mode)) {
+        Row line = {x.at + i * x.line_step, x.depth, x.half};
+        __builtin_prefetch(columns(line, k << paired(mode), 0).at + BAND * x.line_step, 0, 2);
+        *(Floats *)(to + i * stride + k) = words_along(line, k << paired(mode), mode);
+    }
 }
 
 // Packing writes whole blocks, so there is room to spare after the last word and the last line.
 // Panels are an odd number of cache lines apart, so that they fall in different sets.
 INLINE long stride_for(long words, int panel) { return round_up((words + 16) * panel, 32) + 16; }
-INLINE long left_room(long lines, long stride) { return pieces(lines + LANES, TILE_ROWS) * stride; }
 
-typedef struct { Floats at[TILE_ROWS][TILE_VECTORS]; } Tile;
+// A row of a tile, and a left operand whose word k of row i is at[i * row_step + k * k_step].
+typedef struct { Floats at[TILE_VECTORS]; } Line;
+typedef struct { const float *at; long rows, row_step, k_step; } Left;
 
 #define CELLS(i, j, rows) UNROLLED(i, rows) UNROLLED(j, TILE_VECTORS)
 
-// A stretch of words for one tile. The chains start from +0 or resume from the stack at `top`.
-// They end by being added to the `merges` values under `top`, and are left on the stack.
-typedef struct { int words, resumes, top, merges; } Stretch;
-
-// Row i's word k is a[i * row_step + k * k_step], and b is a right panel.
-INLINE void run_stretch(Tile *stack, Stretch s, const float *a, int row_step, int k_step,
-                        const float *b, Mode mode) {
-    Tile sums, *top = stack + s.top;
-    if (s.resumes) CELLS(i, j, TILE_ROWS) sums.at[i][j] = top->at[i][j];
-    else CELLS(i, j, TILE_ROWS) sums.at[i][j] = all(0);
-    _Pragma("GCC unroll 2") for (long k = s.words; k > 0; k--, a += k_step, b += TILE_COLUMNS)
-        CELLS(i, j, TILE_ROWS)
-            sums.at[i][j] = step(a + i * row_step, ((const Floats *)b)[j], sums.at[i][j], mode);
-    for (; s.merges > 0; s.merges--) {
-        top--;
-        CELLS(i, j, TILE_ROWS) sums.at[i][j] = top->at[i][j] + sums.at[i][j];
-    }
-    CELLS(i, j, TILE_ROWS) top->at[i][j] = sums.at[i][j];
+// Runs a tile's chains with the right panel b, from `start` or else from +0.
+INLINE void chains(Line *sums, const Line *start, Left a, const float *b, long words, Mode mode) {
+    if (start) CELLS(i, j, a.rows) sums[i].at[j] = start[i].at[j];
+    else CELLS(i, j, a.rows) sums[i].at[j] = all(0);
+    _Pragma("GCC unroll 2") for (; words > 0; words--, a.at += a.k_step, b += TILE_COLUMNS)
+        CELLS(i, j, a.rows)
+            sums[i].at[j] = step(a.at + i * a.row_step, ((Floats *)b)[j], sums[i].at[j], mode);
 }

@@ -99,33 +99,33 @@ def scatter_add(d):
 
 def activation(d):
     shape = d.size(), d.size()
-    x = d.array(*shape, scale=d.choice(1, 30))
-    return d.choice(x, d.array(*shape)), x, d.choice(*kernels.ACTIVATIONS), d.maybe(*shape)
+    x, up = d.f32(*shape, scale=d.choice(1, 30)), d.maybe(*shape, dtype=F32)
+    return d.choice(x, d.array(*shape)), x, d.choice(*kernels.ACTIVATIONS), up
 
 
 def activation_backward(d):
     dx, x, kind, up = activation(d)
     dup = None if up is None else d.choice(up, d.array(*x.shape))
-    return dx, d.array(*x.shape), x, kind, up, dup
+    return dx, d.f32(*x.shape), x, kind, up, dup, d.maybe(*x.shape)
 
 
 def norm(d):
     rows, width = d.size(), d.size()
-    x, bias = d.array(rows, width), d.maybe(width, dtype=F32)
+    x, bias = d.f32(rows, width), d.maybe(width, dtype=F32)
     return d.choice(x, d.array(rows, width)), x, d.f32(width), 1e-5, bias, d.flag()
 
 
 def norm_backward(d):
     shape = d.size(), d.size()
-    dy, addend = d.f32(*shape), d.maybe(*shape)
-    dx = d.array(*shape) if addend is None else addend
+    dy, addend = d.f32(*shape), d.maybe(*shape, dtype=F32)
+    dx = d.array(*shape) if addend is None else d.choice(addend, d.array(*shape))
     products = d.choice(dy, d.f32(*shape))
-    return dx, products, dy, d.array(*shape), d.f32(shape[1]), 1e-6, d.flag(), addend
+    return dx, products, dy, d.f32(*shape), d.f32(shape[1]), 1e-6, d.flag(), addend
 
 
 def rotary(d):
     rows, heads, half = d.size(), d.size(4), d.size(40)
-    x = d.array(rows, heads, 2 * half)
+    x = d.f32(rows, heads, 2 * half)
     out = d.choice(x, d.array(*x.shape))
     return out, x, d.f32(7, half), d.f32(7, half), d.indices(0, 7, rows), d.flag()
 

@@ -117,9 +117,16 @@ def activation(out: Array, x: Array, kind: str, up: Array | None = None) -> Call
 
 @Kernel
 def activation_backward(
-    dx: Array, dy: Array, x: Array, kind: str, up: Array | None = None, dup: Array | None = None
+    dx: Array,
+    dy: Array,
+    x: Array,
+    kind: str,
+    up: Array | None = None,
+    dup: Array | None = None,
+    out: Array | None = None,
 ) -> Call:
-    return _bind("activation_backward", (dx, dy, x, up, dup), (ACTIVATIONS.index(kind),))
+    """`out`, which must overlap no input, gets the forward result again."""
+    return _bind("activation_backward", (dx, dy, x, up, dup, out), (ACTIVATIONS.index(kind),))
 
 
 @Kernel

@@ -120,8 +120,16 @@ def activation(out: Array, x: Array, kind: str, up: Array | None = None) -> None
 
 @_quiet
 def activation_backward(
-    dx: Array, dy: Array, x: Array, kind: str, up: Array | None = None, dup: Array | None = None
+    dx: Array,
+    dy: Array,
+    x: Array,
+    kind: str,
+    up: Array | None = None,
+    dup: Array | None = None,
+    out: Array | None = None,
 ) -> None:
+    if out is not None:
+        activation(out, x, kind, up)
     y, slope = activate(widened(x), kind)
     dy = widened(dy)
     into_x, into_up = (dy if up is None else dy * widened(up)) * slope, dy * y

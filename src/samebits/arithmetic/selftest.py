@@ -48,7 +48,7 @@ def _rows() -> Iterator[Array]:
     index, gain, half = np.arange(3, dtype=np.int32), _values(38), np.empty((3, 38), BF16)
     for kind in kernels.ACTIVATIONS:
         kernels.activation(half, x, kind, y)
-        kernels.activation_backward(z, half, x, kind)
+        kernels.activation_backward(z, kernels.widened(half), x, kind)
         yield z
     kernels.norm(z, x, gain, 1e-5)
     kernels.norm_backward(x, y, z, x, gain, 1e-5, center=True)
