@@ -181,6 +181,19 @@ class Builder:
             self._remade[x.buffer] = out.buffer
         return x._replace(buffer=self._remade.get(x.buffer, x.buffer))
 
+    def remake_too(self, x: View, dy: View) -> None:
+        """If `x` was remade after `dy` was made, the last call goes there and gives it as `out`."""
+        if x.buffer not in self._remade or self.calls[-1].divisible:
+            return
+        for at in reversed(range(len(self.calls) - 1)):
+            for view in self.calls[at].views():
+                if view.writes and view.buffer is dy.buffer:
+                    return
+                if view.writes and view.buffer is self._remade[x.buffer]:
+                    self.calls[at] = self.calls.pop()
+                    self.calls[at].options["out"] = view
+                    return
+
     def copy(self, x: View) -> View:
         out = self.new(x.shape, x.buffer.dtype)
         self.rowwise(np.copyto, out.written, x)

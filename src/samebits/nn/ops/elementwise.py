@@ -227,8 +227,9 @@ class Activation(Elementwise):
 
         def backward(dy: View) -> list[Gradient]:
             dx, *dup = (b.new(x.shape) for _ in site.inputs)
-            gated = [*up, *(view.result for view in dup)]
-            b.rowwise(kernels.activation_backward, dx.result, b.rows(dy), x, name, *gated)
+            dy, gated = b.rows(dy), [*up, *(view.result for view in dup)]
+            b.rowwise(kernels.activation_backward, dx.result, dy, x, name, *gated)
+            b.remake_too(out, dy)
             return [view.reshape(*shape) for view in (dx, *dup)]
 
         return out.reshape(*shape), backward
