@@ -44,6 +44,15 @@ def test_a_stop_token_ends_only_its_own_completion(run):
         assert cut.tokens == whole.tokens[: [*whole.tokens, 32].index(32)]
 
 
+def test_a_waiting_prompt_takes_the_place_of_the_first_that_ends(run):
+    prompts, order = [f"word {index}" for index in range(generation._SLOTS + 1)], []
+    options = SAMPLED | {"ranks": 1, "on_token": lambda number, *_: order.append(number)}
+    stop = generate(run, prompts[0], stop=[], **SAMPLED)[0].tokens[1]
+    done = generate(run, prompts, stop=[stop], **options)
+    assert len(done[0].tokens) <= 1 and done[-1].tokens
+    assert set(order[order.index(generation._SLOTS) :]) > {generation._SLOTS}
+
+
 def test_streamed_text_waits_for_whole_characters():
     text = generation._Text(Bytes(), list("\u00e9\u00e9\u00e9\u00e9a".encode()))
     assert [text.add(byte) for byte in "n\u00e9\u4e16".encode()] == [

@@ -2,7 +2,7 @@
 
 import operator
 import os
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -46,6 +46,12 @@ class _Task(NamedTuple):
     number: int
     prompt: tuple[int, ...]
     stream: str
+
+
+class _Progress(NamedTuple):
+    task: _Task
+    tokens: list[int]
+    logits: list[NDArray[np.float32]]
 
 
 class _Plan(NamedTuple):
@@ -115,43 +121,35 @@ def generate(
 
 
 def _work(plan: _Plan, member: local.Member) -> dict[int, Completion]:
-    # A batch's prompts are padded to one length, so those of like length go together.
-    tasks = sorted(plan.tasks[member.replica], key=lambda task: len(task.prompt))
+    """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
+    waiting = deque(plan.tasks[member.replica])
+    capacity = max((len(task.prompt) for task in waiting), default=1) + plan.max_tokens - 1
+    decoder = nn.Decoder(plan.graph, member.group, member.weights, plan.slots, capacity)
+    going: dict[int, _Progress] = {}
     done: dict[int, Completion] = {}
-    if tasks:
-        capacity = len(tasks[-1].prompt) + plan.max_tokens - 1
-        decoder = nn.Decoder(plan.graph, member.group, member.weights, plan.slots, capacity)
-        for first in range(0, len(tasks), plan.slots):
-            done |= _decode(plan, decoder, tasks[first : first + plan.slots], member.tell)
-    return done if member.group.index == 0 else {}
-
-
-def _decode(
-    plan: _Plan, decoder: nn.Decoder, tasks: Sequence[_Task], tell: Callable[[_News], None]
-) -> dict[int, Completion]:
-    inputs: list[Sequence[int]] = [()] * plan.slots
-    for slot, task in enumerate(tasks):
-        decoder.reset(slot)
-        inputs[slot] = task.prompt
-    tokens: list[list[int]] = [[] for _ in tasks]
-    kept: list[list[NDArray[np.float32]]] = [[] for _ in tasks]
-    for position in range(plan.max_tokens):
-        if not (going := [slot for slot, new in enumerate(inputs) if new]):
-            break
-        logits = decoder.extend(inputs)
-        for slot in going:
-            token = choose(logits[slot], plan.sampling, tasks[slot].stream, position)
-            inputs[slot] = () if token in plan.stops else (token,)
-            tokens[slot] += inputs[slot]
+    while waiting or going:
+        inputs: list[Sequence[int]] = [()] * plan.slots
+        for slot in range(plan.slots):
+            if slot in going:
+                inputs[slot] = going[slot].tokens[-1:]
+            elif waiting:
+                decoder.reset(slot)
+                going[slot] = _Progress(waiting.popleft(), [], [])
+                inputs[slot] = going[slot].task.prompt
+        logits, news = decoder.extend(inputs), []
+        for slot, (task, tokens, kept) in list(going.items()):
+            token = choose(logits[slot], plan.sampling, task.stream, len(tokens))
             if plan.keep_logits:
-                kept[slot].append(logits[slot].copy())
-        tell([(tasks[slot].number, token) for slot in going for token in inputs[slot]])
-    return {
-        task.number: Completion(
-            task.prompt, tuple(new), None, not going_on, np.array(rows) if rows else None
-        )
-        for task, new, rows, going_on in zip(tasks, tokens, kept, inputs, strict=False)
-    }
+                kept.append(logits[slot].copy())
+            if not (stopped := token in plan.stops):
+                tokens.append(token)
+                news.append((task.number, token))
+            if stopped or len(tokens) == plan.max_tokens:
+                rows = np.array(kept) if kept else None
+                done[task.number] = Completion(task.prompt, tuple(tokens), None, stopped, rows)
+                del going[slot]
+        member.tell(news)
+    return done if member.group.index == 0 else {}
 
 
 class _Text:
