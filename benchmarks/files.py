@@ -1,4 +1,4 @@
-"""Times prepare, fingerprints, import, export and eval, from files in the page cache.
+"""Times prepare, fingerprints, import, export, eval and the audit, from files in the page cache.
 
 python -m benchmarks.files --cores 8
 """
@@ -25,6 +25,13 @@ from samebits.state.blocks import blocks_of
 from samebits.transport import machine
 
 TEXT = "".join(topics.values())
+TINY = Path(__file__).parents[1] / "examples" / "tiny.toml"
+TUNING = f"""
+model.pretrained = "{SMOL}"
+data = {{ kind = "pydoc", seq = 128 }}
+train = {{ steps = 2, batch = 8 }}
+checkpoint.every = 2
+"""
 PEER_EVAL = """
 import sys, numpy, torch, transformers
 name, path, rows, precision = sys.argv[1:]
@@ -40,6 +47,31 @@ with torch.inference_mode():
     ]
 print(f"loss {sum(losses) / len(losses):.6f}")
 """
+# Each prints the seconds that its work took, without the imports. The run's checkpoint is a
+# sharded one with AdamW's moments, so that is what the peer exports too.
+PEER = """
+import sys, time, json, pathlib, numpy, tokenizers, torch, torch.distributed.checkpoint as dcp
+from transformers import LlamaConfig, LlamaForCausalLM
+task, name, folder = sys.argv[1], sys.argv[2], pathlib.Path(sys.argv[3])
+began = time.perf_counter()
+if task == "import":
+    LlamaForCausalLM.from_pretrained(name, dtype=torch.float32)
+elif task == "checkpoint":
+    weights = dict(LlamaForCausalLM.from_pretrained(name, dtype=torch.float32).named_parameters())
+    state = {part: {key: x.detach().clone() for key, x in weights.items()} for part in "wmv"}
+    dcp.save(state, checkpoint_id=folder / "dcp")
+elif task == "export":
+    with torch.device("meta"):
+        model = LlamaForCausalLM(LlamaConfig.from_pretrained(name))
+    model.to_empty(device="cpu").tie_weights()
+    dcp.load({"w": dict(model.named_parameters())}, checkpoint_id=folder / "dcp")
+    model.save_pretrained(folder / "theirs")
+elif task == "prepare":
+    texts = [json.loads(line)["text"] for line in (folder / "large.jsonl").open()]
+    coded = tokenizers.Tokenizer.from_pretrained(name).encode_batch_fast(texts)
+    numpy.save(folder / "theirs.npy", numpy.concatenate([[*x.ids, 2] for x in coded]).astype("u2"))
+print(f"{time.perf_counter() - began:.2f} s without imports")
+"""
 
 
 class Memo(dict):
@@ -51,12 +83,21 @@ def timed(label: str, work: Callable[[], object], size: float = 0) -> None:
     result = work()
     seconds = time.perf_counter() - started
     rate = f"{size / seconds / 1e6:7.0f} MB/s" if size else ""
-    print(f"{label:40} {seconds:7.3f} s {rate} {result if isinstance(result, str) else ''}"[:79])
+    print(
+        f"{label:40} {seconds:7.3f} s {rate} {result if isinstance(result, str) else ''}"[:99],
+        flush=True,
+    )
 
 
 def python(*arguments: object, environment: dict[str, str] | None = None) -> str:
     command = [sys.executable, *map(str, arguments)]
     return subprocess.run(command, env=environment, check=True, capture_output=True).stdout.decode()
+
+
+def time_peer(task: str, folder: Path) -> None:
+    tuned = Setup(threads=machine.core_count()).environment(folder)
+    command = "-c", PEER, task, SMOL, folder
+    timed(f"  the peer's {task}", lambda: python(*command, environment=tuned).strip())
 
 
 def time_prepare(folder: Path) -> None:
@@ -73,6 +114,7 @@ def time_prepare(folder: Path) -> None:
                 lambda c=command: [python(*c)],
                 size,
             )
+    time_peer("prepare", folder)
 
 
 def time_tokens(folder: Path) -> None:
@@ -102,11 +144,26 @@ def time_weights(folder: Path) -> None:
             f"import, as one rank of {ranks}",
             lambda m=mine: sum(job.initial_rows(*b).size for b in m),
         )
-    samebits.train_reference(job, folder / "run")
+    time_peer("import", folder)
+
+
+def time_run(folder: Path, name: str, config: str) -> None:
+    """Each command from launch, and then its function."""
+    run, out, page = folder / name, folder / "out", folder / "report.html"
+    (folder / "job.toml").write_text(config)
     timed(
-        "export SmolLM2, 538 MB",
-        lambda: [python("-m", "samebits", "export", folder / "run", folder / "out")],
+        f"train {name}",
+        lambda: [python("-m", "samebits", "train", folder / "job.toml", "--run", run)],
     )
+    for words, function in {
+        ("export", run, out, "--overwrite"): lambda: samebits.export(run, out, overwrite=True),
+        ("verify", run): lambda: samebits.verify(run),
+        ("report", run, "--out", page): lambda: samebits.report(run, page),
+        ("replay", run): lambda: samebits.replay(run),
+        ("eval", run, "--rows=4"): lambda: samebits.evaluate(run, rows=4),
+    }.items():
+        timed(f"{words[0]} {name}", lambda words=words: [python("-m", "samebits", *words)])
+        timed("  from Python", function)
 
 
 def time_eval(folder: Path, cores: int) -> None:
@@ -129,6 +186,10 @@ def main(cores: int) -> None:
         time_prepare(Path(scratch))
         time_tokens(Path(scratch))
         time_weights(Path(scratch))
+        time_run(Path(scratch), "tiny", TINY.read_text())
+        time_run(Path(scratch), "SmolLM2", TUNING)
+        time_peer("checkpoint", Path(scratch))
+        time_peer("export", Path(scratch))
         time_eval(Path(scratch), len(cpus))
 
 

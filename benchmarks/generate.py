@@ -1,8 +1,9 @@
-"""Greedy generation against transformers: alternate runs on the same cores, in fresh processes.
+"""Generation against transformers: alternate runs on the same cores, in fresh processes.
 
     python -m benchmarks.generate --cores 8 --precision bf16
 
-The rate counts from the first new token to the last. "Launch" is the time to that first token.
+The rate counts from the first new token to the last. The times to that first token and to the
+last count from the start of loading the model, and "launch" from that of the process.
 """
 
 import json
@@ -20,34 +21,39 @@ from benchmarks.peer.setup import Setup
 from samebits.transport import machine
 
 SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+SAMPLING = {"temperature": 0.8, "top_p": 0.9, "top_k": 0}
+Timed = tuple[list[float], list[list[int]]]  # when loading began and each token came; the tokens
 
 
-def prompts(count: int, length: int) -> list[list[int]]:
-    """Tokens with skewed numbers, as a text's are."""
+def prompts(count: int, length: int, skewed: bool = False) -> list[list[int]]:
+    """Tokens with skewed numbers, as a text's are. With `skewed`, prompt i has 1/i of `length`."""
+    lengths = [-(-length // (i + 1)) if skewed else length for i in range(count)]
     return [
-        [100 + 20_000 // (1 + (7 * i + 13 * j) % 97) for j in range(length)] for i in range(count)
+        [100 + 20_000 // (1 + (7 * i + 13 * j) % 97) for j in range(lengths[i])]
+        for i in range(count)
     ]
 
 
-def ours(order: dict) -> tuple[list[float], list[list[int]]]:
+def ours(order: dict) -> Timed:
     from samebits import generate
 
-    times = []
+    times = [time.time()]
     done = generate(
         order["model"],
         order["prompts"],
         max_tokens=order["tokens"],
         stop=[],
         precision=order["precision"],
-        on_token=lambda number, token, text: times.append(time.time()) if number == 0 else None,
+        on_token=lambda number, token, text: times.append(time.time()),
+        **order["sampling"],
         **order["layout"],
     )
     return times, [list(completion.tokens) for completion in done]
 
 
-def peer(order: dict) -> tuple[list[float], list[list[int]]]:
+def peer(order: dict) -> Timed:
     import torch
-    from transformers import AutoModelForCausalLM, CompileConfig
+    from transformers import AutoModelForCausalLM, CompileConfig, LlamaForCausalLM  # noqa: F401
 
     class Clock(list):
         def put(self, tokens: object) -> None:
@@ -57,9 +63,12 @@ def peer(order: dict) -> tuple[list[float], list[list[int]]]:
             pass
 
     dtype = torch.bfloat16 if order["precision"] == "bf16" else torch.float32
+    began = time.time()
     model = AutoModelForCausalLM.from_pretrained(order["model"], dtype=dtype)
-    inputs = torch.tensor(order["prompts"])
-    options = {"attention_mask": torch.ones_like(inputs), "do_sample": False}
+    longest = max(map(len, order["prompts"]))
+    inputs = torch.tensor([[0] * (longest - len(row)) + row for row in order["prompts"]])
+    options = {"attention_mask": inputs.clamp(max=1), "do_sample": bool(order["sampling"])}
+    options |= order["sampling"]
     options |= {"min_new_tokens": order["tokens"], "max_new_tokens": order["tokens"]}
     with torch.inference_mode():
         if order["compile"]:
@@ -69,7 +78,7 @@ def peer(order: dict) -> tuple[list[float], list[list[int]]]:
             options["compile_config"] = config
             model.generate(inputs, **options)
         tokens = model.generate(inputs, streamer=(clock := Clock()), **options)
-    return clock[1:], tokens[:, inputs.shape[1] :].tolist()  # the streamer gets the prompt first
+    return [began, *clock[1:]], tokens[:, longest:].tolist()  # the streamer gets the prompt first
 
 
 def run(order: dict, cores: list[int], environment: dict[str, str]) -> dict:
@@ -84,9 +93,10 @@ def run(order: dict, cores: list[int], environment: dict[str, str]) -> dict:
     )
     if done.returncode:
         raise click.ClickException(done.stderr)
-    times, tokens = json.loads(done.stdout.splitlines()[-1])
-    rate = len(tokens) * (len(times) - 1) / (times[-1] - times[0])
-    return {"rate": rate, "launch": times[0] - launched, "tokens": tokens}
+    (began, first, *_, last), tokens = json.loads(done.stdout.splitlines()[-1])
+    rate = len(tokens) * (order["tokens"] - 1) / (last - first)
+    times = {"first token": first - began, "last": last - began, "launch": first - launched}
+    return {"rate": rate, "times": times, "tokens": tokens}
 
 
 @click.command(help=__doc__)
@@ -96,17 +106,20 @@ def run(order: dict, cores: list[int], environment: dict[str, str]) -> dict:
 @click.option("--batch", default=1, show_default=True)
 @click.option("--prompt", default=32, show_default=True, help="Tokens in each prompt.")
 @click.option("--tokens", default=64, show_default=True, help="New tokens for each prompt.")
+@click.option("--skewed", is_flag=True, help="Prompt i has 1/i of the tokens of the first.")
+@click.option("--sample", is_flag=True, help=f"Sample with {SAMPLING}, and not greedily.")
 @click.option("--repeats", default=3, show_default=True)
 @click.option("--compile", is_flag=True, help="Add transformers compiled, with a static cache.")
 @click.option("--child", is_flag=True, hidden=True)
-def main(model, precision, cores, batch, prompt, tokens, repeats, compile, child) -> None:
+def main(model, precision, cores, batch, prompt, tokens, skewed, sample, repeats, compile, child):
     if child:
         order = json.load(sys.stdin)
         print(json.dumps(peer(order) if "compile" in order else ours(order)))
         return
     cpus = machine.cores()[:cores]
     order = {"model": model, "precision": precision, "tokens": tokens}
-    order["prompts"] = prompts(batch, prompt)
+    order["prompts"] = prompts(batch, prompt, skewed)
+    order["sampling"] = SAMPLING if sample else {}
     with tempfile.TemporaryDirectory() as scratch:
         tuned = Setup(threads=len(cpus)).environment(Path(scratch))
         sides = {"samebits": ({"layout": {}}, dict(os.environ))}
@@ -124,10 +137,13 @@ def main(model, precision, cores, batch, prompt, tokens, repeats, compile, child
     our_rate = statistics.median(one["rate"] for one in runs["samebits"])
     for name, results in runs.items():
         rates = sorted(one["rate"] for one in results)
-        launch = statistics.median(one["launch"] for one in results)
+        times = ", ".join(
+            f"{label} {statistics.median(one['times'][label] for one in results):.2f} s"
+            for label in results[0]["times"]
+        )
         print(
             f"{name:23} {statistics.median(rates):7.1f} tokens/s ({rates[0]:.1f}-{rates[-1]:.1f}), "
-            f"we are {our_rate / statistics.median(rates):.2f}x; launch {launch:.1f} s; "
+            f"we are {our_rate / statistics.median(rates):.2f}x; {times}; "
             f"{'same' if results[0]['tokens'] == plain else 'other'} tokens"
         )
 
