@@ -127,7 +127,8 @@ static int run(Loop loop, const Job *job, const char *axes, long elements) {
     if (threads < 2 || atomic_exchange(&team.busy, 1)) return loop(job);
     team.grid.job = job, team.grid.loop = loop, team.grid.axes = axes;
     choose_grid(&team.grid, threads);
-    const long parts = team.unfinished = team.grid.parts[0] * team.grid.parts[1];
+    const long parts = team.grid.parts[0] * team.grid.parts[1];
+    team.unfinished = parts;
     for (long i = 0; i < parts; i++) team.grid.edge[i + 1] = team.grid.edge[i] + 1 + team.bonus[i];
     for (long part = 0; part < parts; part++) team.unclaimed[part] = 1;
     team.jobs++;
