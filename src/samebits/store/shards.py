@@ -2,6 +2,7 @@
 
 import mmap
 import struct
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Annotated
@@ -59,25 +60,23 @@ class Draft:
     """A copy of one shard's blocks, laid out as in its file, in memory that a disk can read."""
 
     def __init__(self, blocks: Blocks) -> None:
-        self._sizes = [(id, size_of(arrays)) for id, arrays in blocks]
-        size = _HEADER.size + sum(size for _, size in self._sizes)
-        self._memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+        size = _HEADER.size + sum(size_of(arrays) for _, arrays in blocks)
+        memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
         with suppress(OSError):  # a kernel built without huge pages
-            self._memory.madvise(mmap.MADV_HUGEPAGE)
-        self._memory.seek(_HEADER.size)
-        for _, arrays in blocks:
-            for array in arrays:
-                self._memory.write(as_bytes(array))
+            memory.madvise(mmap.MADV_HUGEPAGE)
+        memory.seek(_HEADER.size)
+        self._bytes, self._blocks = memoryview(memory), []
+        for id, arrays in blocks:
+            start = memory.tell()
+            size = sum(memory.write(as_bytes(array)) for array in arrays)
+            self._blocks.append(StoredBlock(id, size, _checksum([self._bytes[start:][:size]])))
 
     def write(self, store: Store, step: int, generation: int, rank: int, part: int) -> Shard:
         """Makes it durable."""
-        whole, stored, end = memoryview(self._memory), [], _HEADER.size
-        for id, size in self._sizes:
-            stored.append(StoredBlock(id, size, _checksum([whole[end : end + size]])))
-            end += size
-        shard = Shard(step, generation, rank, part, _table_checksum(stored), tuple(stored))
-        whole[: _HEADER.size] = shard.header
-        if not store.create(shard.name, [whole]):
+        stored = tuple(self._blocks)
+        shard = Shard(step, generation, rank, part, _table_checksum(stored), stored)
+        self._bytes[: _HEADER.size] = shard.header
+        if not store.create(shard.name, [self._bytes]):
             check_header(store, shard)  # It can only be this rank's own, after a lost reply.
         return shard
 
@@ -86,10 +85,12 @@ def write_shards(
     store: Store, step: int, generation: int, rank: int, blocks: Blocks
 ) -> tuple[Shard, ...]:
     """Makes one rank's blocks durable. Their arrays must not change until this returns."""
-    parts = cut(blocks)
+    parts, copying = cut(blocks), threading.Lock()
 
     def write(part: int) -> Shard:
-        return Draft(parts[part]).write(store, step, generation, rank, part)
+        with copying:  # or they would wait on each other for the interpreter's lock at every block
+            draft = Draft(parts[part])
+        return draft.write(store, step, generation, rank, part)
 
     return tuple(in_threads(write, range(len(parts))))
 
