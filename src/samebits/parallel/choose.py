@@ -16,13 +16,14 @@ from samebits.parallel.shares import Shares
 from samebits.spec import Spec
 
 # A rough model of a step. It only ranks layouts, so ratios matter and absolute values don't.
-CORE_FLOPS = 1e11
+CORE_FLOPS = 1e11  # in float32, and twice that in bfloat16
 LINK_BYTES = 3e9  # on the fast side: a slow link is a guess, and what it would buy is a sure cost
-PASS_SECONDS_AN_ELEMENT = 1.2e-9  # reading and packing a weight twice, and adding its gradient
-PASS_SECONDS_A_USE = 40e-6  # calls and waits around one layer
-# Each further rank of a TP group costs as much as this many more columns in every matrix.
-COLUMNS_A_TP_RANK = 16
-COST_OF_LOCKSTEP = 1.06  # a group waits for its slowest member in every layer
+PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
+MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
+PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
+# Each doubling of a TP group adds this over the root of the model's width: for narrower products,
+# traffic between cores, and waiting for the slowest member in every layer.
+COST_OF_DOUBLING_TP = 1.4
 COST_OF_SPANNING_HOSTS = 3.0
 COST_OF_RECOMPUTING = 4 / 3
 # Less work than this for each weight of a pass, and waking a thread costs more than it gains.
@@ -171,11 +172,12 @@ def _seconds(
     graph, tp = spec.graph, layout.tp
     passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
     seconds = _leaves(busiest) * max(1, graph.flops) * graph.leaf_rows / tp / CORE_FLOPS
+    seconds /= 2 if graph.precision == "bf16" else 1
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
-    columns = COLUMNS_A_TP_RANK * (tp - 1) / 2
-    seconds *= 1 + columns / width
-    seconds += passes * _pass_seconds(graph, tp)
-    seconds *= COST_OF_LOCKSTEP if tp > 1 else 1
+    seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / math.sqrt(width)
+    elements = _gradient_elements(graph, tp)
+    seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
+    seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
     seconds *= COST_OF_RECOMPUTING if layout.recompute else 1
     seconds *= COST_OF_SPANNING_HOSTS if any(ranks % tp for ranks in layout.ranks) else 1
     cores = [
@@ -190,15 +192,14 @@ def _seconds(
     return seconds + max(0, min(transfer, seconds) - seconds / passes)
 
 
-def _pass_seconds(graph: nn.Graph, tp: int) -> float:
-    """What a pass costs however few leaves it has."""
+def _gradient_elements(graph: nn.Graph, tp: int) -> float:
+    """How many values of dense gradients a rank writes in a pass, however few leaves it has."""
     dense = {use.parameter for use in graph.uses if not use.sparse}
-    elements = sum(
+    return sum(
         math.prod(info.shape) / (tp if info.split else 1)
         for info in graph.parameters
         if info.name in dense
     )
-    return elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE
 
 
 def _leaves(nodes: list[tree.Span]) -> int:
