@@ -69,7 +69,7 @@ def measure(core, paths, model, isa, precision, seconds):
         p.name: (kernels.rounded if p.rounded else np.copy)(grads[p.name]) for p in graph.parameters
     }
     sink = SimpleNamespace(
-        dense=lambda use: (grads[graph.uses[use].parameter], ()), sparse=slice, done=int
+        dense=lambda use, writer: writer(grads[graph.uses[use].parameter], ())(), sparse=slice
     )
     program, times, losses = nn.Program(graph, rows, nn.Alone(), weights), [], set()
     while len(times) < 3 * len(paths) or sum(times) < seconds:

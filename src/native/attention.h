@@ -53,8 +53,8 @@ INLINE Line score(Head head, Operand x, int slopes) {
     QUERIES(j) top.at[j] = all(-FLT_MAX);
     pack_right(head.queries, 0, x, head.mode);
     for (long key = 0; key < head.keys; key += TILE_ROWS) {
-        Left keys = {a + key * stride, TILE_ROWS, stride, 1};
-        chains(tile, NULL, keys, head.queries, words_for(x.depth, head.mode), head.mode);
+        Panels panels = {a + key * stride, head.queries, TILE_ROWS, stride, 1};
+        chains(tile, NULL, &panels, words_for(x.depth, head.mode), head.mode);
         if (key + TILE_ROWS > seen) CELLS(i, j, TILE_ROWS) {
             long blind = key + i < head.keys ? key + i + 1 - seen : BLOCK;
             tile[i].at[j] = first_lanes(blind - j * LANES, all(masked), tile[i].at[j]);
@@ -104,8 +104,8 @@ INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float
     for (long panel = 0; panel < head.panels; panel++, head.right += head.key_stride) {
         for (long row = 0; row < out.width; row += rows) {
             long keys = head.causal ? least(head.keys, head.position + row + rows) : head.keys;
-            Left queries = {(float *)words + row, rows, 1, BLOCK};
-            chains(tile, NULL, queries, head.right, words_for(keys, head.mode), head.mode);
+            Panels panels = {(float *)words + row, head.right, rows, 1, BLOCK};
+            chains(tile, NULL, &panels, words_for(keys, head.mode), head.mode);
             CELLS(i, j, rows) sums[row + i].at[j] = tile[i].at[j];
         }
         put_lines(out, panel, sums, scales);
@@ -116,12 +116,10 @@ INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float
 INLINE void sum_over_queries(Head head, Line *sums, long key, const Line *words, const float *b,
                              long queries) {
     const long blind = head.causal ? most(key - head.position, 0) >> paired(head.mode) : 0;
-    const long steps = words_for(queries, head.mode) - blind;
-    const int resumes = head.position > (head.causal ? key : 0);
-    const Left keys = {(float *)words + blind, TILE_ROWS, BLOCK, 1};
     for (long panel = 0; panel < head.panels; panel++, sums += head.lines, b += head.query_stride) {
-        Line tile[TILE_ROWS];
-        chains(tile, resumes ? sums + key : NULL, keys, b + blind * BLOCK, steps, head.mode);
+        Line tile[TILE_ROWS], *start = head.position > (head.causal ? key : 0) ? sums + key : NULL;
+        Panels panels = {(float *)words + blind, b + blind * BLOCK, TILE_ROWS, BLOCK, 1};
+        chains(tile, start, &panels, words_for(queries, head.mode) - blind, head.mode);
         CELLS(i, j, TILE_ROWS) sums[key + i].at[j] = tile[i].at[j];
     }
 }

@@ -12,6 +12,7 @@ enum {
     RIGHT_WORDS = 98304,
     CHUNK_SLICES = 128,
     STACK_SIDE = 1024, // with several chunks, every tile of a block keeps its stack between them
+    HELD_ROWS = LANES == 16 ? 6 : 0,
     THIN_ROWS = LANES == 16 ? 16 : 4,
 };
 
@@ -71,13 +72,19 @@ static void pack(float *to, long stride, const Chunk *chunk, int right, long fro
     }
 }
 
-INLINE void follow(Line *stack, const Chunk *chunk, const float *a, const float *b, Mode mode) {
-    for (const Stretch *s = chunk->stretch; s < chunk->stretch + chunk->stretches; s++) {
-        const long words = s->words;
-        Line sums[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
-        chains(sums, s->resumes ? top : NULL, (Left){a, TILE_ROWS, 1, TILE_ROWS}, b, words, mode);
-        a += words * TILE_ROWS, b += words * TILE_COLUMNS;
-        for (int merges = s->merges; merges > 0; merges--) {
+// A leaf whose sibling comes next waits for it with HELD_ROWS of its rows in spare registers.
+INLINE void follow(Line *stack, const Chunk *chunk, Panels p, Mode mode) {
+    for (const Stretch *s = chunk->stretch, *end = s + chunk->stretches; s < end; s++) {
+        Line sums[TILE_ROWS], held[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
+        const int waits = HELD_ROWS && !s->merges && s + 1 < end && s[1].merges;
+        chains(sums, s->resumes ? top : NULL, &p, s->words, mode);
+        if (waits) {
+            CELLS(i, j, TILE_ROWS) (i < HELD_ROWS ? held : top)[i].at[j] = sums[i].at[j];
+            __asm__("" ::: "memory"); // or GCC holds the other rows too, and spills
+            chains(sums, NULL, &p, (++s)->words, mode);
+            CELLS(i, j, TILE_ROWS) sums[i].at[j] += (i < HELD_ROWS ? held : top)[i].at[j];
+        }
+        for (int merges = s->merges - waits; merges > 0; merges--) {
             top -= TILE_ROWS;
             CELLS(i, j, TILE_ROWS) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
         }
@@ -88,15 +95,15 @@ INLINE void follow(Line *stack, const Chunk *chunk, const float *a, const float 
 // Not inlined, so that the accumulators have the registers to themselves.
 static __attribute__((noinline)) void run_chunk(Line *stack, const Chunk *chunk, const float *a,
                                                 const float *b, Mode mode) {
-    if (paired(mode)) follow(stack, chunk, a, b, PAIRED);
-    else follow(stack, chunk, a, b, EXACT);
+    if (paired(mode)) follow(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, PAIRED);
+    else follow(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, EXACT);
 }
 
 // Asks for a tile's output and addends, which arrive while its chains run.
 INLINE void prefetch_tile(const Job *job, long row, long column) {
     for (const Array *x = job->array; x < job->array + job->arrays; x += 3)
         for (long j = 0; x->at && j < TILE_COLUMNS; j += 16 << x->half)
-            UNROLLED(i, TILE_ROWS) __builtin_prefetch(row_of(x, row + i, column + j, 0).at, 1, 2);
+            UNROLLED(i, TILE_ROWS) prefetch(row_of(x, row + i, column + j, 0).at);
 }
 
 // Adds the addends in order and then +0, and writes the sums out. Their rows are `width` apart.
@@ -110,13 +117,6 @@ INLINE void finish(const Job *job, float *sums, long width, long row, long rows,
     const Array out = *job->array;
     for (long i = 0; i < rows; i++) VECTORS(j, count)
         store(row_of(&out, row + i, column, count), j, *(Floats *)(sums + i * width + j) + 0.0f);
-}
-
-// The same for a tile. A whole one gets code with constant sizes.
-INLINE void finish_tile(const Job *job, float *sums, long row, long rows, long column, long count) {
-    rows = least(rows, TILE_ROWS), count = least(count, TILE_COLUMNS);
-    if (rows * count == TILE) finish(job, sums, TILE_COLUMNS, row, TILE_ROWS, column, TILE_COLUMNS);
-    else finish(job, sums, TILE_COLUMNS, row, rows, column, count);
 }
 
 // The size of the fewest equal blocks, each a multiple of `unit` and about `limit` at most.
@@ -181,6 +181,8 @@ static int matmul(const Job *job) {
         for (at = (Cursor){0}; at.leaf < leaves;) {
             float *stack = b + b_room;
             next_chunk(job, &at, &chunk, room, mode);
+            // So much of the next tile's stack was left by the last chunk, and is no longer cached.
+            const long kept = (chunk.stretch->top + chunk.stretch->resumes) * TILE;
             pack(a, a_stride, &chunk, 0, row, rows, mode);
             for (long column = left; column < right; column += narrow) {
                 const long count = least(narrow, right - column), last = at.leaf == leaves;
@@ -188,9 +190,11 @@ static int matmul(const Job *job) {
                 for (long i = 0; i < rows; i += TILE_ROWS)
                     for (long j = 0; j < count; j += TILE_COLUMNS, stack += !whole * depth * TILE) {
                         if (last) prefetch_tile(job, row + i, column + j);
+                        for (long p = 0; p < kept; p += 16) prefetch(stack + depth * TILE + p);
                         run_chunk((Line *)stack, &chunk, a + i / TILE_ROWS * a_stride,
                                   b + j / TILE_COLUMNS * b_stride, mode);
-                        if (last) finish_tile(job, stack, row + i, rows - i, column + j, count - j);
+                        if (last) finish(job, stack, TILE_COLUMNS, row + i,
+                            least(rows - i, TILE_ROWS), column + j, least(count - j, TILE_COLUMNS));
                     }
             }
         }

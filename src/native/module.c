@@ -138,37 +138,31 @@ static PyObject *bind_kernel(PyObject *module, PyObject *args) {
     return result;
 }
 
-// An "O&" converter. The caller's reference keeps the array's memory alive during the call.
-typedef struct { Word *at; Py_ssize_t count; } Words;
-
-static int to_words(PyObject *object, void *result) {
-    Py_buffer view;
-    if (PyObject_GetBuffer(object, &view, PyBUF_WRITABLE | PyBUF_C_CONTIGUOUS)) return 0;
-    int good = view.itemsize == 4 && (uintptr_t)view.buf % 4 == 0;
-    *(Words *)result = (Words){view.buf, view.len / 4};
-    PyBuffer_Release(&view);
-    if (!good) PyErr_SetString(PyExc_ValueError, "words must be an aligned array of uint32");
-    return good;
-}
-
-// Parses (words, index, ...) and returns that word, or NULL with an exception set.
+// Parses (words, index, ...) and returns that word, or NULL with an exception set. The caller's
+// reference keeps the array's memory alive during the call.
 static Word *word_of(PyObject *args, const char *format, void *a, void *b, void *c) {
-    Words words;
+    PyObject *words;
     Py_ssize_t index;
-    if (!PyArg_ParseTuple(args, format, to_words, &words, &index, a, b, c)) return NULL;
-    if (0 <= index && index < words.count) return words.at + index;
-    PyErr_Format(PyExc_IndexError, "word %zd is outside an array of %zd", index, words.count);
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, format, &words, &index, a, b, c)) return NULL;
+    if (PyObject_GetBuffer(words, &view, PyBUF_WRITABLE | PyBUF_C_CONTIGUOUS)) return NULL;
+    Word *at = view.buf;
+    const Py_ssize_t count = view.len / 4, good = view.itemsize == 4 && (uintptr_t)at % 4 == 0;
+    PyBuffer_Release(&view);
+    if (good && 0 <= index && index < count) return at + index;
+    if (!good) REFUSE("words must be an aligned array of uint32");
+    else PyErr_Format(PyExc_IndexError, "word %zd is outside an array of %zd", index, count);
     return NULL;
 }
 
 static PyObject *word_load(PyObject *module, PyObject *args) {
-    Word *word = word_of(args, "O&n", NULL, NULL, NULL);
+    Word *word = word_of(args, "On", NULL, NULL, NULL);
     return word ? PyLong_FromUnsignedLong(atomic_load(word)) : NULL;
 }
 
 static PyObject *word_store(PyObject *module, PyObject *args) {
     uint32_t value;
-    Word *word = word_of(args, "O&nI", &value, NULL, NULL);
+    Word *word = word_of(args, "OnI", &value, NULL, NULL);
     if (!word) return NULL;
     atomic_store(word, value);
     Py_RETURN_NONE;
@@ -176,12 +170,12 @@ static PyObject *word_store(PyObject *module, PyObject *args) {
 
 static PyObject *word_add(PyObject *module, PyObject *args) {
     uint32_t amount;
-    Word *word = word_of(args, "O&nI", &amount, NULL, NULL);
+    Word *word = word_of(args, "OnI", &amount, NULL, NULL);
     return word ? PyLong_FromUnsignedLong(atomic_fetch_add(word, amount) + amount) : NULL;
 }
 
 static PyObject *word_wake(PyObject *module, PyObject *args) {
-    Word *word = word_of(args, "O&n", NULL, NULL, NULL);
+    Word *word = word_of(args, "On", NULL, NULL, NULL);
     if (!word) return NULL;
     wake_all(word);
     Py_RETURN_NONE;
@@ -191,7 +185,7 @@ static PyObject *word_wait(PyObject *module, PyObject *args) {
     uint32_t old;
     long spins;
     double seconds;
-    Word *word = word_of(args, "O&nIld", &old, &spins, &seconds);
+    Word *word = word_of(args, "OnIld", &old, &spins, &seconds);
     if (!word) return NULL;
     Py_BEGIN_ALLOW_THREADS
     if (!spin(word, old, spins)) sleep_on(word, old, seconds);

@@ -17,22 +17,18 @@ enum { STRIP = TOGETHER * LANES };
 // A stack machine on strips short enough that its stack stays in the first-level cache. The
 // processor's own prefetching loses track of many inputs.
 static int add(const Job *job) {
-    enum { WIDE = 8, PREFETCH = 1024 };
-    ROWS(r) for (long at = 0; at < SIZE('C'); at += WIDE * LANES) {
-        Floats stack[MAX_DEPTH][WIDE], sum[WIDE];
-        for (int n = 1, top = 0;; n++, top++) {
-            Row x = columns(ROW(n, r), at, SIZE('C') - at);
-            UNROLLED(i, WIDE) sum[i] = load(x, i * LANES);
-            UNROLLED(i, WIDE * LANES / 16) __builtin_prefetch(x.at + PREFETCH + 64 * i, 0, 2);
-            for (long merges = job->integer[n - 1]; merges > 0; merges--) {
-                top--;
-                UNROLLED(i, WIDE) sum[i] = stack[top][i] + sum[i];
-            }
-            if (n == job->arrays - 1) break;
-            UNROLLED(i, WIDE) stack[top][i] = sum[i];
+    ROWS(r) STRIPS(SIZE('C')) {
+        Floats stack[MAX_DEPTH][TOGETHER], sum[TOGETHER];
+        for (int i = 1, top = 0; i < job->arrays; i++, top++) {
+            Row x = ROW(i, r);
+            UNROLLED(j, TOGETHER) sum[j] = load(IN(x));
+            UNROLLED(line, STRIP / 16) prefetch(columns(x, at, 0).at + 1024 + 64 * line);
+            for (long merges = job->integer[i - 1]; merges > 0; merges--, top--)
+                UNROLLED(j, TOGETHER) sum[j] = stack[top - 1][j] + sum[j];
+            UNROLLED(j, TOGETHER) stack[top][j] = sum[j];
         }
         Row out = ROW(0, r);
-        UNROLLED(i, WIDE) store(out, at + i * LANES, sum[i] + 0.0f);
+        UNROLLED(j, TOGETHER) store(IN(out), sum[j] + 0.0f);
     }
     return 0;
 }

@@ -47,7 +47,7 @@ INLINE Floats take_across(Operand *x, long ahead) {
     long item = x->half ? 2 : 4;
     Row row = {x->at, x->depth-- > 0 ? x->width : 0, x->half};
     x->at += x->k_step;
-    __builtin_prefetch(row.at + ahead, 0, 2);
+    prefetch(row.at + ahead);
     if (__builtin_expect(x->line_step == item, 1)) return load(row, 0);
     Floats gathered = {0};
     for (long i = 0; i < least(LANES, row.size); i++)
@@ -85,8 +85,8 @@ INLINE void read_block(Sink s, Operand x, int along, long line, long k, long ahe
     UNROLLED(i, count) if (along) {
         OPAQUE(x.at);
         block[i] = words_along((Row){x.at, i < x.width ? x.depth : 0, x.half}, 0, mode);
-        __builtin_prefetch(x.at + ahead, 0, 2);
-        if (paired(mode) && !x.half) __builtin_prefetch(x.at + ahead + 64, 0, 2);
+        prefetch(x.at + ahead);
+        if (paired(mode) && !x.half) prefetch(x.at + ahead + 64);
         x.at += x.line_step;
     } else if (!paired(mode)) {
         block[i] = take_across(&x, ahead);
@@ -151,7 +151,7 @@ static void pack_right(float *to, long stride, Operand x, Mode mode) {
 INLINE void pack_lines(float *to, long stride, Operand x, Mode mode) {
     for (long i = 0; i < x.width; i++) VECTORS(k, words_for(x.depth, mode)) {
         Row line = {x.at + i * x.line_step, x.depth, x.half};
-        __builtin_prefetch(columns(line, k << paired(mode), 0).at + BAND * x.line_step, 0, 2);
+        prefetch(columns(line, k << paired(mode), 0).at + BAND * x.line_step);
         *(Floats *)(to + i * stride + k) = words_along(line, k << paired(mode), mode);
     }
 }
@@ -160,17 +160,17 @@ INLINE void pack_lines(float *to, long stride, Operand x, Mode mode) {
 // Panels are an odd number of cache lines apart, so that they fall in different sets.
 INLINE long stride_for(long words, int panel) { return round_up((words + 16) * panel, 32) + 16; }
 
-// A row of a tile, and a left operand whose word k of row i is at[i * row_step + k * k_step].
+// A row of a tile, and a tile's operands: word k of row i is a[i * row_step + k * k_step].
 typedef struct { Floats at[TILE_VECTORS]; } Line;
-typedef struct { const float *at; long rows, row_step, k_step; } Left;
+typedef struct { const float *a, *b; long rows, row_step, k_step; } Panels;
 
 #define CELLS(i, j, rows) UNROLLED(i, rows) UNROLLED(j, TILE_VECTORS)
 
-// Runs a tile's chains with the right panel b, from `start` or else from +0.
-INLINE void chains(Line *sums, const Line *start, Left a, const float *b, long words, Mode mode) {
-    if (start) CELLS(i, j, a.rows) sums[i].at[j] = start[i].at[j];
-    else CELLS(i, j, a.rows) sums[i].at[j] = all(0);
-    _Pragma("GCC unroll 2") for (; words > 0; words--, a.at += a.k_step, b += TILE_COLUMNS)
-        CELLS(i, j, a.rows)
-            sums[i].at[j] = step(a.at + i * a.row_step, ((Floats *)b)[j], sums[i].at[j], mode);
+// Runs a tile's chains, from `start` or else from +0, and moves the panels past those words.
+INLINE void chains(Line *sums, const Line *start, Panels *p, long words, Mode mode) {
+    if (start) CELLS(i, j, p->rows) sums[i].at[j] = start[i].at[j];
+    else CELLS(i, j, p->rows) sums[i].at[j] = all(0);
+    _Pragma("GCC unroll 2") for (; words > 0; words--, p->a += p->k_step, p->b += TILE_COLUMNS)
+        CELLS(i, j, p->rows)
+            sums[i].at[j] = step(p->a + i * p->row_step, ((Floats *)p->b)[j], sums[i].at[j], mode);
 }
