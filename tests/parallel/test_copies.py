@@ -1,10 +1,13 @@
-"""Faults in memory and in the data: a flipped bit in a weight, and a NaN on one rank."""
+"""The order that weights leave in, a flipped bit in one, and a NaN on one rank."""
+
+import time
 
 import numpy as np
 import pytest
 
 from samebits import nn
 from samebits.errors import Diverged, NonFinite
+from samebits.parallel.copies import AHEAD
 from samebits.store import open_store
 from tests.parallel.harness import (
     job_of,
@@ -15,6 +18,27 @@ from tests.parallel.harness import (
     sharded,
     take_steps,
 )
+
+
+def test_no_host_s_weights_run_far_ahead_of_a_late_host_s():
+    def work(worker):
+        worker.step(1)
+        send, left = worker.mesh.send, {}
+
+        def noting(peer, step, op, buffers):
+            if step == 2 and op.startswith("weights"):
+                time.sleep(0.5 * (worker.rank == 2 and not left))
+                left.setdefault(int(op.split()[1]), time.monotonic())
+            return send(peer, step, op, buffers)
+
+        worker.mesh.send = noting
+        worker.step(2)
+        worker.step(3)
+        return left
+
+    prompt, _, late = on_workers(job_of(*llama(layers=3)), layout_of([1] * 3), work)
+    pairs = [(prompt[each - AHEAD], late[each]) for each in late if each - AHEAD in prompt]
+    assert len(pairs) > AHEAD and all(ours > theirs for ours, theirs in pairs)
 
 
 def flip(worker, name, row, mask=1):

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from samebits.parallel.estimates import Estimates, least_traffic
-from tests.parallel.harness import job_of, layout_of, llama, on_workers
+from tests.parallel.harness import job_of, layout_of, llama, on_workers, sent_bytes
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
 
@@ -19,9 +19,9 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout):
     job = job_of(*llama(**SHAPE), batch=16, precision=precision)
 
     def work(worker):
-        before = worker.mesh.sent_bytes
+        before = sent_bytes(worker)
         worker.step(1)
-        return worker.mesh.sent_bytes - before, worker.mesh.connections
+        return sent_bytes(worker) - before, worker.mesh.connections
 
     sent, connections = zip(*on_workers(job, layout, work, small_buckets=False), strict=True)
     hosts = len(layout.ranks)

@@ -38,7 +38,10 @@ class Buckets:
         sizes = [_aligned(math.prod(shape)) for shape in self.shapes]
         dense = [0 if use.sparse else size for use, size in zip(graph.uses, sizes, strict=True)]
         self.dense_size = sum(dense)
-        target = max(OWNER_ELEMENTS * layout.replicas, self.dense_size // MOST_BUCKETS)
+        one_host = max(layout.ranks) == layout.size
+        # Nothing hides the first bucket of weights on a link, or the last of gradients.
+        elements = OWNER_ELEMENTS if one_host else OWNER_ELEMENTS // 4
+        target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
         self.buckets = _group(dense, target)
 
         self.level_offsets = []
@@ -57,7 +60,6 @@ class Buckets:
                 self.ring_offsets.append(at)
                 at += dense[index]
         # Between hosts a bucket would stay in the ring for as long as the network takes.
-        one_host = max(layout.ranks) == layout.size
         alone = layout.replicas == 1
         has_ring = one_host and not alone
         self.ring_size = max((stop for _, stop in taken), default=0) if has_ring else 0

@@ -1,5 +1,6 @@
 """A host's working copy of the weights: how new values reach it, and how it is checked."""
 
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import numpy as np
@@ -11,6 +12,10 @@ from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.ownership import Piece, relay_for
 from samebits.transport.mesh import Mesh
+
+# Buckets of weights that may be on their way at once. With all of them queued, each connection goes
+# at its own pace, and forward waits for the first layers of the slowest.
+AHEAD = 2
 
 
 class Seal:
@@ -56,6 +61,7 @@ class Copies:
         self._memory, self._mesh = memory, mesh
         self._rounds = 0
         self._awaited: set[int] = set()
+        self._sender = ThreadPoolExecutor(1, "weights")
         ownership = memory.ownership
         self.own: list[Parcel] = []
         self._sends: list[list[tuple[int, list[Array]]]] = []
@@ -111,8 +117,18 @@ class Copies:
                 buffer[:] = source
         if self.own[bucket].seals:
             self._memory.weights_arrived.arrive(bucket)
-        for relay, buffers in self._sends[bucket]:
-            self._mesh.send(relay, step, f"weights {bucket}", buffers)
+        if self._sends[bucket]:
+            self._sender.submit(self._send, bucket, step, self._rounds)
+
+    def _send(self, bucket: int, step: int, rounds: int) -> None:
+        """Every host waits for what it gets from all the others, so they keep in step."""
+        try:
+            if bucket + AHEAD < len(self.own) - 1:  # the frozen bucket comes only once
+                self._memory.weights_arrived.wait(bucket + AHEAD, rounds)
+            for relay, buffers in self._sends[bucket]:
+                self._mesh.send(relay, step, f"weights {bucket}", buffers)
+        except BaseException as error:
+            self._mesh.fail(error)
 
     def is_awaited(self, parameter: str) -> bool:
         return self._memory.ownership.bucket_of[parameter] in self._awaited
