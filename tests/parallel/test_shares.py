@@ -1,3 +1,6 @@
+import random
+
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -64,4 +67,13 @@ def test_an_awkward_count_ships_few_extra_subtrees():
 
 def test_a_host_at_half_speed_gets_half_the_work():
     shares = Shares(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0])
-    assert [shares.loads[host] for host in range(3)] == [8, 4, 8]
+    assert shares.loads == [8, 4, 8]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_uneven_shares_ship_two_subtrees_a_host_and_end_nearly_together(seed):
+    paces = [random.Random(seed + 10 * host).uniform(1.3, 3.2) for host in range(32)]
+    shares = Shares(layout_of([1] * 32), 512, paces)
+    assert max(len(shares.shipped_by(host, 0)) for host in range(32)) == 2
+    finish = max(load * pace for load, pace in zip(shares.loads, paces, strict=True))
+    assert finish < 1.2 * 512 / sum(1 / pace for pace in paces)

@@ -1,76 +1,91 @@
-"""Less work for a slow host. Every rank sees the same times, so all derive the same shares."""
+"""Less work for a slow host. Every rank sees the same times, so all derive the same shares.
 
+That takes arithmetic that is the same everywhere: no powers, and no `sum` of floats.
+"""
+
+from collections import deque
 from collections.abc import Mapping
+from operator import mul
 from statistics import median_low
 
 from samebits.parallel.shares import Shares
 
-# A host counts as slower or faster than the rest only if it was, by this factor, in every step
-# of a window. One late step, or a noisy neighbour that comes and goes, changes nothing.
-WINDOW = 4
-MARGIN = 1.25
-# New shares must promise this much, since they cost new programs and usually more traffic.
+# A host's expected pace moves this far towards each new one.
+SMOOTHING = 0.3
+# New shares must promise this much, since they cost new programs and buffers.
 WORTHWHILE = 0.9
-# After this many windows, a host left with no work is tried again, and so are shares that failed.
-RETRY_WINDOWS = 16
+WORTH_KEEPING = 0.97
+# Steps between two searches for shares, which is also enough to see what they cost on the link.
+REST = 3
+# After this many steps, a host left with no work is tried again, and so are uneven shares.
+RETRY = 64
 
 
 class Pacer:
-    """Uneven shares send more gradients, over a link of unknown speed. So each is on trial for a
-    window, and is undone unless it shortens the step."""
+    """A step is its slowest host's compute, and a wait for the link. Uneven shares shorten the
+    first, but they send more gradients and hide less, so the wait is measured for each kind."""
 
     def __init__(self, even: Shares, levels: int) -> None:
         self.shares = self._even = even
         self._levels = levels
-        self._window: list[Mapping[int, float]] = []
-        self._seconds: list[float] = []
-        self._to_beat: tuple[Shares, float] | None = None
-        self._resting = 0
-        self._hosts = range(len(even.layout.ranks))
-        self._relative = [1.0] * len(self._hosts)
-        self._unseen = [0] * len(self._hosts)
+        self._steps = self._searched = self._last_uneven = 0
+        self._paces: list[float] = []  # each host's expected seconds for a leaf
+        self._previous: dict[int, float] = {}
+        self._seen = [0] * len(even.loads)
+        self._waits = {kind: deque[float](maxlen=2 * REST) for kind in ("even", "uneven")}
 
-    def observe(self, paces: Mapping[int, float], seconds: float) -> None:
-        """Take in one step's `seconds`, and the seconds a leaf of each host that had leaves."""
-        self._window.append(paces)
-        self._seconds.append(seconds)
-        if len(self._window) == WINDOW:
-            self._measure()
-            self.shares = self._choose(median_low(self._seconds))
-            self._window, self._seconds = [], []
+    def observe(self, compute: Mapping[int, float], seconds: float) -> None:
+        """Take in one step's `seconds`, and the `compute` seconds of each host that had leaves."""
+        self._steps += 1
+        if self._steps == 1 or len(self._seen) == 1:  # the first step also faults memory in
+            return
+        self._measure({host: took / self.shares.loads[host] for host, took in compute.items()})
+        self._waits[self._kind(self.shares)].append(seconds - max(compute.values()))
+        if self.shares is not self._even:
+            self._last_uneven = self._steps
+        elif self._steps - self._last_uneven >= RETRY:
+            self._waits["uneven"].clear()
+        if self._steps - self._searched >= REST:
+            self.shares = self._choose()
 
-    def _measure(self) -> None:
-        times: dict[int, list[float]] = {}
-        for paces in self._window:
-            for host, pace in paces.items():
-                times.setdefault(host, []).append(pace)
-        typical = median_low(map(median_low, times.values()))
-        for host in self._hosts:
-            self._unseen[host] = 0 if host in times else self._unseen[host] + 1
-            if host in times:
-                stands_out = (
-                    min(times[host]) > typical * MARGIN or max(times[host]) < typical / MARGIN
-                )
-                self._relative[host] = median_low(times[host]) / typical if stands_out else 1.0
-            elif self._unseen[host] >= RETRY_WINDOWS:
-                self._relative[host] = 1.0
+    def _measure(self, paces: dict[int, float]) -> None:
+        typical = median_low(paces.values())
+        self._paces = self._paces or [typical] * len(self._seen)
+        for host, expected in enumerate(self._paces):
+            if host in paces:
+                # The middle one of three, so that one late step changes nothing.
+                pace = median_low([paces[host], self._previous.get(host, expected), expected])
+                self._paces[host] += SMOOTHING * (pace - expected)
+                self._seen[host] = self._steps
+            elif self._steps - self._seen[host] >= RETRY:
+                self._paces[host] = typical
+        self._previous = paces
 
-    def _choose(self, seconds: float) -> Shares:
-        to_beat, self._to_beat = self._to_beat, None
-        self._resting = max(0, self._resting - 1)
-        if set(self._relative) == {1.0}:
-            return self._even
-        if to_beat and seconds >= to_beat[1]:
-            self._resting = RETRY_WINDOWS
-            return to_beat[0]
-        if self._resting:
-            return self.shares
-        new = Shares(self._even.layout, self._even.root.size, self._relative)
-        better = self._finish(new) <= WORTHWHILE * self._finish(self.shares)
-        if not better or new.depth() > self._levels:
-            return self.shares
-        self._to_beat = self.shares, seconds
-        return new
+    def _choose(self) -> Shares:
+        pays = self._seconds(self.shares) < WORTH_KEEPING * self._seconds(self._even)
+        best = self.shares if pays else self._even
+        to_beat = WORTHWHILE * self._seconds(best)
+        layout, leaves = self._even.layout, self._even.root.size
+        rounds = (int((to_beat - self._wait("uneven")) / pace) for pace in self._paces)
+        if sum(map(mul, layout.ranks, rounds)) >= leaves * layout.tp:  # or no shares are in time
+            self._searched = self._steps
+            new = Shares(layout, leaves, self._paces)
+            if self._seconds(new) < to_beat and self._fits(new):
+                return new
+        return best
 
-    def _finish(self, shares: Shares) -> float:
-        return max(shares.loads[host] * self._relative[host] for host in self._hosts)
+    def _seconds(self, shares: Shares) -> float:
+        compute: float = max(map(mul, shares.loads, self._paces))
+        return compute + self._wait(self._kind(shares))
+
+    def _wait(self, kind: str) -> float:
+        return median_low(self._waits[kind] or self._waits["even"])
+
+    def _kind(self, shares: Shares) -> str:
+        return "even" if shares is self._even else "uneven"
+
+    def _fits(self, shares: Shares) -> bool:
+        """As many more gradients as there are replicas take one more level's room to receive.
+        A quarter of a level is let pass."""
+        more = sum(map(len, shares.subtrees)) - sum(map(len, self._even.subtrees))
+        return shares.depth() + int(max(0, more) / shares.layout.replicas + 0.75) <= self._levels

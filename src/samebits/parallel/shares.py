@@ -1,6 +1,7 @@
 """Which replica computes which leaves of the batch, and in what passes."""
 
 import heapq
+import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import NamedTuple
@@ -8,6 +9,10 @@ from typing import NamedTuple
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.parallel.layout import Layout
+
+# A host sends a whole gradient for each of its subtrees. So it gets more than two, which following
+# the paces to the leaf would take, only if the step then ends earlier by these factors.
+WORTH_OF_SUBTREES = {2: 1.0, 3: 1.15, 4: 1.3}
 
 
 class Pass(NamedTuple):
@@ -51,41 +56,24 @@ class Shares:
         self.layout = layout
         self.root = Span(0, leaves)
         self.subtrees: list[list[Span]] = [[] for _ in range(layout.replicas)]
-        paces = paces or [1.0] * len(layout.ranks)
         homes = [ranks for host in range(len(layout.ranks)) if (ranks := layout.column_on(host, 0))]
-        self._homes = [
-            (len(ranks), max(paces[layout.host_of(ranks[0]) : self._last_host(ranks) + 1]))
-            for ranks in homes
-        ]
-        for ranks, subtrees in zip(homes, _deal([self.root], self._quotas()), strict=True):
-            most = -(-sum(node.size for node in subtrees) // len(ranks))
+        sizes = [len(ranks) for ranks in homes]
+        if paces is None:
+            quotas = [-(-leaves * size // layout.replicas) for size in sizes]
+            hands = _deal([self.root], quotas)
+        else:
+            ends = [(ranks[0], ranks[-1] + layout.tp - 1) for ranks in homes]
+            slowest = [max(paces[layout.host_of(a) : layout.host_of(b) + 1]) for a, b in ends]
+            hands = _deal_by_pace(self.root, sizes, slowest)
+        for ranks, subtrees in zip(homes, hands, strict=True):
+            most = -(-_size(subtrees) // len(ranks))
             for rank, nodes in zip(ranks, _deal(subtrees, [most] * len(ranks)), strict=True):
                 # The largest goes last, since transfers overlap only the last backward pass.
                 joined = tree.join(self.root, nodes)
                 self.subtrees[rank // layout.tp] = sorted(joined, key=lambda node: node.size)
 
-    def _last_host(self, first_ranks: range) -> int:
-        return self.layout.host_of(first_ranks[-1] + self.layout.tp - 1)
-
-    def _quotas(self) -> list[int]:
-        """The most leaves that each host may take, for the earliest possible finish."""
-        rounds = [0] * len(self._homes)
-        finishes = [(pace, home) for home, (_, pace) in enumerate(self._homes)]
-        heapq.heapify(finishes)
-        room, latest = 0, 0.0
-        while room < self.root.size or finishes[0][0] <= latest:
-            latest, home = finishes[0]
-            replicas, pace = self._homes[home]
-            rounds[home] += 1
-            room += replicas
-            heapq.heapreplace(finishes, (pace * (rounds[home] + 1), home))
-        return [
-            -(-self.root.size * replicas * count // room)
-            for (replicas, _), count in zip(self._homes, rounds, strict=True)
-        ]
-
     def leaves_of(self, replica: int) -> int:
-        return sum(node.size for node in self.subtrees[replica])
+        return _size(self.subtrees[replica])
 
     @cached_property
     def loads(self) -> list[int]:
@@ -133,17 +121,41 @@ class Shares:
         return [node for node in nodes if not any(node.lo <= leaf < node.hi for leaf in late)]
 
 
-def _deal(subtrees: Iterable[Span], quotas: Sequence[int]) -> list[list[Span]]:
-    """Give the largest subtree to whoever has most room. Halve one that fits nowhere."""
+def _size(nodes: Iterable[Span]) -> int:
+    return sum(node.size for node in nodes)
+
+
+def _deal_by_pace(root: Span, replicas: list[int], paces: list[float]) -> list[list[Span]]:
+    """Put the deadline off, from the one that all would meet if leaves could be cut, until the
+    hosts can meet it with few subtrees each."""
+    homes = list(zip(replicas, paces, strict=True))
+    deadline = max(min(paces), root.size / math.fsum(count / pace for count, pace in homes))
+    while True:
+        for most, worth in WORTH_OF_SUBTREES.items():
+            quotas = [count * int(deadline / worth / pace) for count, pace in homes]
+            if sum(quotas) >= root.size:
+                hands = _deal([root], quotas, most)
+                if sum(map(_size, hands)) == root.size:
+                    return hands
+        deadline *= 1.02
+
+
+def _deal(
+    subtrees: Iterable[Span], quotas: Sequence[int], most: int | None = None
+) -> list[list[Span]]:
+    """Give the largest subtree to whoever has most room. Halve one that fits nowhere.
+
+    Some may be left over, if a hand is full with `most` subtrees.
+    """
     hands: list[list[Span]] = [[] for _ in quotas]
     nodes = sorted((-node.size, node) for node in subtrees)
     rooms = sorted((-quota, taker) for taker, quota in enumerate(quotas))
-    while nodes:
+    while nodes and rooms[0][0]:
         _, node = heapq.heappop(nodes)
         room, taker = -rooms[0][0], rooms[0][1]
         if node.size <= room:
             hands[taker].append(node)
-            heapq.heapreplace(rooms, (node.size - room, taker))
+            heapq.heapreplace(rooms, (0 if len(hands[taker]) == most else node.size - room, taker))
         else:
             for half in node.halves():
                 heapq.heappush(nodes, (-half.size, half))

@@ -120,8 +120,7 @@ class Worker:
             self._poll.vote(Ballot(f"the check after step {step}", self.rank))
             decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
 
-        paces = {host: took / self.shares.loads[host] for host, took in total.compute.items()}
-        self._pacer.observe(paces, total.seconds)
+        self._pacer.observe(total.compute, total.seconds)
         if self._pacer.shares is not self.shares:
             self._adopt(self._pacer.shares)
         loss, norm, finite = decision.loss, decision.grad_norm, decision.finite
