@@ -42,10 +42,17 @@ def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pa
     assert slow.step_seconds == pytest.approx(slow.traffic * 8 / 1e6)
 
 
-def test_part_of_a_fast_link_s_time_is_still_added_to_the_step():
-    now = plan(batch=8, rates={"link_gbit": 1e4}).now
-    assert now.transfer_seconds < now.compute_seconds
-    assert now.step_seconds - now.compute_seconds == pytest.approx(0.3 * now.transfer_seconds)
+@pytest.mark.parametrize(
+    ("precision", "least", "most"), [("fp32", 1.1, 1.13), ("bf16", 1.01, 1.05)]
+)
+def test_weights_hide_only_behind_the_forward_pass(precision, least, most):
+    """In float32 they are half of the bytes, and forward is a third of the compute."""
+    shape = {"hosts": 64, "ranks": 1024, "memory": 1000, "tp": 16}
+    shape["overrides"] = {"train.batch": 64, "train.precision": precision}
+    free = samebits.plan(TARGET, rates={"link_gbit": 1}, **shape).now
+    link = free.transfer_seconds / (0.85 * free.compute_seconds)
+    now = samebits.plan(TARGET, rates={"link_gbit": link}, **shape).now
+    assert least < now.step_seconds / now.compute_seconds < most
 
 
 def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():

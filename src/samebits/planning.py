@@ -3,7 +3,7 @@
 Layout, memory, traffic and balance are the trainer's own. Times are projections from `Rates`.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from os import PathLike
 from typing import Annotated
 
@@ -15,6 +15,7 @@ from samebits.cluster import books
 from samebits.config import Count, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
+from samebits.parallel.buckets import Buckets
 from samebits.parallel.choose import COST_OF_RECOMPUTING, choose_layout
 from samebits.parallel.estimates import Estimates, checkpoint_bytes, least_traffic
 from samebits.parallel.layout import HostShape, Layout
@@ -25,7 +26,6 @@ PREEMPTIONS_A_DAY = (1, 10)
 _MOST_RANKS = 16_384
 _DAY = 86_400
 _COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
-_NEVER_HIDDEN = 0.3  # of the link's time; measured between 8 machines, see docs/networks.md
 _RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
 
 
@@ -147,12 +147,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     cores_a_rank = min(max(layout.threads), host.cores / max(layout.ranks))
     leaf = graph.flops * graph.leaf_rows / (layout.tp * cores_a_rank * rates.core_gflops * 1e9)
     leaf *= COST_OF_RECOMPUTING if layout.recompute else 1
-    compute, transfer = balance.most * leaf, traffic * 8 / (rates.link_gbit * 1e9)
-    # A replica's final gradient is finished in its last pass, and weights are needed in its first.
-    # So these hide behind one backward and one forward pass, however many there are.
-    late = max(estimates.traffic(each, early=False) for each in used) * 8 / (rates.link_gbit * 1e9)
-    one_pass = min(balance.most, layout.micro_batch) * leaf
-    exposed = max(transfer - compute, late - one_pass, _NEVER_HIDDEN * late)
+    byte = 8 / (rates.link_gbit * 1e9)
     return Situation(
         layout,
         memory._asdict(),
@@ -160,10 +155,36 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
         least_traffic(spec, len(used)),
         balance.most * graph.leaf_rows,
         balance.efficiency,
-        compute,
-        transfer,
-        compute + exposed,
+        balance.most * leaf,
+        traffic * byte,
+        max(traffic * byte, *_replica_seconds(estimates, leaf, byte)),
     )
+
+
+def _replica_seconds(estimates: Estimates, leaf: float, byte: float) -> Iterator[float]:
+    """Each replica's step, from the seconds of a `leaf` of compute and of a `byte` on the link.
+
+    Weights hide behind its first forward pass, and its final gradients behind its last backward
+    pass. Nothing hides embeddings' weights, the first bucket of the others, or the last gradients.
+    """
+    graph, layout = estimates.spec.graph, estimates.layout
+    used = [host for host, ranks in enumerate(layout.ranks) if ranks]
+    hosts, buckets = len(used), len(Buckets(graph, layout).buckets)
+    copies = {
+        info.name: info.copy_bytes * byte * (hosts - 1) / hosts
+        for info in graph.parameters
+        if info.trainable
+    }
+    weights = sum(copies.values())
+    embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
+    forward = leaf / 3 / (COST_OF_RECOMPUTING if layout.recompute else 1)
+    late = max(estimates.traffic(host, early=False) for host in used) * byte
+    gradients = max(0, late - weights)
+    for replica in range(layout.replicas):
+        if sizes := [each.leaves.size for each in estimates.shares.passes(replica)]:
+            before = max(embeddings + weights / buckets, weights - sizes[0] * forward)
+            after = max(gradients / buckets, gradients - sizes[-1] * (leaf - forward))
+            yield before + sum(sizes) * leaf + after
 
 
 def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
