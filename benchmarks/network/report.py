@@ -4,6 +4,7 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 from pathlib import Path
 
 import click
@@ -15,7 +16,7 @@ from samebits.parallel.estimates import least_traffic
 from samebits.parallel.layout import Layout
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
-from samebits.store import Generation, RunLog, Steps
+from samebits.store import Generation, RunLog, Saved, Steps
 
 WARM_UP = 2  # steps of each generation, which connect the ranks and fault their memory in
 
@@ -26,20 +27,30 @@ class Timeline:
     def __init__(self, log: RunLog) -> None:
         self.generations: dict[int, Generation] = {}
         self.records: dict[int, list[StepRecord]] = {}
-        self.recoveries: dict[int, float] = {}
+        self.recoveries: dict[
+            int, tuple[float, float]
+        ] = {}  # the gap, and its part before the entry
+        self.redone: dict[int, list[float]] = {}  # and the first new step
+        self.saves: dict[int, list[float]] = {}
         self.waits: list[float] = []
-        furthest, reached_at, reached_in = 0, 0.0, 0
+        furthest, reached_at, reached_in, begun_at = 0, 0.0, 0, 0.0
         for slot in log.history():
             entry = slot.entry
             if isinstance(entry, Generation):
                 self.generations[entry.number], self.records[entry.number] = entry, []
+                self.saves[entry.number], begun_at = [], slot.time
+            if isinstance(entry, Saved):
+                self.saves[entry.checkpoint.generation].append(slot.time)
             if isinstance(entry, Steps):
                 self.records[entry.generation] += entry.records
                 new = [record for record in entry.records if record.step > furthest]
                 waits = [record.seconds for record in new]
                 if new and reached_in not in (0, entry.generation):
                     waits[0] = slot.time - reached_at - sum(waits[1:])
-                    self.recoveries[entry.generation] = waits[0]
+                    self.recoveries[entry.generation] = waits[0], begun_at - reached_at
+                    self.redone[entry.generation] = [
+                        r.seconds for r in self.records[entry.generation] if r.step <= new[0].step
+                    ]
                 if new:
                     furthest, reached_at, reached_in = new[-1].step, slot.time, entry.generation
                 self.waits += waits
@@ -49,12 +60,20 @@ class Timeline:
         layout = msgspec.convert(generation.layout, Layout).describe()
         lines = [f"Generation {number} ({generation.cause}): {layout}"]
         if number in self.recoveries:
-            lines.append(f"  {self.recoveries[number]:.2f} s from the last new step to its first")
+            (gap, noticing), steps = self.recoveries[number], self.redone[number]
+            lines.append(
+                f"  {gap:.1f} s from the last new step to its first: {noticing:.1f} s until it "
+                f"began, {gap - noticing - sum(steps):.1f} s to start and load, and "
+                f"{sum(steps):.1f} s for {len(steps) - 1} redone steps and a new one"
+            )
+        if gaps := [later - earlier for earlier, later in pairwise(self.saves[number])]:
+            lines.append(f"  a save every {statistics.median(gaps):.1f} s")
         if timed := records[WARM_UP:]:
             seconds = [record.seconds for record in timed]
             rate = sum(record.tokens for record in timed) / sum(seconds)
-            steps = f"steps {timed[0].step}-{timed[-1].step}"
-            lines.append(f"  {steps}: {spread(seconds)}, {rate:,.0f} tokens/s")
+            span = f"steps {timed[0].step}-{timed[-1].step}"
+            lines.append(f"  {span}: {spread(seconds)}, {rate:,.0f} tokens/s")
+            lines.append(f"  {overhead(timed)}")
         return "\n".join(lines)
 
 
@@ -63,6 +82,17 @@ def spread(seconds: Sequence[float]) -> str:
     return (
         f"median {statistics.median(seconds):.3f} s, slowest 1% {statistics.mean(slowest):.3f} s "
         f"(from {slowest[0]:.3f} to {slowest[-1]:.3f})"
+    )
+
+
+def overhead(records: Sequence[StepRecord]) -> str:
+    """Medians of the steps."""
+    usual = statistics.median(statistics.mean(record.compute) for record in records)
+    slowest = statistics.median(max(record.compute) for record in records)
+    ratio = statistics.median(record.seconds / max(record.compute) for record in records)
+    return (
+        f"compute {usual:.3f} s on the average host and {slowest:.3f} s on the slowest; "
+        f"a step took {ratio:.2f}x its slowest host's"
     )
 
 
