@@ -26,8 +26,25 @@ operations. Taking eight vectors through each step together was expected to halv
 5 points of the peak (S, fp32, backward: 38% to 41%; bf16: 29% to 29%). The same change made SwiGLU
 no faster on AVX-512 until it also got a loop of its own (0.57 to 0.40 ms backward, in bf16).
 
-Attention stays the weakest kernel, at 43 to 64% of the peak on S. Heads of 32 give its products
-only 16 steps between stores in bf16, and the figure leaves out the recomputed scores.
+**Fewer stores.** On Zen 4 [a store costs multiply-adds](matrix-product.md#a-second-round), and the
+first version made a pass over the block for each step. Now the maximum is taken as a tile of scores
+ends, exponentials are rounded before they are stored, and P and dS are used a tile at a time. Chains
+also skip the tiles that are wholly masked. The first try gained nothing backward: eight vectors in
+the exp need over 32 registers, and its loop had 69 stores. It now takes four. Time over the old code's:
+
+| | Forward | Backward |
+|---|--:|--:|
+| S, bf16 | 0.89 | 0.92 |
+| S on 2,048 tokens, bf16 | 0.91 | 0.91 |
+| M, bf16 | 0.94 | 0.95 |
+| S, fp32 | 0.92 | 0.93 |
+| S, fp32 with AVX2 | 0.82 | 0.92 |
+
+Writing outputs straight from registers was slower than a plain loop (0.93 against 0.89 backward).
+
+Attention stays the weakest kernel. With heads of 32 in bf16, a vector of scores needs 32 cycles of
+products forward and 11 more for the exp, which uses the same units. So it can't pass 74% of the peak
+forward, nor 67% backward, where the figure leaves out the recomputed scores.
 
 **Non-finite values.** Masked keys inside a block are multiplied by zero, so an infinite value can
 reach earlier positions of its block, and blocks differ between instruction sets. Masking it properly

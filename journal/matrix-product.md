@@ -64,10 +64,54 @@ small cache.
 
 Prefetching outputs into the first-level cache, and a cheaper bfloat16 store, changed nothing.
 
+## A second round
+
+Each kernel call of a real pass was timed, with the variants taking turns, on one core and on 16.
+Two builds of the same code differ by up to 1%. Leaving out all packing and all writing of outputs,
+which gives wrong results, made the products of S 10% faster on 16 cores, and those of one layer of
+the 1B model 12%. That is all there is to gain.
+
+**A store costs multiply-adds.** Loops of 16 VDPBF16PS a step, on Zen 4:
+
+| Beside them | GFLOP/s |
+|---|--:|
+| nothing | 236 |
+| four additions, or four logical operations, a step | 234, 232 |
+| 16 stores after every 16 steps | 210 |
+| the same stores, one a step | 217 |
+| a rotation of each word of A, which would let A go unpacked | 157; 185 with a tile of 6 by 4 |
+
+So spreading stores out hardly hides them, and only having fewer helps. A leaf whose sibling comes
+next now keeps six of its eight rows in registers. With leaves of 16, weight gradients take 12% less
+time, and a pass of `short.toml` 4% less. S gains under 1%. Asking the compiler to hold all eight rows
+made S's products 3% slower, and AVX2's 48%.
+
+**Stacks that wait between chunks** have left the cache. Prefetching the next tile's took 3.5% off
+the 1B model's products with many leaves.
+
+**Nothing else paid.** The time of a pass's products in bf16 on 16 cores, over the old code's:
+
+| | S | 1B, one layer |
+|---|--:|--:|
+| outputs stored straight from registers | 0.995-1.004 | 1.004 |
+| that, and rows of A copied without a transposition | 1.004 | 1.000 |
+| those, with no prefetch of outputs | 1.024 | 1.007 |
+| those, with non-temporal stores for large outputs | 1.016 | 0.987 |
+| the first two, and a queue of the next blocks' lines, prefetched inside the tile's loop | 0.983 | 1.038 |
+| chunks of 512 words; of 2,048 | 1.006; 0.999 | 1.027; 0.993 |
+| a block of B of 512 KiB; of 768 | 0.995; 0.990 | 0.988; 1.006 |
+| a block of A a quarter as large | 1.005 | 1.032 |
+
+The queue is `experiments/prefetch-queue.patch`, against the commit "Keep tokenizers below 1.0". The
+guess was that prefetches spread through the loop would be free. But the instruction after the prefetch
+had 7% of the loop's samples, where others had 1.5%.
+
+Under TP 8, `convert` copies into memory that other cores last read, at 3.4 GB/s. PREFETCHW changed
+nothing. Non-temporal stores took it from 7.6 to 3.3 ms of a step of about 220, but no gain showed in
+the step, and they would be wrong for its other callers.
+
 ## What is left
 
-In a bf16 pass of S, the tiles take 74% of the time and run at about the instruction peak. Packing
-takes 6%, writing outputs 2 to 3%, attention 9% and the row kernels 5 to 6%.
-
-A leaf ends with 16 stores, which hold up Zen 4 for about a tenth of a leaf of 32 in bf16. Keeping
-the left sibling in registers would need 35 of the 32.
+In a bf16 pass of S on one core, the products take 84% of the time, at 90% of the instruction peak.
+Attention takes 9%, and the row kernels 5%. Those read about 30 GB/s, as fast as the core can, and
+software prefetch didn't help them.

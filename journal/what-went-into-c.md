@@ -33,8 +33,18 @@ the step that joins cross-entropy's leaves.
 That last one was a wrong guess. It looked too small to matter, used the float64 exp, and took 5.6%
 of a tiny model's step, which has 16 leaves of only 16 tokens. It now calls the float32 kernel.
 
-The module is 1,640 lines, or 1,363 without comments and blank lines. The plan was 1,000. The excess
-is the checks and signatures, threads, the thin product and attention's dropout.
+The module is about 1,680 lines. The plan was 1,000. The excess is the checks and signatures, threads,
+the thin product and attention's dropout.
+
+## Kernels that wait for memory
+
+`add` over 16 cold inputs read 6 GB/s a core with 16 cores busy. Prefetching each input 1 KiB ahead,
+to the second-level cache, made that 10 to 12. A prefetch to the first level gained nothing, and with
+2 or 4 inputs it lost up to 40%.
+
+The backward pass computes an activation again for the next layer's weight gradient, and then read
+the same inputs a second time to differentiate it. One call now does both, in 30 to 40% less time,
+which is about 1% of a pass of S or of the classifier.
 
 ## Calls and threads
 

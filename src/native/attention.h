@@ -151,21 +151,6 @@ INLINE void differentiate(Head head, Operand dq, Operand q, Operand d_out) {
     sum_over_keys(head, dq, head.slopes, NULL);
 }
 
-// Lays out scratch memory: once to measure it, and again to use it.
-INLINE int start_heads(Head *head, int backward) {
-    const long lines = head->lines, panels = head->panels;
-    for (uintptr_t pass = 0, at = 0; pass < 2; pass++) {
-        if (pass && !(at = (uintptr_t)scratch(at))) return -1;
-#define TAKE(part, floats) head->part = (void *)at, at += 4 * (floats)
-        TAKE(left_keys, lines * head->line_stride), TAKE(right, panels * head->key_stride);
-        TAKE(queries, panels * head->query_stride), TAKE(d_outs, panels * head->query_stride);
-        TAKE(scores, lines * BLOCK), TAKE(slopes, backward * lines * BLOCK);
-        if (backward) TAKE(left_values, lines * head->line_stride);
-        if (backward) TAKE(d_keys, panels * lines * BLOCK), TAKE(d_values, panels * lines * BLOCK);
-    }
-    return 0;
-}
-
 INLINE int attend(const Job *job, int backward, Mode mode) {
     const Array *x = job->array, *seeds = &x[SEEDS];
     const long length = SIZE('T'), group = job->integer[GROUP], capacity = x[KEY].size[1];
@@ -173,7 +158,15 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
     Head head = {mode, job->integer[CAUSAL], capacity + TILE_ROWS, pieces(SIZE('D'), BLOCK),
                  round_up(words_for(SIZE('D'), mode), LANES), stride_for(capacity, BLOCK),
                  stride_for(BLOCK, BLOCK), job->real[0], job->real[1], job->integer[DROP_UNDER]};
-    if (start_heads(&head, backward)) return -1;
+    for (uintptr_t pass = 0, at = 0; pass < 2; pass++) { // to measure the memory, and to use it
+        if (pass && !(at = (uintptr_t)scratch(at))) return -1;
+#define TAKE(part, floats) head.part = (void *)at, at += 4 * (floats)
+        long left = head.lines * head.line_stride, lines = head.lines * BLOCK, n = head.panels;
+        TAKE(left_keys, left), TAKE(right, n * head.key_stride), TAKE(scores, lines);
+        TAKE(queries, n * head.query_stride), TAKE(d_outs, n * head.query_stride);
+        if (backward) TAKE(slopes, lines), TAKE(left_values, left);
+        if (backward) TAKE(d_keys, n * lines), TAKE(d_values, n * lines);
+    }
     for (long b = 0; b < SIZE('B'); b++) for (long h = 0; h < SIZE('H'); h++) {
         long offset = !backward && x[OFFSETS].at ? index_at(&x[OFFSETS], b) : 0;
         long keys = head.causal ? offset + length : capacity;

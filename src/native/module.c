@@ -163,9 +163,8 @@ static PyObject *word_load(PyObject *module, PyObject *args) {
 static PyObject *word_store(PyObject *module, PyObject *args) {
     uint32_t value;
     Word *word = word_of(args, "OnI", &value, NULL, NULL);
-    if (!word) return NULL;
-    atomic_store(word, value);
-    Py_RETURN_NONE;
+    if (word) atomic_store(word, value);
+    return word ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *word_add(PyObject *module, PyObject *args) {
@@ -176,9 +175,8 @@ static PyObject *word_add(PyObject *module, PyObject *args) {
 
 static PyObject *word_wake(PyObject *module, PyObject *args) {
     Word *word = word_of(args, "On", NULL, NULL, NULL);
-    if (!word) return NULL;
-    wake_all(word);
-    Py_RETURN_NONE;
+    if (word) wake_all(word);
+    return word ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *word_wait(PyObject *module, PyObject *args) {
