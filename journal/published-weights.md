@@ -50,8 +50,11 @@ weights. Inference loads one working copy and forks ranks that only read it. The
 rank load its share into shared memory and meet at a barrier. Loading before the fork is less code,
 and private memory gets huge pages, which shared memory by default does not.
 
-Prompts are decoded in fixed batches, sorted by length. Refilling a slot as soon as it was free came
-first, but a decoder's prefill runs every slot, so each new prompt cost a whole batch's prefill.
+Prompts were first padded to the longest in their batch, and sorted by length to limit that. Our
+benchmark's prompts were all of one length, which hid the cost: 32 prompts with Zipf's lengths, 5,500
+tokens in all, took 19 s to prefill as 48,000. A program for each slot would read the weights once
+for every short prompt. So new tokens now lie end to end in one row, and only attention goes prompt by
+prompt. That also lets a waiting prompt take a slot as soon as it is free.
 
 A prompt's random numbers are keyed by its tokens and not by its place in the list. Otherwise adding
 a prompt would change the others' text. Sampling weights are integers, so their sums need no order.
@@ -75,3 +78,28 @@ default gives a replica to every 16.
 
 Transposing a published matrix in strips of 16 rows takes 26 ms for 33 MB. Strips of 64, my first
 guess, take 59 ms, and NumPy's plain copy 130 ms.
+
+## Timing everything but training
+
+Timing each command from launch had flattered us, because transformers spends 3 s on imports. From a
+running Python, one token from a short prompt took us 1.2 s, and transformers 0.3 s with loading.
+
+These are medians and ranges of three alternating runs of commits `86dacb3` and `27b89dc`, in seconds, on
+8 cores of an idle machine with AVX2. The model has SmolLM2's shape and random weights. Logits were equal.
+
+| Task | Before | After | What changed |
+|---|--:|--:|---|
+| first token, 16 prompts of 32 to 512 tokens | 7.4 (6.9-7.4) | 2.0 (1.9-2.3) | no padding |
+| first token, one prompt of 32 | 1.9 (1.5-2.0) | 0.7 (0.7-0.8) | the file was hashed twice, and compared only with itself; parts now fit the cache |
+| first token, one prompt of 2,000 | 3.9 (3.5-4.0) | 2.6 (2.4-2.7) | the same, and pieces of 512 tokens, not 128 |
+| first token, from a run | 2.5 (2.1-2.6) | 1.6 (1.5-1.6) | each parameter had searched every shard for its blocks |
+| `export` | 2.3 (2.0-2.4) | 1.7 (1.7-2.0) | the same |
+| `replay` of 100 tiny steps | 4.2 (3.9-4.2) | 2.9 (2.8-3.1) | a rank for each core, not one rank with threads |
+
+Reading four tensors ahead of `export`'s writer, on threads, gave 0.9 to 1.7 s against 1.1 to 1.7 s in
+probes, and was dropped. Loading a checkpoint on four threads is hardly faster than on one, either.
+A model that stays loaded between calls would close the gap for short requests. It needs ranks that
+outlive a call, and was not built.
+
+The timing found a bug too. `replay` dropped `data.tokenizer` and read text as bytes, so it told every
+run that had trained on text with a tokenizer that its data differed. Its tests had used token files.

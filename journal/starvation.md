@@ -67,6 +67,16 @@ In the last probe the leader's loop stood still for 56 s, once, while other agen
 was right, but we don't know why it stalled. It may have waited for a kernel lock that a starved rank
 held, in which case the lower priority makes such stalls longer.
 
+We tried to reproduce it at the same crowding, beside 24 busy loops, and sampled each agent's state 20
+times a second: 96 ranks on one core for 150 s, and 256 on three for 140 s. No agent was away from its
+poll for over 1.5 s, and none of the longest spells was mainly a wait for a kernel lock. Nor is it the
+choice of a layout, the leader's one long computation, which takes 0.04 s of a core for that job.
+
+The one-core probe lost a generation another way: "Connection timed out" between two ranks, on loopback.
+Probably one got no core for a time-out while its socket was full, which TCP's time-out counts like a
+cut. That is not fixed. Neither probe took a step, and at this crowding that needs no bug: a cold start
+of 1,024 ranks costs 100 core-seconds, which is 200 s on half a core.
+
 ## Checking the recovery benchmark's digests
 
 The reference is slower than eight hosts, and two runs were cut off while it caught up. Each trial is
