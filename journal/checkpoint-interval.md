@@ -18,8 +18,8 @@ quick and its saves cost no compute, so these figures show only the redone work:
 
 ## The choice
 
-The interval is the longest of 1 s, 10 times the measured write, and 200 times the measured memory
-copy. So the store is busy a tenth of the time at most, and copies take half a percent.
+The interval is the longest of 1 s, 10 times the measured write, and 200 times the measured stall
+of training. So the store is busy a tenth of the time at most, and stalls take half a percent.
 
 As a projection: 24 GB at 1 GB/s gives 240 s. A preemption then loses about 150 s of steps, which is
 1.7% of a day at ten a day, before the time to load. A faster store shortens that in proportion.

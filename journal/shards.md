@@ -41,6 +41,8 @@ keeps a checkpoint from evicting token files. The price is that a recovery on th
 After the change, saving measured 76%, 90% and 59%, and loading 54%, 98% and 87%. So each missed the goal once. Neither
 has been measured on an idle machine.
 
+Shards are now written from an aligned copy, and with that [direct I/O wins](saving-without-a-copy.md#direct-io-wins-this-time).
+
 ## Where the index lives
 
 Each block's size and checksum are in the manifest, not in a footer of its shard. By calculation, footers would make a

@@ -13,7 +13,7 @@ slowest.
 
 | Option | Result |
 |---|---|
-| Huge pages for the shared weights and gradients | The first guess. One core, median GFLOP/s: S 149 to 150, M 174 to 188. Not the cause. `MADV_COLLAPSE` failed on our mappings, which Python can't align, so it is left to a host's `shmem_enabled=advise` |
+| Huge pages for the shared weights and gradients | The first guess. One core, median GFLOP/s: S 149 to 150, M 174 to 188. Not the cause, though they are [used now](outside-the-passes.md#huge-pages) |
 | An idle replica takes a subtree from a busy one | Not built. S has 4 sequences a replica and M has 2, so the smallest piece of work is as large as the gap. The merges, which are bound in advance, would also change at every step |
 | Swap the ranks that are furthest ahead and behind | Not built. It needs each rank's progress in shared memory, and the blind version below was tried first |
 | Move every rank to its neighbour's cores, again and again | Below |
@@ -30,6 +30,7 @@ on an idle Zen 3 virtual machine. Mean seconds a step, of 15 to 25 steps each:
 
 The fork server moves each replica 24 times a step, but no more often than every 20 ms, and never
 across NUMA nodes. Steps under 80 ms are left alone. It touches no value, and nothing in the step.
+Ranks with [threads](threads.md) move at most every 200 ms.
 
 The commits before and after, alternately, on the same kind of machine. Tokens/s, median and range
 of three runs:

@@ -53,7 +53,7 @@ A kernel is bound once to its buffers and then called with no arguments. One tab
 
 Python starts the threads, but they wait inside C. A pool that handed work over through Python locks
 was not built: a decoding step makes over 700 calls in 15 ms, and each handover would take the
-interpreter lock on every thread. Parts are claimed and not assigned, so a thread with no core
+interpreter lock on every thread. The caller takes any part that nobody has begun, so a thread with no core
 delays nobody, and a second caller that finds the threads busy works alone.
 
 ## Can the tests fail?
