@@ -30,7 +30,8 @@ that is partly unused. So memory is unchanged, and a small model asks for nothin
 
 Taking 512 MiB this way took 35 ms, against 344 to 407 ms in small faults. Merging for S on 32 ranks fell from
 8.7 ms (8.4-8.8) to 6.3 (6.1-6.6). A probe on one core had promised 5 to 8% on M, but whole steps didn't
-show it: S gained 1 to 2%, and M lost 1%, both within the noise.
+show it: S gained 1 to 2%, and M lost 1%, both within the noise. With 1,024 ranks on 16 cores, shared
+memory was 6.3 GiB either way, and the first step came after 8.3 s against 7.1 without, in single runs.
 
 ## One replica
 
