@@ -7,7 +7,7 @@ and the best that fits in memory wins. It is a pure function, so a resize needs 
 
 Milliseconds a step and all ranks' PSS in MiB: 16 ranks on an otherwise idle 32-vCPU AMD EPYC
 machine, bf16, with `experiments/step_phases.py`. S shows two runs and M one. These came before TP
-groups learned to share out the leaves between split layers.
+groups [shared their activations](tp-inside-a-host.md).
 
 | TP | Micro-batch | S, ms | S, MiB | M, ms | M, MiB |
 |--:|--:|--:|--:|--:|--:|
@@ -39,6 +39,24 @@ groups learned to share out the leaves between split layers.
 
 The memory estimate adds up the real buffer sizes. Its one guess is each process's own memory: 8 MiB
 was 12 to 17% short on S, so a rank that computes is now charged 14.
+
+## The second fit
+
+Shared activations made TP much cheaper, above all in wide models. Best steps in ms, from probes in
+bf16 on 16 Zen 4 vCPUs:
+
+| | Width | TP 1 | TP 2 | TP 4 | TP 8 | TP 16 |
+|---|--:|--:|--:|--:|--:|--:|
+| S | 256 | 189 | | 218 | 222 | |
+| M | 768 | 3,385 | 3,545 | 3,576 to 3,693 | | |
+| GPT-2 | 768 | 1,501 | 1,510 | 1,546 | | |
+| 1B cut to 6 layers, one sequence of 256 a rank | 2,048 | 3,058 | 2,951 | 2,682 | 2,901 | 2,955 |
+
+A flat cost for lockstep and one for columns couldn't fit both ends. One term does, roughly: each
+doubling of the group costs 1.4 over the root of the width. The model had also ignored the
+precision, and the cost of merging replicas' gradients, which together are why the 1B model was
+given TP 1 and ran slower than PyTorch. With 256 tokens a rank, its weight gradients ran at a third
+of the speed of the other products, because sixteen replicas each wrote a whole one to memory.
 
 ## A slow host
 

@@ -39,7 +39,8 @@ parameters and constants. No operation then has a special case, and the tree ove
 in one place. Linear layers, norms and embeddings skip the copy for each leaf, by handing over a call
 that takes the tree itself. The cost is that a large computed weight is computed once a leaf.
 
-The same axis later made [dividing the leaves](dividing-leaves.md) a small change.
+Having every call in a list later let [a TP group share its activations](tp-inside-a-host.md) with
+almost no change to the operations.
 
 ## Siblings fuse by themselves
 

@@ -1,7 +1,8 @@
 """Times forward and backward passes of model S on 16 pinned ranks, with no optimizer.
 
 Compares TP 1 with TP groups whose members divide the leaves between split layers, and with groups
-whose members all repeat that work. Run it from the repository's root.
+whose members all repeat that work. Run it from the repository's root, at commit e09f069: the
+design that it times was replaced by the next one.
 """
 
 import statistics
