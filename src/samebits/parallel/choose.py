@@ -28,6 +28,7 @@ COST_OF_SPANNING_HOSTS = 3.0
 COST_OF_RECOMPUTING = 4 / 3
 # Less work than this for each weight of a pass, and waking a thread costs more than it gains.
 FLOPS_A_THREAD = 2e7
+THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 # Among layouts this close in speed, 1% of the speed is given up for 10% less memory.
 TIE = 1.03
 WORTH_OF_MEMORY = 0.1
@@ -185,7 +186,7 @@ def _seconds(
         for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)
         if used
     ]
-    seconds /= min(cores)
+    seconds /= min(cores) ** THREAD_SCALING
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
     transfer = least_traffic(spec, len(cores)) / LINK_BYTES
