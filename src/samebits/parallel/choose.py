@@ -186,7 +186,7 @@ def _seconds(
         for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)
         if used
     ]
-    seconds /= min(cores) ** THREAD_SCALING
+    seconds /= math.pow(min(cores), THREAD_SCALING)
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
     transfer = least_traffic(spec, len(cores)) / LINK_BYTES
