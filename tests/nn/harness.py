@@ -49,6 +49,7 @@ class ThreadGroup:
             mine[span] = np.full(out.shape, np.nan, np.float32)
             fill(span, mine[span])
         parts = {span: value for each in self.exchange(op, mine) for span, value in each.items()}
+        assert len(set(self.exchange(op, tuple(each.tobytes() for each in addends)))) == 1
         out[...] = sum(addends, self.total(root, parts))
 
     def total(self, root, parts):

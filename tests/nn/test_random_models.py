@@ -102,3 +102,20 @@ def test_every_layout_equals_the_plainest_lowering(seed, monkeypatch):
     plain = harness.run(graph, weights, batch)
     assert np.isfinite(plain.loss)
     assert [result.bits() for result in results] == [plain.bits()] * len(results)
+
+
+@pytest.mark.parametrize("layer", [nn.Linear, nn.RowLinear])
+def test_a_whole_column_added_to_slices_of_one_column(layer):
+    class Gated(nn.Module):
+        def __init__(self):
+            self.embed, self.head = nn.Embedding(VOCAB, WIDTH), nn.RowLinear(4, VOCAB)
+            self.gates, self.shift = nn.ColumnLinear(WIDTH, 4), layer(WIDTH, 1)
+
+        def forward(self, batch):
+            x = self.embed(batch["inputs"])
+            return nn.cross_entropy(self.head(self.gates(x) + self.shift(x)), batch["targets"])
+
+    batch = harness.token_batch(8, LENGTH, VOCAB)
+    graph = harness.trace(Gated(), batch, max_tp=4)
+    weights = harness.random_weights(graph)
+    assert harness.run(graph, weights, batch, 4).bits() == harness.run(graph, weights, batch).bits()

@@ -212,10 +212,13 @@ class Builder:
         self.rowwise(function, *inputs, out.written)
         return out
 
-    def add(self, x: View, y: View) -> View:
-        """(x + y) + 0. The call that makes one of them may later be given this job too."""
+    def add(self, x: View, y: View, alike: bool = True) -> View:
+        """(x + y) + 0. The call that makes one of them may later be given this job too.
+
+        That needs them `alike`, both split or both whole: members divide a whole one's rows.
+        """
         out = self.new(x.shape)
-        if x.packed and y.packed:
+        if alike and x.packed and y.packed:
             self.rowwise(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
         else:
             self.rowwise(np.add, x, y, out.written)
