@@ -97,3 +97,15 @@ def test_no_process_outlives_its_caller_even_if_stopped(tmp_path, threads, numbe
         caller.send_signal(number)
         wait_for(lambda: not any(map(alive, family)), "the descendants to end", 5)
         assert caller.stdout.read() == b"once\n"
+
+
+def test_the_hosts_memory_may_take_more_files_than_the_soft_limit():
+    script = """
+import resource
+from samebits.parallel.collectives import GroupMemory
+from samebits.parallel.local import run_ranks
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (32, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+print(run_ranks([1], lambda host: [GroupMemory(2) for _ in range(40)], lambda *each: len(each[2])))
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "[40]\n"

@@ -49,6 +49,7 @@ def _run_ranks(
     threads: int,
     tell: Tell,
 ) -> list[Result]:
+    processes.raise_file_limit()
     hosts = [host for host, count in enumerate(ranks_per_host) for _ in range(count)]
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
     secret = os.urandom(32)
@@ -87,7 +88,6 @@ def _run_ranks(
     def died(rank: int) -> None:
         raise SamebitsError(f"Rank {rank} {children[rank].end()}.")
 
-    processes.raise_file_limit()
     with ExitStack() as stack:
         listeners = [stack.enter_context(listen(Address(LOOPBACK, 0))) for _ in hosts]
         addresses = [address_of(listener) for listener in listeners]
