@@ -40,6 +40,8 @@ the exp need over 32 registers, and its loop had 69 stores. It now takes four. T
 | S, fp32 | 0.92 | 0.93 |
 | S, fp32 with AVX2 | 0.82 | 0.92 |
 
+Three runs on a noisy Zen 3 gave 0.76 and 0.89 for S, by their medians, and no clear gain for M.
+
 Writing outputs straight from registers was slower than a plain loop (0.93 against 0.89 backward).
 
 Attention stays the weakest kernel. With heads of 32 in bf16, a vector of scores needs 32 cycles of

@@ -59,8 +59,18 @@ registers. The estimate was a gain of 4%. GFLOP/s for a whole pass in bf16:
 **Block sizes** (`experiments/block_sizes.py`). They hardly matter. With AVX2, a block of B three
 times as large, which overflows the second-level cache, cost 1 to 2%. Halving the blocks for
 processors with a small cache was committed and then taken back: it cut M's sums of 768 in two, and
-its forward products lost up to 8% on Zen 4. The experiment has not been run on a processor with a
-small cache.
+its forward products lost up to 8% on Zen 4.
+
+The guess was that Zen 3, with 512 KiB of that cache, would want smaller blocks. It prefers larger.
+GFLOP/s a core for a pass in fp32, on 16 cores of a noisy virtual machine, in three runs:
+
+| Block of B | S | M, two layers |
+|---|--:|--:|
+| 256 KiB | 55.1, 55.9, 58.3 | 57.0, 62.9, 71.1 |
+| 384 KiB, as it was | 53.6, 55.4, 55.6 | 59.8, 61.5, 71.4 |
+| 512 KiB, as it is now | 55.5, 56.5, 59.0 | 63.8, 65.1, 73.8 |
+| 768 KiB | 55.6, 56.1, 59.0 | 65.5, 65.2, 75.2 |
+| 192 KiB, in chunks of 256 words | 53.8, 57.8, 60.9 | 60.8, 63.3, 74.3 |
 
 Prefetching outputs into the first-level cache, and a cheaper bfloat16 store, changed nothing.
 
@@ -89,7 +99,7 @@ made S's products 3% slower, and AVX2's 48%.
 **Stacks that wait between chunks** have left the cache. Prefetching the next tile's took 3.5% off
 the 1B model's products with many leaves.
 
-**Nothing else paid.** The time of a pass's products in bf16 on 16 cores, over the old code's:
+**Little else paid.** The time of a pass's products in bf16 on 16 cores, over the old code's:
 
 | | S | 1B, one layer |
 |---|--:|--:|
@@ -111,6 +121,15 @@ nothing. Non-temporal stores took it from 7.6 to 3.3 ms of a step of about 220, 
 the step, and they would be wrong for its other callers.
 
 ## What is left
+
+With the changes to [attention](attention-and-softmax.md) and [activations](what-went-into-c.md), the
+round took this much off one core's pass:
+
+| | S | `short` | `long` | `classifier` | 1B, one layer | M, three layers |
+|---|--:|--:|--:|--:|--:|--:|
+| bf16 | 2.4% | 6.1% | 4.4% | 2.5% | 0.6% | |
+| fp32 | 1.1% | | | | | 0.7% |
+| fp32 with AVX2 | 2.1% | | | | | 2.1% |
 
 In a bf16 pass of S on one core, the products take 84% of the time, at 90% of the instruction peak.
 Attention takes 9%, and the row kernels 5%. Those read about 30 GB/s, as fast as the core can, and

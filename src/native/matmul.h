@@ -9,7 +9,7 @@
 enum {
     CHUNK_WORDS = 1024,
     LEFT_WORDS = 524288,
-    RIGHT_WORDS = 98304,
+    RIGHT_WORDS = 131072,
     CHUNK_SLICES = 128,
     STACK_SIDE = 1024, // with several chunks, every tile of a block keeps its stack between them
     HELD_ROWS = LANES == 16 ? 6 : 0,
