@@ -33,7 +33,7 @@ the step that joins cross-entropy's leaves.
 That last one was a wrong guess. It looked too small to matter, used the float64 exp, and took 5.6%
 of a tiny model's step, which has 16 leaves of only 16 tokens. It now calls the float32 kernel.
 
-The module is about 1,690 lines. The plan was 1,000. The excess is the checks and signatures, threads,
+The module is about 1,680 lines. The plan was 1,000. The excess is the checks and signatures, threads,
 the thin product and attention's dropout.
 
 ## Kernels that wait for memory
