@@ -76,6 +76,16 @@ split product to be divided along its sum.
 - **Slack for slow cores.** Weight gradients are put off to between an arrival and its wait, and the
   blocks of a large pooled product go to whoever is free.
 
+The second design and this one, alternated three times on 16 cores of an idle Zen 3 machine in fp32
+(`experiments/step_phases.py`, equal digests):
+
+| | Whole leaves, ms | Shared, ms | MiB, before and after |
+|---|--:|--:|--:|
+| S, TP 1 (unchanged) | 731 (662-749) | 721 (663-784) | 1,231, 1,231 |
+| S, TP 4 | 851 (838-874) | 792 (786-814) | 979, 877 |
+| S, TP 8 | 1,060 (1,032-1,089) | 887 (873-888) | 1,128, 851 |
+| two layers of the 2B model, two sequences, TP 16 | 6,950 (6,429-7,381) | 4,894 (4,767-5,118) | 11,198, 5,062 |
+
 Step time against the design as built, with the ways taking turns in one run
 (`experiments/sharing_variants.py`). These are probes in bf16 on 16 vCPUs of a Zen 4 machine whose
 other vCPUs were busy:
