@@ -72,16 +72,19 @@ class Decoder:
         return logits.reshape(len(tokens), -1)
 
     def _fill(self, ids: Array, slots: Array) -> None:
-        """Put tokens in the cache. Those that fill out the piece go where none is read yet."""
+        """Put tokens in the cache.
+
+        Padding goes to slot 0's last position, which a real token overwrites before any reads it.
+        """
         piece = padded_size(len(ids), 16 if len(ids) < 128 else 64)
-        edges, filling = np.searchsorted(slots, range(len(self.lengths) + 1)), piece - len(ids)
+        edges, padding = np.searchsorted(slots, range(len(self.lengths) + 1)), piece - len(ids)
         positions = np.arange(len(ids)) + (self.lengths - edges[:-1])[slots]
         self._run(
             piece,
             edges,
-            tokens=np.pad(ids, (0, filling)),
-            slots=np.pad(slots, (0, filling)),
-            positions=np.pad(positions, (0, filling), constant_values=self._capacity - 1),
+            tokens=np.pad(ids, (0, padding)),
+            slots=np.pad(slots, (0, padding)),
+            positions=np.pad(positions, (0, padding), constant_values=self._capacity - 1),
         )
         self.lengths = (self.lengths + np.diff(edges)).tolist()
 

@@ -10,6 +10,7 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.nn import sharing
 from samebits.nn.builder import Builder, Call, reduce
+from samebits.nn.nodes import padded_size
 from samebits.nn.views import Buffer, View
 
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.
@@ -123,7 +124,7 @@ def _narrow(touches: Touches) -> None:
             buffer.dtype = np.dtype(np.uint16)
 
 
-def _places(lives: dict[Buffer, tuple[int, int]]) -> tuple[dict[Buffer, int], int]:
+def _places(lives: sharing.Lives) -> tuple[dict[Buffer, int], int]:
     """Each buffer gets the lowest place that is free from its first moment to its last."""
     starts = [(first, False, buffer) for buffer, (first, _) in lives.items()]
     ends = [(last, True, buffer) for buffer, (_, last) in lives.items()]
@@ -134,7 +135,7 @@ def _places(lives: dict[Buffer, tuple[int, int]]) -> tuple[dict[Buffer, int], in
         if ending:
             del taken[bisect.bisect_left(taken, (offsets[buffer], 0))]
             continue
-        size, offset = -(-buffer.nbytes // _LINE) * _LINE + _GAP, 0
+        size, offset = padded_size(buffer.nbytes, _LINE) + _GAP, 0
         for start, stop in taken:
             if start - offset >= size:
                 break

@@ -31,7 +31,7 @@ _MOST_BLOCKS = 4
 _LEAST_BLOCK = 1 << 16
 
 Grid = tuple[int, int]  # how many parts along the rows, and along the columns
-Lives = dict[Buffer, tuple[int, int]]
+Lives = dict[Buffer, tuple[int, int]]  # the first and last moment at which each needs its place
 
 
 class _Touch(NamedTuple):
@@ -110,7 +110,7 @@ def _synchronized(run: Run, parts: Sequence[tuple[Call, list[_Touch]]]) -> tuple
         for touch in touches:
             seen[touch.buffer].append((index, touch))
 
-    # Ranks within one gap between calls: (gap, number, 0 for an arrival or 1 for its wait).
+    # The order within one gap between calls: (gap, number, 0 for an arrival or 1 for its wait).
     marks = [(at + 1, n, 0, arrive) for n, at in enumerate(arrivals)]
     marks += [(at, n, 1, wait) for n, at in enumerate(waits)]
     steps = [(mark[:3], call(mark[3], run)) for mark in marks]

@@ -4,7 +4,9 @@ import math
 from typing import NamedTuple
 
 from samebits import nn
+from samebits.nn.nodes import padded_size
 from samebits.parallel.layout import Layout
+from samebits.parallel.shares import Part, Pass
 
 # A bucket gives each owner about this many elements, so that a message is worth its overhead...
 OWNER_ELEMENTS = 1 << 16
@@ -70,6 +72,10 @@ class Buckets:
         first = {use.parameter: index for index, use in reversed(list(enumerate(graph.uses)))}
         self.in_place = {name: use for name, use in first.items() if alone and dense[use]}
 
+    def place(self, gradient: Pass | Part) -> int | None:
+        """The level at which its dense uses lie, or None for the ring."""
+        return None if gradient.alone_at_end and self.ring_size else gradient.level
+
 
 def sparse_header(shape: tuple[int, ...]) -> int:
     """The room before a sparse gradient's values, for its count of rows and their numbers."""
@@ -78,7 +84,7 @@ def sparse_header(shape: tuple[int, ...]) -> int:
 
 def _aligned(elements: int) -> int:
     """Rounded up to whole cache lines."""
-    return -(-elements // 16) * 16
+    return padded_size(elements, 16)
 
 
 def _group(sizes: list[int], target: int) -> list[Bucket]:

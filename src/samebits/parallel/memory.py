@@ -34,9 +34,7 @@ class Stack:
     def will_use(self, passes: Sequence[Pass]) -> None:
         """Ask for huge pages where these passes write. Most of a sparse use's room stays empty."""
         buckets = self._buckets
-        levels = {
-            None if each.alone_at_end and buckets.ring_size else each.level for each in passes
-        }
+        levels = {buckets.place(each) for each in passes}
         edges = [*buckets.level_offsets, buckets.level_size]
         for level in levels:
             if level is None:

@@ -22,7 +22,7 @@ class Sink:
         self._read = memory.gradients_read[rank % layout.tp]
         self._buckets = memory.buckets.buckets
         self._bucket_of = [index for index, each in enumerate(self._buckets) for _ in each.uses]
-        self._has_ring = bool(memory.buckets.ring_size)
+        self._place = memory.buckets.place
         self._clock = clock
         self._calls: dict[object, Callable[[], object]] = {}
 
@@ -30,7 +30,7 @@ class Sink:
         """Get ready for a pass of this worker's nth step."""
         self._pass = this
         self._steps = steps
-        self._in_ring = self._has_ring and this.alone_at_end
+        self._levels = (self._place(this), *this.addends)
         self._free = OPEN_USES + 1
 
     def skip(self) -> None:
@@ -44,12 +44,12 @@ class Sink:
             self._early.arrive(bucket)
 
     def dense(self, use: int, writer: Writer) -> None:
+        levels = self._levels
         # A bucket overlaps none of the OPEN_USES before it, and owners read buckets in order.
-        if self._in_ring and (bucket := self._bucket_of[use]) >= self._free:
+        if levels[0] is None and (bucket := self._bucket_of[use]) >= self._free:
             with self._clock.paused():
                 self._read.wait(bucket - OPEN_USES - 1, self._steps)
             self._free = bucket + 1
-        levels = (None,) if self._in_ring else (self._pass.level, *self._pass.addends)
         if (writer, levels) not in self._calls:
             out, *addends = (self._stack.dense(use, level) for level in levels)
             self._calls[writer, levels] = writer(out, addends)
