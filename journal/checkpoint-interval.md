@@ -30,6 +30,13 @@ doesn't know. It was not built.
 Each generation makes its first save after 1 s, whatever saves cost. Otherwise a job that fails more
 often than it saves would never get on.
 
+## More often on more hosts
+
+On 62 real hosts, redone steps were 12 to 28 s of recoveries that took 25 to 54 s. The failure rate
+is unknown, but it grows with the hosts, and Young's interval falls with its root. So the factor of 10
+is now 24 / √hosts, between 3 and 10. On 51 hosts of 16 ranks a save took 0.7 to 1.3 s and came every
+4.6 s. The price is a store that is busy up to a third of the time.
+
 ## Wrong guess
 
 At first the last save alone set the interval. With the tiny model on 8 hosts of a shared machine,

@@ -3,6 +3,7 @@
 Layout, memory, traffic and balance are the trainer's own. Times are projections from `Rates`.
 """
 
+import math
 from collections.abc import Iterator, Mapping
 from os import PathLike
 from typing import Annotated
@@ -16,7 +17,7 @@ from samebits.config import Count, LayoutWishes, Overrides, Positive, Section, S
 from samebits.errors import Refused
 from samebits.job import Job, resolve
 from samebits.parallel.buckets import Buckets
-from samebits.parallel.choose import COST_OF_RECOMPUTING, choose_layout
+from samebits.parallel.choose import COST_OF_RECOMPUTING, THREAD_SCALING, choose_layout
 from samebits.parallel.estimates import Estimates, checkpoint_bytes, least_traffic
 from samebits.parallel.layout import HostShape, Layout
 from samebits.spec import Spec
@@ -32,7 +33,7 @@ _RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
 class Rates(Section, frozen=True):
     """What the hardware sustains."""
 
-    core_gflops: Positive = 60.0  # a core, over a whole training step
+    core_gflops: Positive = 60.0  # a rank of one thread, over a whole training step
     link_gbit: Positive = 10.0  # a host, each way
     store_gbytes: Positive = 2.0  # all hosts together, reading or writing
 
@@ -145,6 +146,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     memory = max(map(estimates.memory, used), key=lambda each: each.total)
     traffic, balance = max(map(estimates.traffic, used)), estimates.balance()
     cores_a_rank = min(max(layout.threads), host.cores / max(layout.ranks))
+    cores_a_rank = min(cores_a_rank, math.pow(cores_a_rank, THREAD_SCALING))
     leaf = graph.flops * graph.leaf_rows / (layout.tp * cores_a_rank * rates.core_gflops * 1e9)
     leaf *= COST_OF_RECOMPUTING if layout.recompute else 1
     byte = 8 / (rates.link_gbit * 1e9)
@@ -210,10 +212,13 @@ def _preemption(
     """
     policy, step = settings.checkpoint, now.step_seconds
     move = checkpoint_bytes(spec) / (rates.store_gbytes * 1e9)
-    stall = now.memory["snapshot"] / _COPY_BYTES_A_SECOND
+    # Only what is still unwritten at the next update has to be copied.
+    unwritten = checkpoint_bytes(spec) / len(now.layout.ranks) * max(0, 1 - step / move)
+    stall = unwritten / _COPY_BYTES_A_SECOND
     intervals = [] if policy.every is None else [policy.every * step]
     if policy.seconds is not None or policy.every is None:
-        spacing = books.WRITES_PER_INTERVAL * move, books.STALLS_PER_INTERVAL * stall
+        writes = books.writes_per_interval(len(now.layout.ranks))
+        spacing = writes * move, books.STALLS_PER_INTERVAL * stall
         intervals.append(policy.seconds or max(books.SHORTEST_INTERVAL, *spacing))
     interval = max(min(intervals), step, move)
     restart = _RESTART_SECONDS + move

@@ -3,9 +3,9 @@
 import pytest
 
 from samebits.cluster import messages as m
-from samebits.cluster.books import RUN_AHEAD
+from samebits.cluster.books import RUN_AHEAD, Books
 from samebits.cluster.clerk import LEASES
-from samebits.config import Checkpoints, Cluster
+from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired, Rewound, RunLog, Saved
 from tests.cluster.simulation import schedules
@@ -37,6 +37,15 @@ def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, mo
     world.run(8 * most)
     saves = sum(isinstance(entry, Saved) for entry in world.promises.entries)
     assert least < 8 * most / saves < most
+
+
+@pytest.mark.parametrize(("hosts", "interval"), [(2, 20), (16, 12), (64, 6), (256, 6)])
+def test_many_hosts_save_more_often(hosts, interval):
+    peers = tuple(m.Peer(str(host), "", (1,)) for host in range(hosts))
+    plan = m.Plan(1, peers, (1,) * hosts, {}, None, 9, Checkpoints(), Evaluation(), "")
+    books = Books(plan, {}, [], 0.0)
+    books.on_saved([m.Written(1, 1, (), seconds=2.0)], 5.0)
+    assert books.interval == interval
 
 
 def test_one_save_that_was_paused_does_not_stretch_the_interval():

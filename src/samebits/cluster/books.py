@@ -1,5 +1,6 @@
 """The leader's books for one generation: which steps and checkpoints are whole."""
 
+import math
 from collections import Counter
 
 import numpy as np
@@ -12,12 +13,16 @@ from samebits.state.record import StepRecord
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 
-# By default, saves are spaced so that the store is busy for at most a tenth of the time, and the
+# By default, saves are spaced so that the store is busy for a tenth to a third of the time, and the
 # copies hold up training for at most half a percent of it.
 SHORTEST_INTERVAL = 1.0
-WRITES_PER_INTERVAL = 10
 STALLS_PER_INTERVAL = 200
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
+
+
+def writes_per_interval(hosts: int) -> float:
+    """More hosts fail more often, and the best interval falls with the root of that rate."""
+    return min(10, max(3, 24 / math.sqrt(hosts)))
 
 
 class Books:
@@ -121,7 +126,8 @@ class Books:
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
         write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
-        self._costs.append(max(WRITES_PER_INTERVAL * write, STALLS_PER_INTERVAL * stall))
+        writes = writes_per_interval(len(self.workers))
+        self._costs.append(max(writes * write, STALLS_PER_INTERVAL * stall))
         del self._costs[:-COSTS_KEPT]
         self.interval = self.plan.saving.seconds or max(SHORTEST_INTERVAL, min(self._costs))
 
