@@ -36,7 +36,7 @@ def main(
     store_gbytes: float,
     overrides: Sequence[str],
 ) -> None:
-    chance = random.Random(0)
+    chance, overrides = random.Random(0), ["train.steps=100000000", *overrides]
     with Fleet(Oracle(config, overrides, machine.core_count())) as fleet:
         fleet.recover(hosts, lambda: fleet.train(hosts, hosts))
         began, seen = time.monotonic(), len(fleet.commits)

@@ -22,9 +22,7 @@ class Pass(NamedTuple):
     level: int
     merges: int
     last: bool
-    last_early: (
-        bool  # it finishes the last of the subtrees that come before the replica's final one
-    )
+    last_early: bool  # it finishes the replica's last subtree but one
 
     @property
     def addends(self) -> range:
