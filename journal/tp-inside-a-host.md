@@ -115,9 +115,11 @@ small to cut again: each would pack the whole weight for 128 rows.
   that makes one of its terms. Take a split tensor with as many columns as the group has members,
   plus one whole column that is broadcast: each member sees two plain arrays of one shape. So its
   slice became an addend of a product or a sum whose rows the members finish for each other, and the
-  loss at TP 4 was 123.69 against 125.60. Such an addition is now never handed on. The random models
-  had no axis that narrow, and the tests' message group added each member's own addends, which hid
-  the same fault between hosts. It now checks that all members' addends are equal.
+  loss at TP 4 was 123.69 against 125.60. The random models had no axis that narrow, and the tests'
+  message group added each member's own addends, which hid the same fault between hosts. It now
+  checks that all members' addends are equal. The first fix looked only at the forward pass, and
+  random models with narrow axes then found the fault in the gradient of a sum over such an axis.
+  Now an addition is handed on only if every member makes the same one.
 - **A guess about slow vCPUs.** Busy loops showed four vCPUs at half speed for their first 0.3 s only,
   so never sleeping might have kept them apart. It changed nothing.
 

@@ -104,16 +104,27 @@ def test_every_layout_equals_the_plainest_lowering(seed, monkeypatch):
     assert [result.bits() for result in results] == [plain.bits()] * len(results)
 
 
-@pytest.mark.parametrize("layer", [nn.Linear, nn.RowLinear])
-def test_a_whole_column_added_to_slices_of_one_column(layer):
+@pytest.mark.parametrize(
+    "mix",
+    [
+        lambda model, x, gates: gates + model.plain(x),
+        lambda model, x, gates: gates + model.row(x),
+        # In these it is the gradient of the sum that is one whole column.
+        lambda model, x, gates: model.widen(gates.sum(-1, keepdim=True)) * gates.tanh(),
+        lambda model, x, gates: gates.tanh() * model.widen(gates.sum(-1, keepdim=True)),
+        lambda model, x, gates: (gates + gates.sum(-1, keepdim=True)).tanh(),
+    ],
+)
+def test_a_whole_column_added_to_slices_of_one_column(mix):
     class Gated(nn.Module):
         def __init__(self):
             self.embed, self.head = nn.Embedding(VOCAB, WIDTH), nn.RowLinear(4, VOCAB)
-            self.gates, self.shift = nn.ColumnLinear(WIDTH, 4), layer(WIDTH, 1)
+            self.gates, self.widen = nn.ColumnLinear(WIDTH, 4), nn.Linear(1, 4)
+            self.plain, self.row = nn.Linear(WIDTH, 1), nn.RowLinear(WIDTH, 1)
 
         def forward(self, batch):
             x = self.embed(batch["inputs"])
-            return nn.cross_entropy(self.head(self.gates(x) + self.shift(x)), batch["targets"])
+            return nn.cross_entropy(self.head(mix(self, x, self.gates(x))), batch["targets"])
 
     batch = harness.token_batch(8, LENGTH, VOCAB)
     graph = harness.trace(Gated(), batch, max_tp=4)

@@ -56,6 +56,7 @@ class Call:
     options: dict[str, Any]
     divisible: bool = False  # every member would make this same call, and may do only some rows
     patient: bool = False  # nothing depends on it, so it may be put off until members would wait
+    movable: bool = False  # an addition, which the call that makes one of its terms may take over
 
     def bind(self, *first: Any, **more: Any) -> Callable[[], object]:
         """Once its views are real arrays: the call, with these arguments too, ready to repeat."""
@@ -212,14 +213,13 @@ class Builder:
         self.rowwise(function, *inputs, out.written)
         return out
 
-    def add(self, x: View, y: View, alike: bool = True) -> View:
-        """(x + y) + 0. The call that makes one of them may later be given this job too.
-
-        That needs them `alike`, both split or both whole: members divide a whole one's rows.
-        """
+    def add(self, x: View, y: View) -> View:
+        """(x + y) + 0."""
         out = self.new(x.shape)
-        if alike and x.packed and y.packed:
+        if x.packed and y.packed:
             self.rowwise(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
+            # Members may finish a term's rows for each other, so the addend must be common too.
+            self.calls[-1].movable = self.common or self.members == 1
         else:
             self.rowwise(np.add, x, y, out.written)
             self.rowwise(np.add, out, 0.0, out.written)

@@ -72,7 +72,7 @@ def _merged(calls: Sequence[Call]) -> list[Call]:
     touches, kept = _touches(calls), []
     for index, call in enumerate(calls):
         source = None
-        if call.function is kernels.add and len(call.args) == 2:
+        if call.movable:
             source = _add_earlier(calls, touches, *call.args)
         elif call.function is np.copyto and not call.divisible:
             source = _spare_source(index, touches, *call.args)

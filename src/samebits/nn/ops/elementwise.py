@@ -92,7 +92,7 @@ class Arithmetic(Elementwise):
         x, y = self.stretched(b, site)
         op, dtype = site.node.op, site.type.dtype
         if op == "add" and dtype == "float32":
-            out = b.add(x, y, alike=len({kind.split is None for kind in site.types}) == 1)
+            out = b.add(x, y)
         else:
             out = b.map(getattr(np, op), x, y, dtype=dtype)
 
