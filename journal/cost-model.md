@@ -8,8 +8,10 @@ The obvious step time is the larger of compute and transfer. That holds only whe
 one pass. With several, gradients are finished in the last and weights are needed in the first, so
 the link hides behind one pass at most. For the 2B model with three rows a host on 10 Gbit/s, the
 obvious formula gives 26.6 s and this one 30.2 s. On four separate machines, four
-passes gave 1.33x compute where it said 1.34x. But where it said that one pass hides everything, eight
-machines left 30% of the link's time exposed, so that is now its floor.
+passes gave 1.33x compute where it said 1.34x. Where it said that one pass hides everything, eight
+machines left 30% of the link's time exposed, and for a while that was a fitted floor. It turned out to be
+[a fault in how weights were sent](real-networks.md). The formula now has no fitted number: weights hide
+behind the first forward pass, gradients behind the last backward pass, and a bucket of each behind nothing.
 
 Planning that model showed three things that we had wrong:
 
@@ -19,4 +21,4 @@ Planning that model showed three things that we had wrong:
   But its tree has 64 subtrees of that size, so one of 63 hosts sends two gradients: 17.9 GiB against
   10.8. `plan` therefore works the smaller cluster out in full, and doesn't scale the first answer.
 - **The store sets the cost of a preemption,** not the time-out. Saves are spaced by their own length,
-  so the cost is nine times the checkpoint's transfer time, plus 19 s.
+  so the cost is 5.5 to 9 times the checkpoint's transfer time, plus 19 s.

@@ -59,22 +59,91 @@ After a loss or a rebalance some hosts hold two subtrees, and both gradients wai
 backward pass. Now a finished one leaves during its own. By `plan`'s formula that makes a lost host
 free on the link in several of the target's set-ups. It was not timed against the old code.
 
-## Uneven shares are on trial
+## Weights go two buckets at a time
 
-Bytes came out 1.5 times ZeRO's least on a busy machine. The first guess was retransmission, the
-second a faulty meter; real machines showed such bytes only when the pacer had moved leaves. It
-counted compute alone. On links capped at 240 Mbit/s, uneven shares took a step from 4.5 to 6.2 s on 8
-hosts, and from 2.3 to 4.2 s on 4 in bf16. Modelling that needs the link's speed, which nobody knows.
-So new shares get four steps to shorten the step, and are undone if they don't.
+Eight hosts hid less of a capped link than four: a step took 1.14 to 1.27x compute. Changing TCP's
+congestion control made no difference, and a rough try at ordering the sends in each host was no
+better. `experiments/arrivals` then traced every frame. Gradients were never the problem: they took
+0.05 to 0.09 s after backward, the vote included. The rest was forward waiting for weights.
 
-## Not solved
+All buckets of weights were queued at once, and forward needs each bucket from *every* peer. Between
+namespaces, one peer's first third arrived after 0.64 s, when another's had all come by 0.36 s. On real
+machines, single connections also stood still for 0.15 to 0.2 s, as they would for a retransmission
+time-out; we didn't confirm that with packet counts.
 
-- **Eight hosts hide less of the link than four:** 0.55 to 0.9 s of 2.3 s stays exposed, against 0.1
-  to 0.25 of 2.0. The guess was BBR, but CUBIC (1.18, 1.18, 1.24) and Reno (1.27) were no better than
-  it (1.14 to 1.24). The next guess is that a host's flows advance unevenly, since all buckets are
-  queued at once, so that the first layer's weights from one peer come late. A rough try at sending
-  in order across all peers, one or two frames a peer ahead and with little queued in the kernel, gave
-  1.21 to 1.28 against 1.17 and 1.22 without. Another job shared the machines for those runs' first
-  steps, so this doesn't settle it. The cause is unknown.
-- **Noisy cores set the step.** The pacer acts on a host that is slow four steps running, but the
-  slowest was often another host in each step. Only taking work over within a step would help.
+Now a host sends a bucket only when it has all of the one that is two earlier. Since everyone sends to
+everyone, that keeps all connections in step, with no acknowledgement and no socket option. The window
+was changed from step to step inside one run, so that each met the same noise. Eight machines at
+280 Mbit/s, even shares, medians of 10 or 12 steps each:
+
+| Buckets | On their way at once | Mean wait for weights, s | Step / slowest host's compute |
+|---|---|--:|--:|
+| 20, of 2 MB | all | 0.48 | 1.15 |
+| | 8 | 0.45 | 1.13 |
+| | 5 | 0.45 | 1.15 |
+| | 3 | 0.51 | 1.12 |
+| about 55, of 0.7 MB | all | 0.40 | 1.14 |
+| | 4 | 0.51 | 1.09 |
+| | 3 | 0.27 | 1.04 |
+| | **2** | 0.19 | 1.04 |
+
+Neither change works alone. With the old buckets a window of two even made the transfer longer, 1.4 s
+against 1.1, which nearly had the idea dropped. The price is latency: a step's weights take up to about
+25 one-way trips, behind the forward pass.
+
+In float32 a floor remains. Weights are half of the bytes and forward is a third of the compute, so at a
+transfer of 67% they just fit. `plan` now uses that, in place of a fitted 30%.
+
+## Pacing on noisy cores
+
+Weak scaling kept 68% at 32 hosts. Was that the cores? Eight machines ran one-host jobs that never
+talked, for 78 steps. Their times were then replayed, shifted against each other to stand for more
+hosts, with 16 leaves a host and a link that costs nothing:
+
+| Mean step, s | 2 hosts | 8 | 32 | 32 against 2 |
+|---|--:|--:|--:|--:|
+| equal shares: any trainer that waits | 2.30 | 2.68 | 3.18 | 72% |
+| new shares at every step, from a running average | 2.27 | 2.44 | 2.84 | 80% |
+| shares that know the coming step's times | 2.21 | 2.12 | 2.13 | 104% |
+
+So it is the cores, and no pacer that looks back reaches 85% on them: a step's time correlates only 0.7
+with the last one's. Taking work over *within* a step could, but then an owner no longer knows in advance
+which subtrees come from where. That wasn't built.
+
+The first pacer wanted a host to be 25% slow in four steps running, and judged new shares by whether the
+next four steps were shorter, which was mostly noise. In the same replay, with uneven shares costing
+0.1 s on the link:
+
+| Mean step, s | 8 hosts | 32 | 32, if they cost 0.8 s |
+|---|--:|--:|--:|
+| no pacer | 2.69 | 3.19 | 3.19 |
+| the first pacer | 2.64 | 3.19 | 3.23 |
+| a running average, and the link's wait measured apart (chosen) | 2.58 | 3.07 | 3.29 |
+
+On another recording the three gave 3.58, 3.51 and 3.33 s at 32 hosts. On real machines a gain of this
+size is lost in the noise: 3.05 against 2.99 s on 8 hosts (two runs each, old first), and 3.15 against
+3.30 s on 32 (one each), where the second's average host was 10% slower. The new pacer stays because it
+moves after two or three slow steps, and not five or six.
+
+Every rank derives the shares by itself, so the pacer's arithmetic must be the same everywhere. A first
+draft used `**` and `sum`, which differ between C libraries and between Python 3.11 and 3.12.
+
+## What uneven shares cost on the link
+
+Bytes once came out 1.5 times ZeRO's least. The first guess was retransmission, the second a faulty
+meter; it was the pacer, whose shares of 15 or 19 leaves are three or four subtrees, each a whole
+gradient. With random paces on 32 hosts, a limit of two brings the busiest host from 4 gradients to 2 and
+the average from 2.6 to 1.8, and ends the compute 11% after the ideal, where it was 3%. A strict limit gave
+10 leaves a replica where 8 were possible in one small case, so a third is allowed if it gains 15%.
+
+The traces showed a larger cost. A host with two subtrees starts with the small one, whose forward pass
+hides almost none of the weights: on the capped link the wait rose from 0.4 s to over 1 s. Starting with
+the large one only moves the wait to the gradients. Running the small pass *between* the large one's
+forward and backward would hide both, for a second arena. That wasn't built.
+
+## Level with PyTorch?
+
+The first comparison had two runs a side, in fp32, with one rank a host. We suspected the large
+micro-batch that is chosen between hosts. It does cost something: on one core, passes of 2 rows were a
+median 11% faster than one of 16 (14 pairs, from 21% slower to 20% faster). But it is what hides the link,
+so it stays.
