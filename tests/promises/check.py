@@ -72,6 +72,10 @@ def key(checkpoint):
     return checkpoint and (checkpoint["generation"], checkpoint["step"])
 
 
+def folder(checkpoint):
+    return f"step-{checkpoint['step']:09}-gen-{checkpoint['generation']:06}"
+
+
 def every_step_equals_the_reference(history):
     """README, promises 1 and 3: on the screen, in callbacks, in the log, and redone ones too."""
     rows = [(f"client {e['client']}", e) for e in history.said if e["event"] == "Step"]
@@ -269,6 +273,11 @@ def hosts_end_as_documented(history):
             yield f"client {who} left processes {end['left']} behind"
     for line in history.said:
         role = history.of["start"][line["client"]]["role"]
+        if "raised" in line:
+            hits = {f["name"] for f in history.of["fault"] if f.get("client") == line["client"]}
+            # A host that was already leaving may be past the point where Ctrl-C is noticed.
+            if line["raised"] != ("SIGINT" in hits) and (line["raised"] or "SIGTERM" not in hits):
+                yield f"client {line['client']} got {hits or 'no signal'}, and said {line['text']}"
         if role == "misfit" and line["event"] == "Step":
             yield f"misfit {line['client']} trained"
         if role == "finisher" and line["event"] == "Outcome":
@@ -278,10 +287,10 @@ def hosts_end_as_documented(history):
 
 
 def gentle_changes_lose_no_step(history):
-    """cluster.md: joins, SIGTERM, refused hosts and short pauses or cuts redo nothing."""
+    """cluster.md: joins, signals, refused or slow hosts and short pauses or cuts redo nothing."""
     statuses = [(call, parse(call["lines"][0])) for call in history.calls("status")]
     for turn in history.of["round"]:
-        if turn["name"] in ("gentle", "end"):
+        if turn["name"] in ("gentle", "slow", "interrupt", "end"):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
             after = [s for call, s in statuses if call["at"] < end][-1]["generations"]
@@ -304,6 +313,32 @@ def training_goes_on(history):
         yield "the run didn't reach its last step"
 
 
+def the_store_holds_what_the_log_says(history):
+    """formats.md: no save lacks a shard, and at the end just the unretired ones have files."""
+    saved = {folder(entry["checkpoint"]) for entry in history.logged("saved")}
+    retired = {folder(c) for entry in history.logged("retired") for c in entry["checkpoints"]}
+    for fault in history.faults("forget"):
+        if fault["file"].split("/")[1] in saved:
+            yield f"a save was committed without {fault['file']}"
+    for left in history.of["left"]:
+        if extra := set(left["folders"]) - (saved - retired):
+            yield f"{sorted(extra)} outlasted the job"
+        if missing := saved - retired - set(left["folders"]):
+            yield f"{sorted(missing)} went without being retired"
+
+
+def compute_times_are_the_hosts(history):
+    """formats.md: a step has a time for each host of its generation, and none if it is idle."""
+    ranks = {entry["number"]: entry["layout"]["ranks"] for entry in history.logged("generation")}
+    for entry in history.logged("steps"):
+        hosts = ranks[entry["generation"]]
+        for record in entry["records"]:
+            times = record["compute"]
+            fit = (0 <= t < (math.inf if n else 1e-9) for t, n in zip(times, hosts, strict=True))
+            if len(times) != len(hosts) or not any(times) or not all(fit):
+                yield f"step {record['step']} has the compute times {times} on ranks {hosts}"
+
+
 PROMISES = [
     every_step_equals_the_reference,
     only_what_is_committed_is_shown,
@@ -314,6 +349,8 @@ PROMISES = [
     hosts_end_as_documented,
     gentle_changes_lose_no_step,
     training_goes_on,
+    the_store_holds_what_the_log_says,
+    compute_times_are_the_hosts,
 ]
 
 

@@ -19,6 +19,7 @@ def on_event(event):
 
 
 def main(config, run, options):
+    raised = False
     try:
         outcome = samebits.join(
             config,
@@ -27,12 +28,12 @@ def main(config, run, options):
             on_event=on_event,
             **json.loads(options),
         )
-    except KeyboardInterrupt as interrupted:
-        outcome = interrupted.outcome
+    except samebits.Interrupted as interrupted:
+        outcome, raised = interrupted.outcome, True
     except samebits.SamebitsError as error:
         say("Error", text=str(error))
         return error.exit_code
-    say("Outcome", step=outcome.step, saved=outcome.saved)
+    say("Outcome", step=outcome.step, saved=outcome.saved, raised=raised)
     return 75 if outcome.reason == "stopped" else 0
 
 

@@ -1,4 +1,4 @@
-"""Small jobs that differ in all that could matter. Each can be split 1, 2 or 4 ways."""
+"""Jobs that differ in all that could matter. Each can be split 1, 2 or 4 ways."""
 
 import numpy as np
 
@@ -30,6 +30,18 @@ data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
 eval = {every=7, batches=2}
 """,
 }
+LARGE_JOBS = {
+    # Its products are large and shallow, so a TP group's members claim blocks of them.
+    "wide": """
+model = {kind="llama", dim=512, layers=2, heads=4, kv_heads=2, head_dim=16, ffn=128, vocab=257}
+data = {kind="zipf", seq=512}
+""",
+    # Its 98 MB of state take longer to copy than a pass takes, so updates overtake saves.
+    "heavy": """
+model = {kind="llama", dim=128, layers=1, heads=4, ffn=128, vocab=31500}
+data = {kind="zipf", seq=4}
+""",
+}
 
 
 def write_job(folder, name, random):
@@ -39,9 +51,9 @@ def write_job(folder, name, random):
     lengths = numbers.integers(-3, 18, size=(131, 1))  # some rows have no target at all
     np.save(folder / "mask.npy", np.arange(17) < lengths)
     common = COMMON.format(
-        batch=random.choice([7, 12, 15]),
+        batch=random.choice([3, 4, 6] if name in LARGE_JOBS else [7, 12, 15]),
         seed=random.randrange(1000),
         precision=random.choice(["fp32", "bf16"]),
     )
-    (folder / "job.toml").write_text(JOBS[name] + common)
+    (folder / "job.toml").write_text((JOBS | LARGE_JOBS)[name] + common)
     return folder / "job.toml"

@@ -5,30 +5,27 @@ The seed fixes the job and the kinds of fault. Where each one lands is up to the
 
 import json
 import random
-import subprocess
 import sys
 import threading
 import time
 from contextlib import ExitStack, suppress
-from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 
 import msgspec
-import pytest
 
 import samebits
 from samebits.store import open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
-from tests.cluster.test_full_disk import fill
 from tests.processes import PATIENCE
 from tests.promises.jobs import JOBS, write_job
 from tests.promises.recorder import SAMEBITS, Recorder
-from tests.store.servers import Minio
+from tests.promises.stores import Bucket, Disk
 
 MACHINES, MOST_HOSTS, KEEP, KEEP_EVERY = 4, 4, 3, 100
 PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a whole host
 ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "rough", "twice"]
+ROUNDS += ["slow", "interrupt", "forget"]
 PROBES = {
     "status": ["status", "--json"],
     "log": ["log", "--json"],
@@ -43,13 +40,13 @@ class Stuck(Exception):
 
 
 class Storm(Recorder):
-    """`store` is "directory", on a small disk with hosts in network namespaces, or "bucket"."""
+    """Unless `store` is "bucket", it is a small disk, and the hosts are in network namespaces."""
 
-    def __init__(self, folder, seed, store, timeout):
+    def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__()
-        self.folder, self.store, self.timeout = folder, store, timeout
+        self.folder, self.store, self.timeout, self.large = folder, store, timeout, large
         self.random, self._choice = random.Random(seed), random.Random(seed).choice
-        job = list(JOBS)[seed % len(JOBS)]
+        job = large or list(JOBS)[seed % len(JOBS)]
         self.config = write_job(folder, job, self.random)
         self.settings = {"cluster.timeout": timeout, "checkpoint.keep_every": KEEP_EVERY}
         self.settings |= self.random.choice(
@@ -85,18 +82,13 @@ class Storm(Recorder):
         return self.events
 
     def _build(self, stack):
-        self.network = self.minio = None
         if self.store == "bucket":
-            self.minio = Minio(self.folder / "minio").start()
-            stack.callback(self.minio.stop)
-            self.url = self.minio.use(stack.enter_context(pytest.MonkeyPatch.context()))
+            self.network, self._server = None, Bucket(self.folder, stack)
         else:
             self.network = stack.enter_context(Network(self.folder, MACHINES))
-            hub, disk = self.network.inside("hub"), self.folder / "disk"
-            disk.mkdir()
-            subprocess.run([*hub, "mount", "-t", "tmpfs", "-o", "size=256m", "x", disk], check=True)
-            self.disk = Path(f"/proc/{hub[1].removeprefix('--target=')}/root{disk}")
-            self.url = str(self.disk / "run")
+            size = "4g" if self.large else "256m"
+            self._server = Disk(self.folder, self.network, self.store, size)
+        self.url = self._server.url
         stack.callback(self._over.set)
 
     # Clients
@@ -104,13 +96,15 @@ class Storm(Recorder):
     def _host(self, role="host", field=None, settings=(), **options):
         """Starts a host, by the CLI or the API, of any size and with any wishes for the layout."""
         pick = self._choice
-        options = {"ranks": pick([1, 2, 3]), "threads": 1, "tp": pick([None, 1, 2, 4])} | options
-        options = {name: value for name, value in options.items() if value is not None}
+        shape = {"ranks": pick([1, 2, 3]), "threads": 1, "tp": pick([None, 1, 2, 4])}
+        if self.large:  # mostly whole TP groups inside a host
+            shape = {"ranks": pick([2, 2, 4]), "threads": pick([1, 2]), "tp": pick([None, 2, 2, 4])}
+        options = {name: value for name, value in (shape | options).items() if value is not None}
         wishes = [{}, {"layout.micro_batch": 3}, {"layout.recompute": True}]
         settings = self.settings | pick(wishes) | dict(settings)
         used = [self._machines[client] for client in self.running("host", "twin")]
         machine = min(range(MACHINES), key=used.count)
-        if self.minio and role != "twin":
+        if not self.network and role != "twin":
             options["address"] = "127.0.0.1"
         if role != "twin" and pick([True, False]):
             command = [sys.executable, "-m", "tests.promises.client", self.config, self.url]
@@ -210,18 +204,9 @@ class Storm(Recorder):
         self._later(seconds, self.network.heal)
 
     def _break_store(self, seconds):
-        if self.network:
-            name, mend = "full", lambda: (self.disk / "filler").unlink(missing_ok=True)
-            self.note("fault", name="store", how=name)
-            fill(self.disk / "filler")
-        elif self.random.random() < 0.5:
-            self.note("fault", name="store", how="stopped")
-            self.minio.process.send_signal(SIGSTOP)
-            mend = lambda: self.minio.process.send_signal(SIGCONT)  # noqa: E731
-        else:
-            self.note("fault", name="store", how="killed")
-            self.minio.stop()
-            mend = lambda: self.minio.process.poll() is None or self.minio.start()  # noqa: E731
+        how = self._server.way_to_fail(self.random)
+        self.note("fault", name="store", how=how)
+        mend = self._server.fail(how)
         self._later(seconds, lambda: (mend(), self.note("store mended")))
 
     def _misfit(self):
@@ -298,6 +283,40 @@ class Storm(Recorder):
         else:
             leaving = [self._strike(SIGTERM, "launcher")]
         self._ended(leaving)
+
+    def _slow(self):
+        """One host runs a fifth of the time, so that its work moves to the others and back."""
+        client, pids = self._victim("")
+        self.note("fault", name="slow")
+        for _ in range(int(self.timeout * 20)):
+            client.send(SIGSTOP, pids)
+            time.sleep(0.08)
+            client.send(SIGCONT, pids)
+            time.sleep(0.02)
+
+    def _interrupt(self):
+        self._ended([self._strike(SIGINT, "launcher")])
+
+    def _forget(self):
+        """A bucket loses a shard that it has acknowledged, before the manifest is there."""
+        store, hosts = open_store(self.url), self.running("host")
+        agents = [p for c in hosts for p, name in c.processes().items() if name == "sb-agent-0"]
+
+        def uncommitted():
+            for folder in store.list("checkpoints")[-2:]:
+                if "manifest.json" not in (files := store.list(f"checkpoints/{folder}")):
+                    yield from (f"checkpoints/{folder}/{file}" for file in files)
+
+        end, lost = self.now() + 3 * self.timeout, None
+        while not (self.network or lost) and self.now() < end:
+            if any(uncommitted()):
+                for client in hosts:
+                    client.send(SIGSTOP, agents)
+                if lost := next(uncommitted(), None):
+                    self.note("fault", name="forget", file=lost)
+                    store.delete(lost)
+                for client in hosts:
+                    client.send(SIGCONT, agents)
 
     def _outage(self):
         """The store is out for long enough that hosts may give up."""
@@ -379,6 +398,7 @@ class Storm(Recorder):
         until = self._status().step + 10
         self.note("until", step=until)
         self._ended([self._host("finisher", until=until, min_hosts=2) for _ in range(2)])
+        self.note("left", folders=open_store(self.url).list("checkpoints"))
         self._ended([self._host("finisher", until=until)])
 
     def _audit(self):

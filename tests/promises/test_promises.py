@@ -9,7 +9,7 @@ TIMEOUT = 8.0  # long enough that a loaded machine doesn't look like a pause
 
 
 def test_a_job_in_a_bucket_keeps_its_promises(tmp_path):
-    record = Storm(tmp_path, 2, "bucket", TIMEOUT).run(0, ["rough", "twice"])
+    record = Storm(tmp_path, 2, "bucket", TIMEOUT).run(0, ["rough", "twice", "forget"])
     assert check.broken_promises(record) == []
 
 
@@ -84,6 +84,17 @@ def retire_the_newest(rows):
     rows.append({"index": len(rows), "entry": {"type": "retired", "checkpoints": [newest]}})
 
 
+def forget_a_saved_shard(record):
+    file = f"checkpoints/{events(record, 'left')[0]['folders'][0]}/rank-00000-000.shard"
+    record.append({"kind": "fault", "name": "forget", "file": file})
+
+
+def ignore_ctrl_c(record):
+    record.append({"kind": "fault", "name": "SIGINT", "part": "launcher", "client": 0})
+    text = '{"event": "Outcome", "raised": false}'
+    record.append({"kind": "line", "at": 0, "client": 0, "text": text})
+
+
 def stall(record):
     for call in events(record, "call", name="status", code=0):
         call["lines"] = [json.dumps(json.loads(call["lines"][0]) | {"saved": None})]
@@ -91,7 +102,7 @@ def stall(record):
 
 START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
-BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE = check.PROMISES
+BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES = check.PROMISES
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
@@ -121,4 +132,10 @@ DOCTORS = [
     (edit("status", lambda rows: rows[0]["generations"][-1].update(redone=1)), GENTLE, "redid"),
     (stall, LIVE, "no new step was saved"),
     (edit("log", list.pop), LIVE, "last step"),
+    (show('{"event": "Outcome", "raised": true}'), ENDS, '"raised": true'),
+    (ignore_ctrl_c, ENDS, '"raised": false'),
+    (forget_a_saved_shard, FILES, "committed without"),
+    (put("left", {}, folders=["step-1"]), FILES, "outlasted"),
+    (put("left", {}, folders=[]), FILES, "without being retired"),
+    (edit_entry("steps", lambda all: all[0]["records"][0]["compute"].pop()), TIMES, "compute"),
 ]
