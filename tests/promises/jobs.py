@@ -36,9 +36,9 @@ LARGE_JOBS = {
 model = {kind="llama", dim=512, layers=2, heads=4, kv_heads=2, head_dim=16, ffn=128, vocab=257}
 data = {kind="zipf", seq=512}
 """,
-    # Its 98 MB of state take longer to copy than a pass takes, so updates overtake saves.
+    # A pass reads only 4 rows of its 115 MB of state, so the next update overtakes a save.
     "heavy": """
-model = {kind="llama", dim=128, layers=1, heads=4, ffn=128, vocab=31500}
+model = {kind="gpt2", dim=64, layers=1, heads=4, vocab=257, positions=150000}
 data = {kind="zipf", seq=4}
 """,
 }

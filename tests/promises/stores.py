@@ -25,6 +25,7 @@ class Disk:
         source = ["-t", "tmpfs", "-o", f"size={size}", "x"]
         if kind == "ext4":
             needs.program("mkfs.ext4")
+            (folder / "image").touch()
             subprocess.run(["mkfs.ext4", "-q", "-m0", folder / "image", size], check=True)
             source = ["-o", "loop", folder / "image"]
         subprocess.run([*hub, "mount", *source, mount], check=True)
