@@ -18,7 +18,7 @@ from samebits.store import open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE
-from tests.promises.jobs import JOBS, write_job
+from tests.promises.jobs import HOSTS, JOBS, write_job
 from tests.promises.recorder import SAMEBITS, Recorder
 from tests.promises.stores import Bucket, Disk
 
@@ -86,7 +86,7 @@ class Storm(Recorder):
             self.network, self._server = None, Bucket(self.folder, stack)
         else:
             self.network = stack.enter_context(Network(self.folder, MACHINES))
-            size = "4g" if self.large else "256m"
+            size = "8g" if self.large else "256m"
             self._server = Disk(self.folder, self.network, self.store, size)
         self.url = self._server.url
         stack.callback(self._over.set)
@@ -97,8 +97,7 @@ class Storm(Recorder):
         """Starts a host, by the CLI or the API, of any size and with any wishes for the layout."""
         pick = self._choice
         shape = {"ranks": pick([1, 2, 3]), "threads": 1, "tp": pick([None, 1, 2, 4])}
-        if self.large:  # mostly whole TP groups inside a host
-            shape = {"ranks": pick([2, 2, 4]), "threads": pick([1, 2]), "tp": pick([None, 2, 2, 4])}
+        shape |= {name: pick(values) for name, values in HOSTS.get(self.large, {}).items()}
         options = {name: value for name, value in (shape | options).items() if value is not None}
         wishes = [{}, {"layout.micro_batch": 3}, {"layout.recompute": True}]
         settings = self.settings | pick(wishes) | dict(settings)
