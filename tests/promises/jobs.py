@@ -36,8 +36,8 @@ LARGE_JOBS = {
 model = {kind="llama", dim=512, layers=2, heads=4, kv_heads=2, head_dim=16, ffn=128, vocab=257}
 data = {kind="zipf", seq=512}
 """,
-    # A pass reads only 4 rows of its 460 MB of state, which is more shards than hosts write at once.
-    # So the next update overtakes a save.
+    # A pass reads only 4 rows of its 460 MB of state, and a host has more shards than it writes at
+    # once. So the next update overtakes a save.
     "heavy": """
 model = {kind="gpt2", dim=64, layers=1, heads=4, vocab=257, positions=600000}
 data = {kind="zipf", seq=4}
