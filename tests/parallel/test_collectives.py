@@ -1,16 +1,20 @@
 """Both kinds of group, on real processes: over TCP, and in shared memory."""
 
+import re
 import time
 
 import numpy as np
 import pytest
 
+from samebits import nn
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
+from samebits.models.llama import Llama, LlamaConfig
 from samebits.nn.group import MOST_AHEAD
 from samebits.parallel.collectives import GroupMemory, MeshGroup, SharedGroup
 from samebits.parallel.local import run_ranks
+from tests.nn import harness
 
 SHAPES = [(1, 5), (3, 7, 9), (11,), (301, 130), (2, 65, 257)]
 
@@ -98,14 +102,20 @@ def test_members_that_call_different_collectives_all_name_both():
         assert "member 2 called gather [3, 4] for blocks.0.keys" in message
 
 
-def test_members_that_begin_different_plans_all_name_both():
+def test_members_whose_programs_differ_are_all_refused_before_they_share_anything():
+    batch = harness.token_batch(4, 8, 37)
+    graph = harness.trace(Llama(LlamaConfig(16, 1, 4, 32, 37)), batch)
+    weights = harness.random_weights(graph)
+
     def disagree(group):
+        rows = 2 if group.index == 2 else 4
+        program = nn.Program(graph, rows, group, weights, training=False)
         with pytest.raises(Refused) as refusal:
-            group.begin(f"plan {group.index // 2}")
+            program.run({name: x[:rows] for name, x in batch.items()}, 1, 0)
         return str(refusal.value)
 
-    for message in on_sharing_members(3, disagree):
-        assert "member 0 called plan 0, and member 2 called plan 1" in message
+    for message in on_sharing_members(4, disagree):
+        assert re.search(r"member 0 called plan \S+, and member 2 called plan", message)
 
 
 def test_a_wait_returns_only_once_all_have_arrived_there_however_far_ahead_they_are():

@@ -99,3 +99,10 @@ def test_a_failed_check_stops_both_the_update_and_the_writer(state, store):
         snapshot.detach()
     with pytest.raises(Diverged):
         snapshot.write(store, 1, 1)
+
+
+def test_the_check_comes_after_the_last_copy(state):
+    copies = []
+    snapshot = snapshot_of(state, lambda: copies.append(len(snapshot._drafts)))
+    snapshot.detach()
+    assert copies == [PARTS]

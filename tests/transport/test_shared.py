@@ -84,12 +84,16 @@ def resident(array, field):
 
 def test_huge_pages_keep_the_contents_and_stay_inside_the_part():
     page = shared.HUGE_PAGE
-    array = shared.array(8 * page, np.uint8)
+    array, control = shared.array(8 * page, np.uint8), shared.array(page, np.uint8)
+    control[0] = 1
+    try:
+        shared._system("madvise", control, shared._COLLAPSE)
+    except OSError as error:
+        pytest.skip(f"this system gives shared memory no huge page: {error}")
     array[3 * page + 5] = 7
     for index in range(2):
         shared.will_use(array[page + 1 : 6 * page - 1], index, 2)
-    if not resident(array, "ShmemPmdMapped"):
-        pytest.skip("this system gave no huge page")
+    assert resident(array, "ShmemPmdMapped")
     assert resident(array, "Rss") <= 3 * page
     assert (array[3 * page + 5], array.sum()) == (7, 7)
 
