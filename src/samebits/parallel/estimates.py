@@ -78,9 +78,8 @@ class Estimates:
         gradients = activations = 0
         for rank in ranks:
             passes = self.shares.passes(rank // layout.tp)
-            in_ring = bool(passes and passes[-1].alone_at_end and buckets.ring_size)
-            levels = {each.level for each in passes[: len(passes) - in_ring]}
-            gradients += len(levels) * buckets.dense_size + in_ring * buckets.ring_size
+            for place in set(map(buckets.place, passes)):
+                gradients += buckets.ring_size if place is None else buckets.dense_size
             activations += self._pass_bytes(max((each.leaves.size for each in passes), default=0))
         merged = 0
         for column, nodes in zip(self._columns[host], self._shipped[host], strict=True):

@@ -89,8 +89,7 @@ class DenseBucket:
 
     def _local(self, part: Part, use: int, piece: Piece) -> Array:
         memory = self._routes.memory
-        level = None if part.alone_at_end and memory.buckets.ring_size else part.level
-        whole = memory.stacks[part.rank].dense(use, level)
+        whole = memory.stacks[part.rank].dense(use, memory.buckets.place(part))
         return whole[piece.local_rows(self._routes.tp)].reshape(-1)
 
     def _plan_send(
