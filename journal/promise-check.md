@@ -19,11 +19,13 @@ breaks a promise is kept.
 | One history; a replaced leader commits nothing | protocol, formats | each reading of the log is a prefix of the last, and obeys the rules |
 | A resume takes the last sound checkpoint; retention keeps what it says | README 2, 4; formats | the log, against the damage that was planted |
 | Damage is named, and readers work during training | audit | the result of every call |
-| Refusals, exit codes, no traceback, no process left | README 5; cluster | each exit, against the faults that host got |
-| Joins, SIGTERM, and short pauses and cuts lose no step | cluster | nothing is redone in those rounds |
+| Refusals, exit codes, Ctrl-C raising in the API, no traceback, no process left | README 5; cluster; reference | each exit, against the faults that host got |
+| Joins, signals, a slow host, and short pauses and cuts lose no step | cluster | nothing is redone in those rounds |
 | Training goes on once faults stop | protocol | every host joins, and a new step is saved, within 120 s |
+| A save with a forgotten shard isn't committed; retired files go, and no others | protocol, formats | the log, against the lost shards and a listing at the end |
+| A step has a compute time for each host | formats | each record, against its generation's layout |
 
-28 doctored records each break the check meant for them. Three bugs planted in the real code were
+34 doctored records each break the check meant for them. Three bugs planted in the real code were
 each found in one run of under a minute's faults: showing steps before they are logged, resuming from
 an older checkpoint, and dropout that depends on the layout from step 60.
 
@@ -71,7 +73,7 @@ Reading the code found what these faults can't: the second write after a log ent
 shard that MinIO had already forgotten. With a shard deleted after it was written, its manifest was
 still stored and counted. Since `42a2d3a` the writer lists the shards first, and commits no such save.
 
-## The last runs
+## Runs after that fix
 
 These ran commit `f618537`, which has that fix, two at a time on 10 shared cores, once each for 3.5 minutes.
 
@@ -93,6 +95,36 @@ then reached its end with the reference's digests, by itself or when the same co
 | `train --hosts 2` | 2 | The other host took over from the save before, and finished alone with code 0. The cause shown was that the leader "could not reach the store". |
 | `reference` | 1 | It named the shard and ended with code 75 at once. |
 
+## Reaching the fast paths
+
+The small jobs never claim blocks of a product, run threads, or write a shard directly or in several
+parts. `--large wide` and `--large heavy` do, and the `ext4` store is an image on a loop device, where
+direct writes really pass the page cache. Counters in a copy of the source showed what each run reached.
+
+| Seed | Store | Job | Faults | Generations | Steps | Reached | Broken promises |
+|--:|---|---|--:|--:|--:|---|--:|
+| 101 | directory | masked Llama | 61 | 40 | 11,112 | not counted | 0 |
+| 102 | MinIO | tied Llama | 54 | 40 | 1,656 | not counted | 0 |
+| 103 | ext4 | wide | 30 | 21 | 103 | 9,627 series of claims, at TP 2 and 4 | 0 |
+| 104 | ext4 | a Llama with 98 MB of state | 37 | 24 | 664 | 2 shards copied ahead of an update | 0 |
+| 105 | MinIO | heavy, at 115 MB | 30 | 22 | 1,112 | none | 0 |
+| 106 | ext4 | heavy, at 460 MB | 46 | 30 | 293 | 69 | 0 |
+| 107 | MinIO | masked Llama | 9 | 9 | 367 | 4 forgotten shards | 0 |
+
+The first two heavy jobs were wrong guesses. A short pass is not enough for an update to overtake a save:
+a host copies 16 shards at once, so it must have more than that.
+
+| Planted bug | Found as |
+|---|---|
+| Nobody waits for claimed blocks | other digests than the reference's |
+| An update doesn't wait for a save's copies | a checkpoint that fails `verify`, and hosts that end with code 4 |
+| Shards aren't listed before a commit | a save without its shard |
+| The API returns after Ctrl-C | that host's outcome |
+| A file isn't synced | a damaged log after the disk's loss of power |
+
+The last is a test of its own, in `test_faults.py`. It kills a job, and goes on with a copy of the ext4 image.
+That shows a missing `fsync`, but not a drive that ignores one.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
@@ -104,6 +136,18 @@ Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
 | The crash streak had no upper bound | The old bound was wrong: a retry can be the first to log the last good step, which restarts the streak. The count from there is now exact. |
 | A cut between two of 4 hosts, not 8 | Needless. Restored. |
 | Calm behind a firewall for 4 time-outs, not 10 | Needless. Restored. |
+
+The tests that changed with the fast paths were read too, and bugs planted where one looked weaker.
+
+| Change | Verdict |
+|---|---|
+| The API client caught `KeyboardInterrupt` | It accepted a raise or a return for either signal. The check now tells them apart. |
+| Flips before a snapshot, now that it is copied in parts | A check after the first copy, not the last, passed. A new test fails it. |
+| Members that share memory compare plans, not collectives | The test made up its labels, so a constant one passed. It now runs real programs. |
+| Huge pages | It skipped when they were never asked for. A control now decides the skip. |
+| The pacer ignores one late step, not three | Weaker, as the new pacer is meant to be. |
+| Activations, norms and rotary get only float32 inputs | Narrower, as the kernels are. They refuse bfloat16. |
+| The short cut on older kernels, sent bytes, JSON in two audit tests, gates, the `nn` harness | As strict, or stricter. |
 
 ## Gaps in the fault tests
 
@@ -117,10 +161,10 @@ each failed the test meant for it.
 | Area | Not checked here |
 |---|---|
 | The reference | That it follows the documented order. It is samebits' own, and only digests are compared. |
-| Scale | More than a few hosts of 3 ranks, several threads a rank, other CPUs, and users' own models |
+| Scale | More than a few hosts of 4 ranks, over 2 threads a rank, other CPUs, and users' own models |
 | Manifests | Their content is left to `verify`. No mixed set of shards is planted. |
 | Refusals | Mismatched shard ownership. A refusal is seen on each host, not on each rank. |
-| Faults | Loss of power, a shard lost before its manifest (tried only as above), cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
-| Timing | "At once", and when saves are due. Only progress within 120 s is required. |
+| Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
+| Timing | "At once", and when saves are due. Only progress within 120 s is required, and not that a slow host gets less work. |
 | Commands | `fork`, `diff`, `report`, `rewind --skip-damaged`, and the secret. `replay` runs once, on the last steps. |
-| Retention | That retired files are really deleted |
+| Retention | That retired files go before the job's end |

@@ -1,6 +1,7 @@
 """Records real jobs under faults, and checks each record against the documented promises.
 
-Needs root for network namespaces, and `minio` on PATH. Exits with 1 if a promise is broken.
+Needs root for network namespaces and a loop device, and `minio` on PATH. A large job needs up to
+8 GB of its store. Exits with 1 if a promise is broken.
 """
 
 import gzip

@@ -16,6 +16,7 @@ from tests.cluster.real import ROOT, kill, session
 from tests.processes import PATIENCE, descendants, wait_for
 
 SAMEBITS = [sys.executable, "-m", "samebits"]
+CLIENT = [sys.executable, "-m", "tests.promises.client"]
 
 
 class Recorder:

@@ -20,17 +20,33 @@ class Disk:
     """A file system that only the hub's namespace has. On ext4, direct I/O is really direct."""
 
     def __init__(self, folder, network, kind, size):
-        hub, mount = network.inside("hub"), folder / "disk"
-        mount.mkdir()
-        source = ["-t", "tmpfs", "-o", f"size={size}", "x"]
+        self._hub, self._place, self._image = network.inside("hub"), folder / "disk", folder / "img"
+        self._place.mkdir()
         if kind == "ext4":
             needs.program("mkfs.ext4")
-            (folder / "image").touch()
-            subprocess.run(["mkfs.ext4", "-q", "-m0", folder / "image", size], check=True)
-            source = ["-o", "loop", folder / "image"]
-        subprocess.run([*hub, "mount", *source, mount], check=True)
-        self.root = Path(f"/proc/{hub[1].removeprefix('--target=')}/root{mount}")
+            if subprocess.run(["losetup", "--find"], capture_output=True).returncode:
+                pytest.skip("this system has no loop device")
+            self._image.touch()
+            subprocess.run(["mkfs.ext4", "-q", "-m0", self._image, size], check=True)
+            self._mount_image()
+        else:
+            self._run("mount", "-t", "tmpfs", "-o", f"size={size}", "x", self._place)
+        self.root = Path(f"/proc/{self._hub[1].removeprefix('--target=')}/root{self._place}")
         self.url = str(self.root / "run")
+
+    def _run(self, *command):
+        subprocess.run([*self._hub, *command], check=True)
+
+    def _mount_image(self):  # It commits when asked to, and not by itself while it is being copied.
+        self._run("mount", "-o", "loop,commit=600", self._image, self._place)
+
+    def lose_power(self):
+        """Goes on with a copy of the image, which lacks all that was only in the page cache."""
+        copy = self._image.with_suffix(".copy")
+        self._run("cp", "--sparse=always", self._image, copy)
+        self._run("umount", self._place)
+        copy.replace(self._image)
+        self._mount_image()
 
     def way_to_fail(self, random):
         return "full"

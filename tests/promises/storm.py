@@ -5,7 +5,6 @@ The seed fixes the job and the kinds of fault. Where each one lands is up to the
 
 import json
 import random
-import sys
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -19,7 +18,7 @@ from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE
 from tests.promises.jobs import HOSTS, JOBS, write_job
-from tests.promises.recorder import SAMEBITS, Recorder
+from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
 from tests.promises.stores import Bucket, Disk
 
 MACHINES, MOST_HOSTS, KEEP, KEEP_EVERY = 4, 4, 3, 100
@@ -106,8 +105,12 @@ class Storm(Recorder):
         if not self.network and role != "twin":
             options["address"] = "127.0.0.1"
         if role != "twin" and pick([True, False]):
-            command = [sys.executable, "-m", "tests.promises.client", self.config, self.url]
-            command.append(json.dumps(options | {"overrides": settings}))
+            command = [
+                *CLIENT,
+                self.config,
+                self.url,
+                json.dumps(options | {"overrides": settings}),
+            ]
         else:
             command = [*SAMEBITS, "train" if role == "twin" else "join", self.config]
             command += [f"--run={self.url}"]

@@ -1,12 +1,18 @@
 """Faults that end or halt a whole job, as its users see them: on real hosts, by exit code."""
 
+import json
 import signal
 import sys
 import time
 from pathlib import Path
 
 import samebits
+from tests.cluster.network import Network
 from tests.cluster.real import CONFIG, kill, ranks_of, session
+from tests.processes import wait_for
+from tests.promises.check import told
+from tests.promises.recorder import CLIENT, Recorder
+from tests.promises.stores import Disk
 
 FAULTY = """
 import os, sys
@@ -87,3 +93,29 @@ def test_a_step_that_is_not_finite_ends_every_host_as_it_ends_the_reference(run,
     assert run.start("reference", optimizer__lr=1e30).ends_with(5).splitlines()[-1] == message
     assert f"step {len(steps) + 1} is not finite" in message
     assert [r.digest for r in samebits.committed_steps(run.url)] == [r.digest for r in steps]
+
+
+def test_all_that_was_shown_outlasts_the_disks_loss_of_power(tmp_path):
+    config, recorder = tmp_path / "job.toml", Recorder()
+    config.write_text(  # Its shards are large enough for direct writes.
+        'model = {kind="gpt2", dim=64, layers=1, heads=4, vocab=257, positions=20000}\n'
+        'data = {kind="zipf", seq=4}\ntrain = {steps=100000, batch=4}\ncheckpoint = {every=2}\n'
+    )
+
+    def shown(event):
+        lines = (told(each["text"]) for each in recorder.events if each["kind"] == "line")
+        return [line["step"] for line in lines if line["event"] == event]
+
+    with Network(tmp_path, 0) as network:
+        network.callback(recorder.close)
+        disk = Disk(tmp_path, network, "ext4", "256m")
+        for ranks in 1, 4, 2:
+            options = json.dumps({"ranks": ranks, "threads": 1, "address": "127.0.0.1"})
+            saves = len(shown("Saved"))
+            recorder.start("host", [*CLIENT, config, disk.url, options])
+            wait_for(lambda saves=saves: len(shown("Saved")) > saves, "a save")
+            recorder.close()
+            disk.lose_power()
+            status = samebits.status(disk.url)
+            assert status.step >= max(shown("Step")) and status.saved >= max(shown("Saved"))
+            assert recorder.call("verify", "verify", disk.url), recorder.events[-1]
