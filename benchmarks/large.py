@@ -1,7 +1,7 @@
 """Trains the 2B model on one machine: four steps, a checkpoint after the second, a kill halfway
 through the next, and a resume in another layout, whose digests must be those of the first.
 
-It takes up to 100 GiB of memory, less if it must recompute, and 50 GB in FOLDER.
+It takes about 50 GiB of memory, and 50 GB in FOLDER.
 """
 
 import mmap
@@ -71,7 +71,7 @@ def disk_rates(folder: Path) -> list[float]:
 @click.command(help=__doc__)
 @click.argument("folder", type=click.Path(exists=True, file_okay=False, path_type=Path))
 @click.option("--config", type=Path, default=Path(__file__).with_name("target.toml"))
-@click.option("--first", default="--ranks=16 --tp=8 --threads=1", show_default=True)
+@click.option("--first", default="--ranks=16 --tp=16 --threads=1", show_default=True)
 @click.option("--second", default="--ranks=8 --tp=4 --threads=2", show_default=True)
 @click.option("--set", "overrides", multiple=True, default=["train.precision=bf16"])
 def main(folder: Path, config: Path, first: str, second: str, overrides: tuple[str, ...]) -> None:
