@@ -125,6 +125,29 @@ a host copies 16 shards at once, so it must have more than that.
 The last is a test of its own, in `test_faults.py`. It kills a job, and goes on with a copy of the ext4 image.
 That shows a missing `fsync`, but not a drive that ignores one.
 
+## The last runs
+
+These ran the source of commit `6cc4b2f` unchanged, once each for 3 to 5 minutes, three at a time on 4 cores
+each. The time-out was 4 s for the small jobs and 8 s for the large ones. The wait is the longest from the end
+of a round's faults until every host had joined and a new step was saved.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Broken promises |
+|--:|---|---|--:|--:|--:|--:|--:|
+| 1 | tmpfs | GPT-2 | 90 | 54 | 8,468 | 3.9 | 0 |
+| 2 | MinIO | masked Llama | 87 | 58 | 10,743 | 3.8 | 0 |
+| 3 | ext4 | tied Llama | 94 | 55 | 11,926 | 2.9 | 0 |
+| 111 | tmpfs | tied Llama | 85 | 58 | 11,377 | 2.4 | 0 |
+| 112 | MinIO | GPT-2 | 60 | 47 | 3,916 | 3.3 | 0 |
+| 113 | ext4 | masked Llama | 64 | 39 | 4,561 | 13.8 | 0 |
+| 121 | tmpfs | wide | 67 | 38 | 1,900 | 3.4 | 0 |
+| 122 | MinIO | wide | 99 | 67 | 1,645 | 7.6 | 0 |
+| 123 | ext4 | wide | 69 | 37 | 1,935 | 8.0 | 0 |
+| 131 | ext4 | heavy | 53 | 34 | 517 | 16.6 | 0 |
+| 132 | MinIO | heavy | 35 | 23 | 203 | 32.7 | 0 |
+| 133 | ext4 | heavy | 42 | 19 | 670 | 14.0 | 0 |
+| 134 | MinIO | heavy | 37 | 28 | 602 | 38.4 | 0 |
+| all | | | 882 | 557 | 58,463 | | 0 |
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
