@@ -16,6 +16,8 @@ from samebits.transport.mesh import Mesh
 # Buckets of weights that may be on their way at once. With all of them queued, each connection goes
 # at its own pace, and forward waits for the first layers of the slowest.
 AHEAD = 2
+# In step, a packet lost on any connection holds up all of them. With more hosts that cost more.
+MOST_HOSTS_IN_STEP = 8
 
 
 class Seal:
@@ -69,6 +71,7 @@ class Copies:
         self._receives: list[tuple[int, int, list[Array]]] = []
         self._received: list[Seal] = []
         others = [host for host, ranks in enumerate(layout.ranks) if ranks and host != memory.host]
+        self._in_step = len(others) < MOST_HOSTS_IN_STEP
         owns = any(rank in runs for runs in ownership.runs)
         relays = {host: relay_for(layout, rank, host) for host in others if owns}
         for bucket, runs in enumerate(ownership.runs):
@@ -123,7 +126,7 @@ class Copies:
     def _send(self, bucket: int, step: int, rounds: int) -> None:
         """Every host waits for what it gets from all the others, so they keep in step."""
         try:
-            if bucket + AHEAD < len(self.own) - 1:  # the frozen bucket comes only once
+            if self._in_step and bucket + AHEAD < len(self.own) - 1:  # frozen ones come only once
                 self._memory.weights_arrived.wait(bucket + AHEAD, rounds)
             for relay, buffers in self._sends[bucket]:
                 self._mesh.send(relay, step, f"weights {bucket}", buffers)
