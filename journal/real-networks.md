@@ -91,6 +91,26 @@ Neither change works alone. With the old buckets a window of two even made the t
 against 1.1, which nearly had the idea dropped. The price is latency: a step's weights take up to about
 25 one-way trips, behind the forward pass.
 
+### It was wrong for 16 hosts
+
+We took the result from eight hosts to be general, and only the closing measurements tried 16: 1.32x at
+300 Mbit/s and 1.73x at 250. Again changing the window from step to step, at 250 Mbit/s, the step's time
+beyond compute was:
+
+| On their way at once | All | 4 | 2 | 1 |
+|---|--:|--:|--:|--:|
+| buckets of 1 MB, s | 1.19 | 1.38 | 2.20 | 2.53 |
+| buckets of 4 MB, s | 1.23 | 1.18 | 1.76 | 3.08 |
+
+The kernel counted hundreds of fast retransmits and loss probes a host in such a run. In step, a stall on any
+of 240 connections holds up all of them. Having each host begin with a different peer, against incast, changed
+nothing (2.2 to 2.3 s). With a model four times the size at 800 Mbit/s, where transfer was under half of
+compute, the window was level on 4 and 8 hosts and slightly ahead on 16 (0.17 against 0.27 s). So it isn't the
+number of hosts alone, and a window in bytes that adapts to loss is probably the right design. For now the
+window is used on up to eight hosts, where it was never clearly worse, and 16 hosts miss the goal.
+
+### The floor
+
 In float32 a floor remains. Weights are half of the bytes and forward is a third of the compute, so at a
 transfer of 67% they just fit. `plan` now uses that, in place of a fitted 30%.
 
@@ -143,7 +163,9 @@ forward and backward would hide both, for a second arena. That wasn't built.
 
 ## Level with PyTorch?
 
-The first comparison had two runs a side, in fp32, with one rank a host. We suspected the large
+The first comparison had two runs a side, in fp32, with one rank a host, and one run's step varies by a
+fifth here. More runs gave 1.2 to 1.3x for that set-up, and 1.6 to 1.8x in bf16. With both vCPUs in use
+on 8 or 16 hosts fp32 really is level, and the exchange's waits don't explain it. We suspected the large
 micro-batch that is chosen between hosts. It does cost something: on one core, passes of 2 rows were a
-median 11% faster than one of 16 (14 pairs, from 21% slower to 20% faster). But it is what hides the link,
-so it stays.
+median 11% faster than one of 16 (14 pairs, from 21% slower to 20% faster). But it is what hides the
+link, so it stays.
