@@ -1,64 +1,73 @@
 # Where a step's time goes
 
-The goal was twice the speed of tuned PyTorch. It is missed on both models.
-[docs/performance.md](../docs/performance.md) has the figures; this is why.
+The goal was twice the speed of tuned PyTorch. It is missed in all but one case.
+[docs/performance.md](../docs/performance.md) has the figures; this is why, and what was tried.
 
-## The goal was set on a machine with more room
+## The goal needs a slower peer than we found
 
 On the Zen 5 machine where the goal was set, PyTorch trained S at about 28% of the fp32 instruction
-peak and 20% of the bf16 one. Zen 3 and Zen 4 have half that peak a core, and PyTorch loses much less
-than half its speed there: it reaches 39 to 54% of the peak in fp32, and in bf16 about 30% on S and
-47% on M. Twice that is about 80% or more of the peak for a whole step, in all but bf16 on S.
+peak and 20% of the bf16 one. We never saw it that slow. On 16 Zen 4 cores:
 
-## A profile
+| | PyTorch's share of the peak | The goal would need | Ours |
+|---|--:|--:|--:|
+| S, bf16 | 37% | 74% | 61 to 70% |
+| S, fp32 | 57% | 114% | 74% |
+| M, bf16 | 56% | 112% | 81% |
+| M, fp32 (1.5x) | 72% | 108% | 88% |
 
-S in bf16, 16 ranks on 16 Zen 4 cores, `perf record`, in a quiet moment of a shared machine. The run
-made 73,287 tokens/s, 56% of the peak that was measured just after it.
+Three of the four are beyond the processor. We guessed that Zen 5, with twice the peak, would show the
+planned ratios. On 8-vCPU Zen 5 machines PyTorch ran at 34 to 57%, and the ratios were much the same.
 
-| Share of the busy samples | Where |
+Each sweep of the peer lowered our ratio. One process of 16 threads looked best for S in bf16 while the
+machine was busy. On a quiet one, 16 processes with tcmalloc were 17% faster. Against that set-up S is
+1.64x, where it had been 1.77x. In fp32 it was the other way round: one process beat 16.
+
+## What is left in S
+
+A step in bf16 on 16 ranks, timed call by call in a probe, took 189 ms:
+
+| ms | Where |
 |--:|---|
-| 69% | the product's inner loop |
-| 9% | packing operands, and the rest of the product |
-| 8% | attention, outside that loop |
-| 7% | activations, norms, rotary, cross-entropy and adding gradients |
-| 4% | Python and NumPy |
-| under 1% each | BLAKE3, AdamW, the operating system |
+| 143 | matrix products, at 177 to 201 GFLOP/s, where large ones reach 219 and the peak is 235 |
+| 17 | attention |
+| 19 | activations, norms, rotary, cross-entropy, the embedding and the rest of the passes |
+| 10 | waiting for the slowest rank, merging gradients, the vote, the update and the digest |
 
-The inner loop runs near the instruction peak, and nothing else is over a tenth. Removing all of the
-packing and all of Python would gain 15%.
+Reaching 74% from the best of our runs takes another 6%, and from the median 21%. Nothing that size is
+left. A second round on the kernels took 2.4% off a pass, and several ideas gained nothing
+([products](matrix-product.md), [attention](attention-and-softmax.md)). Binding each gradient's call
+once saved about 2% in a probe. [Outside the passes](outside-the-passes.md) there is only 5% to find.
 
 ## Noisy cores cost more than any of these
 
-The same layout gave 63,891 tokens/s and, a minute later, 43,545. M gave 4,085 in a quiet moment and
-2,219 while other work shared the machine; PyTorch, as one process with 16 threads, went from 2,917
-to 1,969. Ranks are pinned and their shares are equal, so a step takes as long as the slowest core.
-Replicas now [take turns on the cores](taking-turns.md), which gained 12 to 34%. A whole step is
-then at 65 to 69% of the peak on 16 cores, against about 77% for one rank's passes alone.
+The same layout gave 63,891 tokens/s and, a minute later, 43,545. Ranks are pinned and their shares are
+equal, so a step takes as long as the slowest core. Replicas now [take turns on the cores](taking-turns.md),
+which gained 12 to 34%.
 
 Our first comparisons were made while the machine was loaded, and they misled in both directions.
-The classifier showed 2.42x PyTorch, and 1.15x once the machine was quiet; S in bf16 went from 1.46x
-to 1.77x, with the turns added in between. S in bf16 on 32 cores first showed 2.09x, with the peer's set-up for
-16 cores. A sweep for 32 found a better one, and the ratio fell to 1.97x.
+The classifier showed 2.42x PyTorch, and 1.15x once the machine was quiet. S in bf16 on 32 cores first
+showed 2.09x, with the peer's set-up for 16 cores, and 1.97x after a sweep for 32. With other work on a
+few of those 32 cores, the peer fell to a tenth of its speed, so such runs were thrown away.
 
-## What is still slow
+## TP
 
-- **TP 8** runs at two thirds of TP 1. One member alone loses at most 10%, so the rest is probably
-  traffic between cores, and waiting at each layer for the slowest of eight. Turns can't help with that.
-- **The 1B model** has 256 tokens a rank, so each rank packs every weight, and writes a whole gradient,
-  for little arithmetic. TP 2, 4 and 16 gave 342, 353 and 245 tokens/s against TP 1's 337, in single
-  runs of two steps. In each run at TP 1 one step took 4.5 s longer than the rest. We take that for the
-  first checkpoint's copy into 13 GB of untouched memory, but didn't confirm it. The other steps were
-  3 to 10% faster than PyTorch's.
+[Sharing a group's activations](tp-inside-a-host.md) took TP 8 on S from 66% of TP 1 to 78%, and TP 4 from
+2.6 to 3.2 times PyTorch's. Of the 33 ms by which TP 8 trailed in one probe, 8 were copying operands into
+shared memory, 11 waiting, and 12 narrower products. Streaming stores halved the copy and
+didn't shorten the step. On Zen 5 TP 8 keeps only 52 to 62%. Its arithmetic is faster and those
+machines' vCPUs were uneven, but that run wasn't profiled.
+
+## The 1B model
+
+It was slower than PyTorch, at 0.85 to 0.96x, for two reasons. One step in each run took 4.5 s longer: that was
+[the checkpoint's copy](saving-without-a-copy.md). And with 256 tokens a rank at TP 1, each rank wrote a whole
+gradient for little arithmetic. TP 4 avoids that, now that it is cheap, and [the choice of layout](choosing-a-layout.md)
+knows it. Both sides then run near the peak: 80% and 74%.
 
 ## Memory
 
-In bf16 the fastest PyTorch set-up is one process, with one copy of everything: 4.7 GiB for M. We
-take 13.7, mostly the activations of 16 replicas with two rows each, so the goal of half is missed by
-far. In fp32 its fastest set-up has 8 processes and takes 28 GiB, against our 14.
-
-## The automatic layout
-
-It first chose TP 2 wherever that halved the passes' fixed cost. Timing every degree on an idle Zen 3
-machine (fp32, single runs) showed TP 1 ahead each time: 2,468 against 2,216 tokens/s for M on 32
-cores, and 43,141 against 41,304 for S. The [cost model](choosing-a-layout.md) was refitted, and now
-picks TP 1 for both.
+On Zen 4 the fastest PyTorch set-up for M is one process, with one copy of everything and 8 sequences in
+flight: 4.8 GiB in bf16. Half of that is what the weights, moments and one gradient alone take. We hold 32
+sequences, because 16 ranks are fastest with two each, and take 11.3 GiB. TP 4 takes 8.1 for 3% of the
+speed, and one rank of 16 threads takes 3.9 for a third of it. Smaller passes save less than they seem to:
+the tree needs a whole gradient for each level of passes.
