@@ -148,6 +148,38 @@ of a round's faults until every host had joined and a new step was saved.
 | 134 | MinIO | heavy | 37 | 28 | 602 | 38.4 | 0 |
 | all | | | 882 | 557 | 58,463 | | 0 |
 
+## After the change for more than eight hosts
+
+Commit `df1046c` stops sending weights in step above 8 hosts, which no run above had reached. `--large crowd`
+has 7 to 12 buckets of weights there, and after each round it goes to 8 hosts and then to 9 or 10. These ran the
+source of `8b94751` side by side, once each for about 6 to 8 minutes, on 2 to 6 cores each. The time-outs were as above.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 201 | tmpfs | tied Llama | 148 | 98 | 19,232 | 4.3 | passed |
+| 202 | MinIO | GPT-2 | 122 | 92 | 10,920 | 7.9 | passed |
+| 203 | MinIO | wide | 91 | 62 | 1,880 | 10.8 | passed |
+| 204 | tmpfs | wide | 112 | 62 | 1,510 | 4.8 | passed |
+| 205 | tmpfs | heavy | 40 | 32 | 173 | gave up | **failed**, with 6 complaints |
+| 206 | tmpfs | crowd | 152 | 88 | 4,712 | 2.9 | passed |
+| 207 | MinIO | crowd | 121 | 93 | 4,890 | 6.4 | **failed**, with 1 complaint |
+| all | | | 786 | 527 | 43,317 | | |
+
+Every step of all seven had the reference's bits. The crowds crossed from 8 hosts or fewer to 9 to 11, and back,
+51 times, and logged 4,383 steps above 8. With a bug planted for more than 8 hosts only (forward doesn't wait for
+weights), seed 208 reported other digests.
+
+The records trace both failures to the check. Neither run was repeated, and both flaws are still there.
+
+| Seed | Complaint | What the record shows | What the check needs |
+|--:|---|---|---|
+| 205 | Hosts ended with code 75 for lack of space, with no fault on, and the run never ended. | Four rewinds had voided 16 checkpoints, which stay until the user deletes them. With 2 live ones they took 8.3 GB of the 8.6 GB disk, so the next didn't fit. | To delete voided checkpoints, as a user would |
+| 207 | Generation 88 redid steps after a SIGTERM. | After a kill, generation 87 had steps 4,490 to 4,600 to redo. The signal came at 4,518, which was saved, and generation 88 began there. Its 82 steps to redo were left from the kill. | A calm that lasts until the redoing is over. This one took 4,494 as the last step, just before an entry that a store outage had held back took the log to 4,600. |
+
+Reading the check showed two weak spots. A `forget` round passes if it finds no shard to delete, as it always
+does on a disk. On MinIO, all 10 of these runs' rounds found one. And a step's compute times pass if only one
+working host has a time above zero.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
@@ -184,7 +216,7 @@ each failed the test meant for it.
 | Area | Not checked here |
 |---|---|
 | The reference | That it follows the documented order. It is samebits' own, and only digests are compared. |
-| Scale | More than a few hosts of 4 ranks, over 2 threads a rank, other CPUs, and users' own models |
+| Scale | More than 11 hosts or 4 ranks a host, over 2 threads a rank, other CPUs, and users' own models |
 | Manifests | Their content is left to `verify`. No mixed set of shards is planted. |
 | Refusals | Mismatched shard ownership. A refusal is seen on each host, not on each rank. |
 | Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |

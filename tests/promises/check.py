@@ -290,7 +290,7 @@ def gentle_changes_lose_no_step(history):
     """cluster.md: joins, signals, refused or slow hosts and short pauses or cuts redo nothing."""
     statuses = [(call, parse(call["lines"][0])) for call in history.calls("status")]
     for turn in history.of["round"]:
-        if turn["name"] in ("gentle", "slow", "interrupt", "end"):
+        if turn["name"] in ("gentle", "slow", "interrupt", "cross", "end"):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
             after = [s for call, s in statuses if call["at"] < end][-1]["generations"]

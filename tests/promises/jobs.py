@@ -42,12 +42,20 @@ data = {kind="zipf", seq=512}
 model = {kind="gpt2", dim=64, layers=1, heads=4, vocab=257, positions=600000}
 data = {kind="zipf", seq=4}
 """,
+    # It runs on about 8 hosts, past which they stop sending weights in step. That needs several
+    # buckets of weights, and rows for every rank.
+    "crowd": """
+model = {kind="llama", dim=128, layers=6, heads=4, kv_heads=4, ffn=384, vocab=257}
+data = {kind="zipf", seq=8}
+""",
 }
 # What the large jobs need of their hosts: whole TP groups, or much state for each rank.
 HOSTS = {
     "wide": {"ranks": [2, 2, 4], "threads": [1, 2], "tp": [None, 2, 2, 4]},
     "heavy": {"ranks": [1, 1, 2], "tp": [None, 1]},
+    "crowd": {"ranks": [1, 1, 1, 2], "tp": [1]},
 }
+BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24]}
 
 
 def write_job(folder, name, random):
@@ -57,7 +65,7 @@ def write_job(folder, name, random):
     lengths = numbers.integers(-3, 18, size=(131, 1))  # some rows have no target at all
     np.save(folder / "mask.npy", np.arange(17) < lengths)
     common = COMMON.format(
-        batch=random.choice([3, 4, 6] if name in LARGE_JOBS else [7, 12, 15]),
+        batch=random.choice(BATCHES.get(name, [7, 12, 15])),
         seed=random.randrange(1000),
         precision=random.choice(["fp32", "bf16"]),
     )

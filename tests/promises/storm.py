@@ -70,6 +70,8 @@ class Storm(Recorder):
                     self.note("round", name=rounds[0])
                     getattr(self, f"_{rounds.pop(0)}")()
                     self._calm()
+                    if self.large == "crowd":
+                        self._cross()
                 self._finish()
             self._over.set()
             self._mend()
@@ -240,6 +242,10 @@ class Storm(Recorder):
         self._ended([self._host("misfit", "train.seed", seed, **both) for seed in seeds])
         self._host(**both), self._host(**both)  # one TP group, across two hosts
         self._calm(least=2)
+        if self.large == "crowd":
+            for client in self.running("host"):
+                self._signal(client, SIGTERM, "launcher", [client.pid])
+            self._cross()
 
     def _rough(self):
         """Faults that overlap each other, and the recoveries from them."""
@@ -390,6 +396,14 @@ class Storm(Recorder):
         limit = len(self.clients) + 3 * MOST_HOSTS
         self._progress(complete)
         self.note("recovered")
+
+    def _cross(self):
+        """Takes the job to over 8 hosts, by way of 8 if it has more, so that faults meet both."""
+        self.note("round", name="cross")
+        for client in self.running("host")[8:]:
+            self._signal(client, SIGTERM, "launcher", [client.pid])
+        self._calm(least=8)
+        self._calm(least=self._choice([9, 9, 10]))
 
     def _finish(self):
         self.note("round", name="end")
