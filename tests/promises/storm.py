@@ -13,7 +13,7 @@ from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 import msgspec
 
 import samebits
-from samebits.store import open_store
+from samebits.store import RunLog, open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE
@@ -70,6 +70,7 @@ class Storm(Recorder):
                     self.note("round", name=rounds[0])
                     getattr(self, f"_{rounds.pop(0)}")()
                     self._calm()
+                    self._delete_voided()
                     if self.large == "crowd":
                         self._cross()
                 self._finish()
@@ -374,7 +375,9 @@ class Storm(Recorder):
             status = self._status()
             hosts = status.generations[-1].hosts if status and status.generations else ()
             fresh = complete(hosts) and status and (status.saved or 0) > before.step
-            return status if fresh else None
+            # `before` may be behind entries that an outage held back, so the redoing is asked for.
+            last = status.generations[-1] if fresh else None
+            return status if last and status.saved >= last.step + last.redone else None
 
         status = self._until(saved, "new steps to be saved by all hosts")
         self._leader = agent_of(status.generations[-1].leader)
@@ -396,6 +399,14 @@ class Storm(Recorder):
         limit = len(self.clients) + 3 * MOST_HOSTS
         self._progress(complete)
         self.note("recovered")
+
+    def _delete_voided(self):
+        """As a user would, or the disk fills. Only a folder that is still there gets excused."""
+        log = RunLog.open(self.url)
+        folders = {checkpoint.folder.rpartition("/")[2] for checkpoint in log.state.voided}
+        for folder in sorted(folders & set(log.store.list("checkpoints"))):
+            self.note("deleted", folder=folder)
+            log.store.delete(f"checkpoints/{folder}")
 
     def _cross(self):
         """Takes the job to over 8 hosts, by way of 8 if it has more, so that faults meet both."""
