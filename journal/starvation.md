@@ -82,3 +82,11 @@ of 1,024 ranks costs 100 core-seconds, which is 200 s on half a core.
 The reference is slower than eight hosts, and two runs were cut off while it caught up. Each trial is
 now a job of its own from step 1, so the reference goes only as far as the longest, and every step is
 still compared. The price is that no job is much over a minute old, so a long log's cost isn't timed.
+
+## How much the runs vary
+
+The fault runs and the recovery benchmark also ran just before the last change to the source, on other
+virtual machines of the kind in [docs/scale.md](../docs/scale.md). All passed, with no false alarm at
+1,024 ranks, but some figures were worse. At TP 16 the cold start took 12.6 s, and a new step came
+24.1 s after the kill. TP 4 used 21.6 GB. On 8 hosts, a new step came up to 1.7 s after a killed host,
+and the minutes with a kill kept 91.3% and 104.3%. Two pairs of minutes can't resolve a cost of 5%.
