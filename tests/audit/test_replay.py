@@ -7,6 +7,7 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.audit.inputs import from_script
+from samebits.store import RunLog
 from tests import needs
 from tests.audit.runs import CONFIG, command, contents, make_run, rewrite, with_step
 from tests.data.tokenizers import TEXT, byte_level
@@ -175,6 +176,17 @@ def test_text_is_read_again_with_the_runs_tokenizer_wherever_that_is(tmp_path, d
     with pytest.raises(Refused, match=r"--set data\.tokenizer"):
         samebits.replay(tmp_path / "run", ranks=1)
     assert samebits.replay(tmp_path / "run", ranks=1, overrides={"data.tokenizer": str(moved)}).ok
+
+
+def test_a_voided_checkpoint_that_the_user_deleted_is_not_missed(run, config):
+    last = samebits.status(run).step
+    samebits.rewind(run, 1)
+    samebits.train_reference(config, run, until=last + 2, overrides=["checkpoint.every=100"])
+    voided = RunLog.open(run).state.voided
+    assert voided
+    for checkpoint in voided:
+        shutil.rmtree(run / checkpoint.folder)
+    assert samebits.replay(run, last + 1, ranks=1).ok
 
 
 def test_across_a_rewind_and_two_forks_with_other_data(run, config, tmp_path):

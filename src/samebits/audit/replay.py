@@ -154,9 +154,11 @@ def _recompute(
 ) -> None:
     log, steps, first, last = stretch
     state = log.state
+    # The user may have deleted a voided checkpoint, which is no damage.
+    voided = [c for c in state.voided if log.store.size(f"{c.folder}/manifest.json") is not None]
     usable = [
         checkpoint
-        for checkpoint in state.voided + state.checkpoints
+        for checkpoint in (*voided, *state.checkpoints)
         if checkpoint.step < first
         and (checkpoint == state.origin or checkpoint.digest == _digest(steps, checkpoint.step))
     ]
