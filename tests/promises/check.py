@@ -320,7 +320,13 @@ def the_store_holds_what_the_log_says(history):
     for fault in history.faults("forget"):
         if fault["file"].split("/")[1] in saved:
             yield f"a save was committed without {fault['file']}"
-    retired |= {each["folder"] for each in history.of["deleted"]}  # voided, and deleted by the user
+    voided = {
+        folder(save["checkpoint"])
+        for rewind in history.logged("rewound")
+        for save in history.logged("saved")
+        if save["index"] < rewind["index"] and save["checkpoint"]["step"] > rewind["step"]
+    }
+    retired |= voided & {each["folder"] for each in history.of["deleted"]}  # by the user
     for left in history.of["left"]:
         if extra := set(left["folders"]) - (saved - retired):
             yield f"{sorted(extra)} outlasted the job"

@@ -401,9 +401,9 @@ class Storm(Recorder):
         self.note("recovered")
 
     def _delete_voided(self):
-        """As a user would, or the disk fills. Only a folder that is still there gets excused."""
+        """As a user would, or the disk fills. The oldest and the newest must outlast the job."""
         log = RunLog.open(self.url)
-        folders = {checkpoint.folder.rpartition("/")[2] for checkpoint in log.state.voided}
+        folders = {checkpoint.folder.rpartition("/")[2] for checkpoint in log.state.voided[1:-1]}
         for folder in sorted(folders & set(log.store.list("checkpoints"))):
             self.note("deleted", folder=folder)
             log.store.delete(f"checkpoints/{folder}")

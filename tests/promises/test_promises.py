@@ -89,6 +89,14 @@ def forget_a_saved_shard(record):
     record.append({"kind": "fault", "name": "forget", "file": file})
 
 
+def excuse_a_kept_checkpoint(record):
+    last = f"step-{events(record, 'until')[0]['step']:09}"
+    folders = events(record, "left")[0]["folders"]
+    (folder,) = [name for name in folders if name.startswith(last)]
+    folders.remove(folder)
+    record.append({"kind": "deleted", "folder": folder})
+
+
 def ignore_ctrl_c(record):
     record.append({"kind": "fault", "name": "SIGINT", "part": "launcher", "client": 0})
     text = '{"event": "Outcome", "raised": false}'
@@ -137,5 +145,6 @@ DOCTORS = [
     (forget_a_saved_shard, FILES, "committed without"),
     (put("left", {}, folders=["step-1"]), FILES, "outlasted"),
     (put("left", {}, folders=[]), FILES, "without being retired"),
+    (excuse_a_kept_checkpoint, FILES, "went without"),
     (edit_entry("steps", lambda all: all[0]["records"][0]["compute"].pop()), TIMES, "compute"),
 ]
