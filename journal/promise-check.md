@@ -25,7 +25,7 @@ breaks a promise is kept.
 | A save with a forgotten shard isn't committed; retired files go, and no others | protocol, formats | the log, against the lost shards and a listing at the end |
 | A step has a compute time for each host | formats | each record, against its generation's layout |
 
-34 doctored records each break the check meant for them. Three bugs planted in the real code were
+35 doctored records each break the check meant for them. Three bugs planted in the real code were
 each found in one run of under a minute's faults: showing steps before they are logged, resuming from
 an older checkpoint, and dropout that depends on the layout from step 60.
 
@@ -169,16 +169,62 @@ Every step of all seven had the reference's bits. The crowds crossed from 8 host
 51 times, and logged 4,383 steps above 8. With a bug planted for more than 8 hosts only (forward doesn't wait for
 weights), seed 208 reported other digests.
 
-The records trace both failures to the check. Neither run was repeated, and both flaws are still there.
+The records trace both failures to the check, and a second reading of them agrees. In 205 the hosts ended as
+protocol.md says for a full store, and `verify` found the run sound. In 207 the signal lost no step.
 
-| Seed | Complaint | What the record shows | What the check needs |
+| Seed | Complaint | What the record shows | What the check lacked |
 |--:|---|---|---|
 | 205 | Hosts ended with code 75 for lack of space, with no fault on, and the run never ended. | Four rewinds had voided 16 checkpoints, which stay until the user deletes them. With 2 live ones they took 8.3 GB of the 8.6 GB disk, so the next didn't fit. | To delete voided checkpoints, as a user would |
 | 207 | Generation 88 redid steps after a SIGTERM. | After a kill, generation 87 had steps 4,490 to 4,600 to redo. The signal came at 4,518, which was saved, and generation 88 began there. Its 82 steps to redo were left from the kill. | A calm that lasts until the redoing is over. This one took 4,494 as the last step, just before an entry that a store outage had held back took the log to 4,600. |
 
-Reading the check showed two weak spots. A `forget` round passes if it finds no shard to delete, as it always
-does on a disk. On MinIO, all 10 of these runs' rounds found one. And a step's compute times pass if only one
+Commit `07ae8f9` mends both. The check deletes voided checkpoints after each round, and a calm lasts until a
+save has reached the last step to redo. Each failed seed then ran once on that commit, on 6 cores, with the same
+job and time-out. Where faults land differs between runs, so these don't repeat the failed runs' timing.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 205 | tmpfs | heavy | 100 | 65 | 490 | 16.3 | passed, with 5 rewinds and 19 folders deleted |
+| 207 | MinIO | crowd | 121 | 93 | 4,750 | 7.2 | passed, with 2,134 steps logged above 8 hosts |
+
+The mended check was then compared with the old one.
+
+| Change | Verdict |
+|---|---|
+| The longer calm | As strict. It adds a condition within the same 120 s, and the rule against redone steps is unchanged. |
+| Deleting voided checkpoints | Weaker. They had had to outlast the job, and now only one calm. A planted bug that deletes them a few generations later passed. The check now spares the oldest and the newest, and reports that bug. The others still have to last only until it deletes them. |
+| Excusing the deleted folders | Weaker, as it took samebits' word for what was voided. `check.py` now works that out from the log. Both records above pass this too. |
+
+The comparison also found a bug in samebits. `replay` could start from a voided checkpoint whose folder the user had
+deleted, and then ended with code 4, "the state differs", on a sound run. No run of the check had shown it.
+Commit `f465476` passes over such checkpoints.
+
+A second reading of `--large crowd` found nothing that hides a broken promise, but three limits. Nothing requires
+that more than 8 hosts have work, though every host had some in both earlier crowds. A crowd has no TP groups after
+its opening. And a `rough` round adds a host only below 4, so a crowd's joins seldom overlap its faults.
+
+Reading the check showed two more weak spots. A `forget` round passes if it finds no shard to delete, as it always
+does on a disk. On MinIO, all 10 such rounds of the first seven runs found one. And a step's compute times pass if only one
 working host has a time above zero.
+
+## The closing repeat
+
+These ran `f4d91eb`, which has the fix to `replay` and the tightened check, side by side. Each ran once for about
+4 minutes, on 4 cores. The time-out was 4 s for the small jobs and 8 s for the large ones.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 211 | tmpfs | GPT-2 | 97 | 66 | 11,664 | 3.4 | passed |
+| 212 | MinIO | masked Llama | 107 | 74 | 10,938 | 6.3 | **failed**, with 1 complaint |
+| 213 | ext4 | tied Llama | 91 | 58 | 10,633 | 2.4 | passed |
+| 214 | MinIO | wide | 58 | 47 | 775 | 10.3 | passed |
+| 215 | tmpfs | heavy | 45 | 25 | 586 | 16.3 | passed |
+| all | | | 398 | 270 | 34,596 | | |
+
+No run had a wrong bit, a lost step or a lost save. In 212, the folder of a save that was never committed outlasted
+the job, which formats.md rules out. Generation 58 had begun that save when MinIO was paused and a rank was killed,
+and the bucket still listed the folder 16 generations later. **The cause is not known**, and the run wasn't repeated.
+MinIO may list an empty folder that has no object to delete, or samebits may have left files. The record has only
+the folders' names, so it can't tell which.
 
 ## Tests that had been loosened
 
