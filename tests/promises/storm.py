@@ -425,7 +425,13 @@ class Storm(Recorder):
         until = self._status().step + 10
         self.note("until", step=until)
         self._ended([self._host("finisher", until=until, min_hosts=2) for _ in range(2)])
-        self.note("left", folders=open_store(self.url).list("checkpoints"))
+        store = open_store(self.url)
+        folders = store.list("checkpoints")
+        # MinIO lists a prefix for an empty directory on its drive, and no request can delete that.
+        empty = [
+            x for x in folders if self.store == "bucket" and not store.list(f"checkpoints/{x}")
+        ]
+        self.note("left", folders=[x for x in folders if x not in empty], empty=empty)
         self._ended([self._host("finisher", until=until)])
 
     def _audit(self):
