@@ -222,9 +222,20 @@ These ran `f4d91eb`, which has the fix to `replay` and the tightened check, side
 
 No run had a wrong bit, a lost step or a lost save. In 212, the folder of a save that was never committed outlasted
 the job, which formats.md rules out. Generation 58 had begun that save when MinIO was paused and a rank was killed,
-and the bucket still listed the folder 16 generations later. **The cause is not known**, and the run wasn't repeated.
+and the bucket still listed the folder 16 generations later. **The cause is unproven.**
 MinIO may list an empty folder that has no object to delete, or samebits may have left files. The record has only
 the folders' names, so it can't tell which.
+
+Since c7b61ad, the check excuses a bucket's folder whose own listing is empty. **It is as strict about what formats.md
+promises**, which is that files are deleted. A dot file, a nested object or an object of 0 bytes still counts as left,
+and a kept checkpoint with no object now counts as missing. It would excuse an object named exactly like a folder,
+which is not in the format. On a real MinIO, an empty directory `step-3/a.shard/` made on the drive kept `step-3`
+listed, with nothing in it, and `store.delete` didn't remove it. With a stray part file below it, `a.shard` was listed
+too, though no object existed, so the check can still fail on MinIO's own leftovers.
+
+Seed 212 was then run once more, for 4 minutes on 32 cores shared with a CI run. It passed, with 123 faults,
+87 generations and 15,909 steps. Its `empty` list had no folder, so the change excused nothing and the failure didn't recur.
+A seed doesn't fix the timing, so this proves nothing about the first run, whose failure stands.
 
 ## Tests that had been loosened
 
