@@ -427,7 +427,7 @@ class Storm(Recorder):
         self._ended([self._host("finisher", until=until, min_hosts=2) for _ in range(2)])
         store = open_store(self.url)
         folders = store.list("checkpoints")
-        # MinIO lists a prefix for an empty directory on its drive, and no request can delete that.
+        # MinIO lists a prefix for an empty directory on its drive, and deleting it has no effect.
         empty = [
             x for x in folders if self.store == "bucket" and not store.list(f"checkpoints/{x}")
         ]
