@@ -54,7 +54,6 @@ class Worker:
         self.job, self.layout, self.rank = job, layout, rank
         self.group = _group(layout, rank, memory, mesh)
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
-        self._weights = memory.weights
         ranks = layout.ranks_on(memory.host)
         if len(ranks) >= layout.tp:  # the host has every column, and so reads all of the copy
             shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
@@ -206,7 +205,7 @@ class Worker:
     def weights(self) -> Mapping[str, Array]:
         """This host's working copy, once all that it needs has arrived."""
         self._copies.wait_for_all()
-        return self._weights
+        return self._memory.weights
 
     def snapshot(self) -> Snapshot:
         """The owned blocks as they are now, whatever steps are taken before it is written."""
@@ -241,7 +240,7 @@ class Worker:
                 self._spec.graph,
                 rows,
                 self.group,
-                self._weights,
+                self._memory.weights,
                 seed=self._spec.train.seed,
                 recompute=self.layout.recompute and training,
                 training=training,
