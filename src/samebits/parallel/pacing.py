@@ -32,7 +32,7 @@ class Pacer:
         self._paces: list[float] = []  # each host's expected seconds for a leaf
         self._previous: dict[int, float] = {}
         self._seen = [0] * len(even.loads)
-        self._waits = {kind: deque[float](maxlen=2 * REST) for kind in ("even", "uneven")}
+        self._waits = {is_even: deque[float](maxlen=2 * REST) for is_even in (True, False)}
 
     def observe(self, compute: Mapping[int, float], seconds: float) -> None:
         """Take in one step's `seconds`, and the `compute` seconds of each host that had leaves."""
@@ -40,11 +40,11 @@ class Pacer:
         if self._steps == 1 or len(self._seen) == 1:  # the first step also faults memory in
             return
         self._measure({host: took / self.shares.loads[host] for host, took in compute.items()})
-        self._waits[self._kind(self.shares)].append(seconds - max(compute.values()))
+        self._waits[self.shares is self._even].append(seconds - max(compute.values()))
         if self.shares is not self._even:
             self._last_uneven = self._steps
         elif self._steps - self._last_uneven >= RETRY:
-            self._waits["uneven"].clear()
+            self._waits[False].clear()
         if self._steps - self._searched >= REST:
             self.shares = self._choose()
 
@@ -66,7 +66,7 @@ class Pacer:
         best = self.shares if pays else self._even
         to_beat = WORTHWHILE * self._seconds(best)
         layout, leaves = self._even.layout, self._even.root.size
-        rounds = (int((to_beat - self._wait("uneven")) / pace) for pace in self._paces)
+        rounds = (int((to_beat - self._wait(even=False)) / pace) for pace in self._paces)
         if sum(map(mul, layout.ranks, rounds)) >= leaves * layout.tp:  # or no shares are in time
             self._searched = self._steps
             new = Shares(layout, leaves, self._paces)
@@ -76,13 +76,10 @@ class Pacer:
 
     def _seconds(self, shares: Shares) -> float:
         compute: float = max(map(mul, shares.loads, self._paces))
-        return compute + self._wait(self._kind(shares))
+        return compute + self._wait(even=shares is self._even)
 
-    def _wait(self, kind: str) -> float:
-        return median_low(self._waits[kind] or self._waits["even"])
-
-    def _kind(self, shares: Shares) -> str:
-        return "even" if shares is self._even else "uneven"
+    def _wait(self, even: bool) -> float:
+        return median_low(self._waits[even] or self._waits[True])
 
     def _fits(self, shares: Shares) -> bool:
         """As many more gradients as there are replicas take one more level's room to receive.
