@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from samebits.parallel.estimates import Estimates, least_traffic
+from samebits.parallel.memory import HostMemory
 from tests.parallel.harness import job_of, layout_of, llama, on_workers, sent_bytes
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
@@ -55,6 +56,26 @@ def test_memory_is_within_15_percent_of_the_estimate(precision, layout):
     estimates = Estimates(job.spec, layout)
     estimated = sum(estimates.memory(host).total for host in range(len(layout.ranks)))
     assert estimated == pytest.approx(measured, rel=0.15)
+
+
+def test_only_the_groups_that_span_hosts_go_without_shared_memory():
+    spec = job_of(*llama(seq=256, **SHAPE), batch=5).spec
+    mixed = layout_of([4, 7, 1, 1, 7], tp=4)
+    hosts = range(len(mixed.ranks))
+    sharing = [list(mixed.sharing_on(host)) for host in hosts]
+    assert sharing == [[0, 1, 2, 3], [4, 5, 6, 7], [], [], [16, 17, 18, 19]]
+    assert [host for host in hosts if mixed.all_share_on(host)] == [0]
+    groups = [list(HostMemory(spec, mixed, host).groups) for host in hosts]
+    assert groups == [[0], [4], [], [], [16]]
+
+    def activations(layout, host):
+        return Estimates(spec, layout).memory(host).activations
+
+    together = activations(layout_of([4] * 5, tp=4), 0)
+    apart = activations(layout_of([1] * 20, tp=4), 0)
+    assert together < 4 * apart
+    expected = [together, together + 3 * apart, apart, apart, together + 3 * apart]
+    assert [activations(mixed, host) for host in hosts] == expected
 
 
 def test_balance_shows_what_losing_a_host_costs():

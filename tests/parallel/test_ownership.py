@@ -7,7 +7,7 @@ from hypothesis import given
 
 from samebits.errors import Refused
 from samebits.parallel import buckets as bucketing
-from samebits.parallel.buckets import OPEN_USES, Buckets
+from samebits.parallel.buckets import UNREAD_BUCKETS, Buckets
 from samebits.parallel.ownership import Ownership, check_owners, relay_for
 from samebits.state.blocks import blocks_of
 from tests.parallel.harness import job_of, layout_of, llama
@@ -75,4 +75,6 @@ def test_the_ring_is_small_and_keeps_neighbouring_buckets_apart():
     ]
     for at, (start, stop) in enumerate(extents):
         assert stop <= buckets.ring_size
-        assert all(stop <= lo or hi <= start for lo, hi in extents[at + 1 : at + 1 + OPEN_USES])
+        assert all(
+            stop <= lo or hi <= start for lo, hi in extents[at + 1 : at + 1 + UNREAD_BUCKETS]
+        )

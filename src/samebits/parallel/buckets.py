@@ -12,8 +12,8 @@ from samebits.parallel.shares import Part, Pass
 OWNER_ELEMENTS = 1 << 16
 # ...but a large model isn't cut finer than this, which already overlaps all but its last 2%.
 MOST_BUCKETS = 48
-# Backward may have this many uses unfinished at once: a fused query, key and value.
-OPEN_USES = 3
+# While backward writes a bucket to the ring, owners may still be reading this many before it.
+UNREAD_BUCKETS = 3
 
 
 class Bucket(NamedTuple):
@@ -24,6 +24,12 @@ class Bucket(NamedTuple):
 def local_shape(info: nn.ParameterInfo, tp: int) -> tuple[int, ...]:
     """The shape of one rank's slice."""
     return (info.shape[0] // tp, *info.shape[1:]) if info.split else info.shape
+
+
+def dense_sizes(graph: nn.Graph, tp: int) -> list[int]:
+    """The values that one rank writes for each use in a pass, counting a sparse use as 0."""
+    sizes = {info.name: math.prod(local_shape(info, tp)) for info in graph.parameters}
+    return [0 if use.sparse else sizes[use.parameter] for use in graph.uses]
 
 
 class Buckets:
@@ -37,8 +43,7 @@ class Buckets:
     def __init__(self, graph: nn.Graph, layout: Layout) -> None:
         infos = {info.name: info for info in graph.parameters}
         self.shapes = [local_shape(infos[use.parameter], layout.tp) for use in graph.uses]
-        sizes = [_aligned(math.prod(shape)) for shape in self.shapes]
-        dense = [0 if use.sparse else size for use, size in zip(graph.uses, sizes, strict=True)]
+        dense = [_aligned(size) for size in dense_sizes(graph, layout.tp)]
         self.dense_size = sum(dense)
         one_host = max(layout.ranks) == layout.size
         # Nothing hides the first bucket of weights on a link, or the last of gradients.
@@ -48,15 +53,17 @@ class Buckets:
 
         self.level_offsets = []
         self.level_size = 0
-        for use, shape, size in zip(graph.uses, self.shapes, sizes, strict=True):
+        for use, shape in zip(graph.uses, self.shapes, strict=True):
             self.level_offsets.append(self.level_size)
-            self.level_size += size + (sparse_header(shape) if use.sparse else 0)
+            self.level_size += _aligned(math.prod(shape)) + (
+                sparse_header(shape) if use.sparse else 0
+            )
 
         self.ring_offsets = []
         taken: list[tuple[int, int]] = []
         for bucket in self.buckets:
             size = sum(dense[index] for index in bucket.uses)
-            at = _first_fit(size, taken[-OPEN_USES:])
+            at = _first_fit(size, taken[-UNREAD_BUCKETS:])
             taken.append((at, at + size))
             for index in bucket.uses:
                 self.ring_offsets.append(at)
@@ -66,7 +73,7 @@ class Buckets:
         has_ring = one_host and not alone
         self.ring_size = max((stop for _, stop in taken), default=0) if has_ring else 0
         # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
-        self.move_early = not alone and (not one_host or len(self.buckets) > OPEN_USES + 1)
+        self.move_early = not alone and (not one_host or len(self.buckets) > UNREAD_BUCKETS + 1)
         # A lone replica has nothing to merge. Its owners sum a parameter's gradient where its first
         # use left it, at level 0, unless that is sparse.
         first = {use.parameter: index for index, use in reversed(list(enumerate(graph.uses)))}

@@ -10,6 +10,7 @@ from samebits import nn
 from samebits.arithmetic import tree
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
+from samebits.parallel.buckets import dense_sizes
 from samebits.parallel.estimates import Estimates, least_traffic
 from samebits.parallel.layout import HostShape, Layout
 from samebits.parallel.shares import Shares
@@ -176,11 +177,11 @@ def _seconds(
     seconds /= 2 if graph.precision == "bf16" else 1
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
     seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / math.sqrt(width)
-    elements = _gradient_elements(graph, tp)
+    elements = sum(dense_sizes(graph, tp))
     seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
     seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
     seconds *= COST_OF_RECOMPUTING if layout.recompute else 1
-    seconds *= COST_OF_SPANNING_HOSTS if any(ranks % tp for ranks in layout.ranks) else 1
+    seconds *= 1 if all(map(layout.all_share_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS
     cores = [
         min(threads, max(1, host.cores // used))
         for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)
@@ -191,16 +192,6 @@ def _seconds(
     # They are capped, or on a link that is the limit every layout would tie.
     transfer = least_traffic(spec, len(cores)) / LINK_BYTES
     return seconds + max(0, min(transfer, seconds) - seconds / passes)
-
-
-def _gradient_elements(graph: nn.Graph, tp: int) -> float:
-    """How many values of dense gradients a rank writes in a pass, however few leaves it has."""
-    dense = {use.parameter for use in graph.uses if not use.sparse}
-    return sum(
-        math.prod(info.shape) / (tp if info.split else 1)
-        for info in graph.parameters
-        if info.name in dense
-    )
 
 
 def _leaves(nodes: list[tree.Span]) -> int:

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from samebits import nn
-from samebits.parallel.buckets import Buckets
+from samebits.parallel.buckets import Buckets, dense_sizes
 from samebits.parallel.layout import Layout
 from samebits.parallel.shares import Shares
 from samebits.parallel.snapshot import writers
@@ -59,13 +59,11 @@ class Estimates:
             for host, columns in enumerate(self._columns)
         ]
         self._subtrees = sum(len(nodes) for shipped in self._shipped for nodes in shipped)
-        self._activations = {0: 0}
-        infos = {info.name: info for info in spec.graph.parameters}
-        self._dense = sum(_size(infos[use.parameter]) for use in spec.graph.uses if not use.sparse)
+        self._dense = sum(dense_sizes(spec.graph, tp=1))
 
     def memory(self, host: int) -> Memory:
         spec, layout, buckets = self.spec, self.layout, self._buckets
-        ranks = layout.ranks_on(host)
+        ranks, sharing = layout.ranks_on(host), layout.sharing_on(host)
         share = len(ranks) / layout.size
 
         def summed(info: nn.ParameterInfo) -> bool:
@@ -80,7 +78,9 @@ class Estimates:
             passes = self.shares.passes(rank // layout.tp)
             for place in set(map(buckets.place, passes)):
                 gradients += buckets.ring_size if place is None else buckets.dense_size
-            activations += self._pass_bytes(max((each.leaves.size for each in passes), default=0))
+            if passes:
+                leaves = max(each.leaves.size for each in passes)
+                activations += self._pass_bytes(leaves, rank in sharing)
         merged = 0
         for column, nodes in zip(self._columns[host], self._shipped[host], strict=True):
             merged += len(set(nodes) - {part.leaves for part in self.shares.parts_on(host, column)})
@@ -122,15 +122,12 @@ class Estimates:
         most = max(map(self.shares.leaves_of, range(replicas)))
         return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
 
-    def _pass_bytes(self, leaves: int) -> int:
+    def _pass_bytes(self, leaves: int, shares: bool) -> int:
         """One rank's arena, and its part of its group's memory, for a pass of so many leaves."""
-        if leaves not in self._activations:
-            graph, tp = self.spec.graph, self.layout.tp
-            rows = leaves * graph.leaf_rows
-            shares = not any(ranks % tp for ranks in self.layout.ranks)
-            own, shared = nn.activation_bytes(graph, rows, tp, self.layout.recompute, shares)
-            self._activations[leaves] = own + shared // tp + COMPUTING_BYTES
-        return self._activations[leaves]
+        graph, tp = self.spec.graph, self.layout.tp
+        rows = leaves * graph.leaf_rows
+        own, shared = nn.activation_bytes(graph, rows, tp, self.layout.recompute, shares)
+        return own + shared // tp + COMPUTING_BYTES
 
     def _copy_bytes(self, host: int, trainable_only: bool) -> int:
         columns = len(self._columns[host])

@@ -50,6 +50,15 @@ class Layout(msgspec.Struct, frozen=True):
         first = rank - rank % self.tp
         return range(first, first + self.tp)
 
+    def sharing_on(self, host: int) -> range:
+        """The ranks on `host` whose whole group is there, and so can share memory."""
+        ranks = self.ranks_on(host)
+        return range(ranks.start + -ranks.start % self.tp, ranks.stop - ranks.stop % self.tp)
+
+    def all_share_on(self, host: int) -> bool:
+        """Whether no group with a rank on `host` spans hosts."""
+        return self.sharing_on(host) == self.ranks_on(host)
+
     def column_on(self, host: int, column: int) -> range:
         """The ranks on `host` whose TP index is `column`."""
         ranks = self.ranks_on(host)

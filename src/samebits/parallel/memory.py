@@ -118,10 +118,7 @@ class HostMemory:
         self.result_out = Gates([1])
 
         rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
-        self.groups = {
-            first: GroupMemory(layout.tp)
-            for first in layout.column_on(host, 0)
-            if layout.tp > 1 and first + layout.tp <= ranks.stop
-        }
-        shares = len(self.groups) * layout.tp == len(ranks)
+        firsts = layout.sharing_on(host)[:: layout.tp]
+        self.groups = {first: GroupMemory(layout.tp) for first in firsts if layout.tp > 1}
+        shares = layout.all_share_on(host)
         self.arena_bytes = nn.activation_bytes(graph, rows, layout.tp, layout.recompute, shares).own

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from samebits import nn
 from samebits.arithmetic.kernels import Array
 from samebits.nn.group import Writer
-from samebits.parallel.buckets import OPEN_USES
+from samebits.parallel.buckets import UNREAD_BUCKETS
 from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.shares import Pass
@@ -31,7 +31,7 @@ class Sink:
         self._pass = this
         self._steps = steps
         self._levels = (self._place(this), *this.addends)
-        self._free = OPEN_USES + 1
+        self._free = UNREAD_BUCKETS + 1
 
     def skip(self) -> None:
         """Sit a step out: this rank's replica has no leaves."""
@@ -45,10 +45,10 @@ class Sink:
 
     def dense(self, use: int, writer: Writer) -> None:
         levels = self._levels
-        # A bucket overlaps none of the OPEN_USES before it, and owners read buckets in order.
+        # A bucket overlaps none of the UNREAD_BUCKETS before it, and owners read buckets in order.
         if levels[0] is None and (bucket := self._bucket_of[use]) >= self._free:
             with self._clock.paused():
-                self._read.wait(bucket - OPEN_USES - 1, self._steps)
+                self._read.wait(bucket - UNREAD_BUCKETS - 1, self._steps)
             self._free = bucket + 1
         if (writer, levels) not in self._calls:
             out, *addends = (self._stack.dense(use, level) for level in levels)
