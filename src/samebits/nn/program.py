@@ -1,14 +1,12 @@
 """Programs: a graph's calls, bound to memory and ready to run many times."""
 
-import mmap
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from samebits import text
+from samebits import pages, text
 from samebits.errors import Refused
 from samebits.nn.builder import Builder, Call
 from samebits.nn.graph import Graph, needed_nodes
@@ -17,26 +15,18 @@ from samebits.nn.lowering import Lowering
 from samebits.nn.planning import plan
 from samebits.nn.views import View
 
-_HUGE_PAGE = 2 << 20
-
 
 class Arena:
     """Memory for activations. Programs that never run at the same time can share one."""
 
     def __init__(self, nbytes: int) -> None:
         try:
-            pages = mmap.mmap(-1, nbytes + _HUGE_PAGE, flags=mmap.MAP_PRIVATE)
+            self.memory = pages.zeros(nbytes)
         except (OSError, OverflowError):
             raise Refused(
                 f"This machine can't give {text.size(nbytes)} for activations. Set a smaller "
                 "layout.micro_batch, or layout.recompute = true."
             ) from None
-        memory = np.frombuffer(pages, np.uint8)
-        start = -memory.ctypes.data % _HUGE_PAGE
-        if huge := nbytes // _HUGE_PAGE * _HUGE_PAGE:
-            with suppress(OSError, AttributeError):  # not every kernel has huge pages
-                pages.madvise(mmap.MADV_HUGEPAGE, start, huge)
-        self.memory = memory[start : start + nbytes]
 
 
 class Bound:
@@ -46,7 +36,7 @@ class Bound:
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
     ) -> None:
         calls, self._offsets, nbytes, shared_bytes = plan(b)
-        # Fewer rows can need more memory, if the members can't divide them.
+        # A smaller pass can outgrow the arena: each member keeps whole what is too small to share.
         self._memory = (arena if arena and len(arena.memory) >= nbytes else Arena(nbytes)).memory
         self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
         self._outside = outside

@@ -1,15 +1,14 @@
 """Shards: files of blocks, read straight into the caller's own arrays."""
 
-import mmap
 import struct
 import threading
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 from typing import Annotated
 
 from msgspec import Meta, Struct
 from xxhash import xxh3_128
 
+from samebits import pages
 from samebits.errors import Damaged
 from samebits.store.entries import Number, checkpoint_folder
 from samebits.store.files import Buffer, Store, as_bytes, in_threads
@@ -61,15 +60,14 @@ class Draft:
 
     def __init__(self, blocks: Blocks) -> None:
         size = _HEADER.size + sum(size_of(arrays) for _, arrays in blocks)
-        memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
-        with suppress(OSError):  # a kernel built without huge pages
-            memory.madvise(mmap.MADV_HUGEPAGE)
-        memory.seek(_HEADER.size)
-        self._bytes, self._blocks = memoryview(memory), []
+        self._bytes, self._blocks = pages.zeros(size).data, []
+        end = _HEADER.size
         for id, arrays in blocks:
-            start = memory.tell()
-            size = sum(memory.write(as_bytes(array)) for array in arrays)
-            self._blocks.append(StoredBlock(id, size, _checksum([self._bytes[start:][:size]])))
+            start = end
+            for view in map(as_bytes, arrays):
+                self._bytes[end : end + len(view)] = view
+                end += len(view)
+            self._blocks.append(StoredBlock(id, end - start, _checksum([self._bytes[start:end]])))
 
     def write(self, store: Store, step: int, generation: int, rank: int, part: int) -> Shard:
         """Makes it durable."""

@@ -15,15 +15,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from samebits import text
+from samebits import pages, text
 from samebits.arithmetic import wait
 from samebits.errors import Refused
+from samebits.pages import HUGE_PAGE
 from samebits.transport import machine, processes
 
 SPINS = 20_000  # about 0.4 ms: longer than ranks in step differ by, shorter than a time slice
 _LINE = 16  # words in a cache line
 _WORD = 2**32
-HUGE_PAGE = 2 << 20
 # Linux's numbers for what the mmap module doesn't name.
 _FIXED, _NO_RESERVE, _COLLAPSE = 0x10, 0x4000, 25
 _ANONYMOUS = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE
@@ -52,10 +52,8 @@ class Region:
 def _map(size: int, file: int = -1) -> NDArray[np.uint8]:
     """To begin on a huge page, as it must to get any, a mapping is laid over a larger one."""
     size = max(size, 1)
-    unit = HUGE_PAGE if size >= HUGE_PAGE else 1
     try:
-        room = np.frombuffer(mmap.mmap(-1, size + unit - 1, flags=_ANONYMOUS), np.uint8)
-        memory = room[-room.ctypes.data % unit :][:size]
+        memory = pages.zeros(size, _ANONYMOUS)
         if file >= 0:
             os.posix_fallocate(file, size - 1, 1)
         flags = _FIXED | (_ANONYMOUS if file < 0 else mmap.MAP_SHARED)
