@@ -140,7 +140,7 @@ class Clerk:
         return None
 
     def _numbers(self) -> list[int]:
-        return sorted(int(name) for name in self._store.list(LEASES) if name.isdecimal())
+        return sorted(int(name) for name in self._store.files(LEASES) if name.isdecimal())
 
     def _read_lease(self) -> Lease:
         while numbers := self._numbers():

@@ -34,8 +34,8 @@ class Backend(Protocol):
 
     def size(self, name: str) -> int | None: ...
 
-    def list(self, folder: str) -> list[str]:
-        """The names of the files and folders directly in `folder`."""
+    def list(self, folder: str, prefixes: bool) -> list[str]:
+        """The names directly in `folder`. A bucket's folders count only with `prefixes`."""
 
     def delete(self, name: str) -> None:
         """Removes a file, or a folder and all in it, if it exists."""

@@ -53,7 +53,7 @@ def write_manifest(
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
     if store.backend.remote:  # It may have lost power, and its last shard, since it took them.
         folder = checkpoint_folder(step, generation)
-        there = {f"{folder}/{name}" for name in store.list(folder)}
+        there = {f"{folder}/{name}" for name in store.files(folder)}
         if lost := [shard.name for shard in ordered if shard.name not in there]:
             raise ShardLost(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
     return checkpoint

@@ -70,7 +70,7 @@ class Directory:
         with self._opened(name) as file:
             return None if file is None else os.fstat(file).st_size
 
-    def list(self, folder: str) -> list[str]:
+    def list(self, folder: str, prefixes: bool) -> list[str]:
         try:
             return [name for name in os.listdir(self._root / folder) if not name.startswith(".")]
         except (FileNotFoundError, NotADirectoryError):

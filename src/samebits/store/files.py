@@ -100,9 +100,16 @@ class Store:
         """Removes a file, or a folder and all in it, if it exists."""
         self.retry(f"delete {name}", lambda: self.backend.delete(name))
 
+    def files(self, folder: str) -> list[str]:
+        """Like `list`, for a folder that should hold only files.
+
+        MinIO lists what is left of an interrupted PUT as a folder with the file's name.
+        """
+        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder, False)))
+
     def list(self, folder: str) -> list[str]:
         """The names of the files and folders directly in `folder`, sorted."""
-        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder)))
+        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder, True)))
 
     def each(self, call: Callable[[Item], Result], items: Sequence[Item]) -> Sequence[Result]:
         """`call`, which makes small requests, on each item: several at a time in a bucket."""

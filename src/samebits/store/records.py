@@ -52,7 +52,7 @@ def last_index(store: Store) -> int:
     """
     for folder in reversed(store.list("log")):
         if re.fullmatch(r"[0-9]{6}", folder):
-            for name in reversed(store.list(f"log/{folder}")):
+            for name in reversed(store.files(f"log/{folder}")):
                 found = re.fullmatch(r"([0-9]{9})\.json", name)
                 if found and entry_name(int(found[1])) == f"log/{folder}/{name}":
                     return int(found[1])

@@ -107,10 +107,12 @@ class Bucket:
     def size(self, name: str) -> int | None:
         return head["size"] if (head := self._head(name)) else None
 
-    def list(self, folder: str) -> list[str]:
+    def list(self, folder: str, prefixes: bool) -> list[str]:
         with self._translated():
             found = obstore.list_with_delimiter(self._client, folder or None)
-        paths = {*found["common_prefixes"], *(item["path"] for item in found["objects"])}
+        paths = {item["path"] for item in found["objects"]}
+        if prefixes:
+            paths.update(found["common_prefixes"])
         return [path.rpartition("/")[2] for path in paths]
 
     def delete(self, name: str) -> None:

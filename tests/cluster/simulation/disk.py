@@ -65,7 +65,7 @@ class Mount:
         data = self.read(name, 0)
         return None if data is None else len(data)
 
-    def list(self, folder):
+    def list(self, folder, prefixes):
         self._reach()
         return list(self.disk.folders[folder])
 
