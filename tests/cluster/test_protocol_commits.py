@@ -88,6 +88,16 @@ def test_no_host_finishes_before_the_retired_checkpoints_are_deleted():
     assert len(world.store.list("checkpoints")) == len(world.promises.kept) == 3
 
 
+def test_a_leader_that_dies_after_the_last_save_leaves_its_deletions_to_the_next():
+    world = training(3, steps=24, checkpoint=Checkpoints(every=2))
+    slow_sweeps(world, 1e9)
+    world.run(TIMEOUT)
+    assert world.promises.kept[-1].step == 24
+    world.leader.kill()
+    world.finish()
+    assert len(world.store.list("checkpoints")) == len(world.promises.kept) == 3
+
+
 @pytest.mark.parametrize("signal", [False, True])
 def test_a_deletion_that_hangs_holds_up_the_end_only_until_the_watchdog_or_a_signal(signal):
     world = training(2, steps=24, checkpoint=Checkpoints(every=2), cluster=Cluster(watchdog=90))

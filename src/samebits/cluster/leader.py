@@ -101,6 +101,7 @@ class Leader:
             hosts = state.current.hosts
             self.roster.expect((host.name, host.address) for host in hosts if host.name != deposed)
             self._cause = self._cause or "resumed"
+            self._unswept = True  # If the last step is saved, no generation will begin and sweep.
         else:
             self._cause = "resumed" if state.generation else "started"
 
