@@ -83,12 +83,6 @@ def take_steps(worker, steps, before=lambda worker, step: None):
     return parts, _bytes(worker.owned.blocks())
 
 
-def sent_bytes(worker):
-    """Once all the weights that it has published have left."""
-    worker._copies._sender.submit(int).result()
-    return worker.mesh.sent_bytes
-
-
 def gather(results):
     """One Run from every rank's `take_steps`. All ranks must have seen the same numbers."""
     steps = []

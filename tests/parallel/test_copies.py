@@ -1,15 +1,13 @@
 """The order that weights leave in, a flipped bit in one, and a NaN on one rank."""
 
-import time
-
 import numpy as np
 import pytest
 
 from samebits import nn
 from samebits.errors import Diverged, NonFinite
-from samebits.parallel.copies import AHEAD
 from samebits.store import open_store
 from tests.parallel.harness import (
+    gather,
     job_of,
     layout_of,
     llama,
@@ -20,25 +18,27 @@ from tests.parallel.harness import (
 )
 
 
-def test_no_host_s_weights_run_far_ahead_of_a_late_host_s():
-    def work(worker):
-        worker.step(1)
-        send, left = worker.mesh.send, {}
+def test_ten_hosts_send_in_bulk_what_is_needed_first_each_to_its_next_host_first():
+    job, hosts = job_of(*llama(layers=3), batch=10), 10
 
-        def noting(peer, step, op, buffers):
-            if step == 2 and op.startswith("weights"):
-                time.sleep(0.5 * (worker.rank == 2 and not left))
-                left.setdefault(int(op.split()[1]), time.monotonic())
-            return send(peer, step, op, buffers)
+    def work(worker):
+        send, sent = worker.mesh.send, {"weights": [], "gradients": []}
+
+        def noting(peer, step, op, buffers, bulk=False):
+            kind, _, bucket = op.partition(" ")
+            if bulk and step == 2 and kind in sent:
+                sent[kind].append((int(bucket), (peer - worker.rank) % hosts))
+            return send(peer, step, op, buffers, bulk)
 
         worker.mesh.send = noting
-        worker.step(2)
-        worker.step(3)
-        return left
+        return take_steps(worker, [1, 2, 3]), sent
 
-    prompt, _, late = on_workers(job_of(*llama(layers=3)), layout_of([1] * 3), work)
-    pairs = [(prompt[each - AHEAD], late[each]) for each in late if each - AHEAD in prompt]
-    assert len(pairs) > AHEAD and all(ours > theirs for ours, theirs in pairs)
+    results, sents = zip(*on_workers(job, layout_of([1] * hosts), work), strict=True)
+    assert gather(results) == reference(job, 3)
+    for sent in sents:
+        assert min(map(len, sent.values())) > 2 * hosts
+        assert sent["weights"] == sorted(sent["weights"], key=lambda each: (-each[0], each[1]))
+        assert sent["gradients"] == sorted(sent["gradients"])
 
 
 def flip(worker, name, row, mask=1):

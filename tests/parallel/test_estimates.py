@@ -7,7 +7,7 @@ import pytest
 
 from samebits.parallel.estimates import Estimates, least_traffic
 from samebits.parallel.memory import HostMemory
-from tests.parallel.harness import job_of, layout_of, llama, on_workers, sent_bytes
+from tests.parallel.harness import job_of, layout_of, llama, on_workers
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
 
@@ -20,9 +20,9 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout):
     job = job_of(*llama(**SHAPE), batch=16, precision=precision)
 
     def work(worker):
-        before = sent_bytes(worker)
+        before = worker.mesh.sent_bytes
         worker.step(1)
-        return sent_bytes(worker) - before, worker.mesh.connections
+        return worker.mesh.sent_bytes - before, worker.mesh.connections
 
     sent, connections = zip(*on_workers(job, layout, work, small_buckets=False), strict=True)
     hosts = len(layout.ranks)

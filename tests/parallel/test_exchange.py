@@ -8,7 +8,6 @@ from tests.parallel.harness import (
     llama,
     on_workers,
     reference,
-    sent_bytes,
     take_steps,
 )
 
@@ -20,7 +19,7 @@ def test_a_finished_subtree_leaves_before_the_final_pass_begins():
 
     def work(worker):
         batch, nodes, sent_early = worker.job.batch, subtrees[worker.rank], []
-        at_start = sent_bytes(worker)
+        at_start = worker.mesh.sent_bytes
 
         def held_back(step, leaves):
             if leaves == nodes[-1]:

@@ -13,6 +13,7 @@ from samebits.transport import frames, link
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.loop import Loop
 from samebits.transport.mesh import Mesh, PeerLost
+from samebits.transport.window import LEAST_BYTES, LEAST_FRAMES
 from tests.processes import wait_for
 
 SECRET = b"sixteen bytes ok"
@@ -111,6 +112,42 @@ def test_all_ranks_may_send_more_than_the_sockets_hold_before_any_receives(netwo
     for transfer in sends:
         transfer.wait()
     assert all(b.receive(a.rank, 1, "x").wait() == bytes([a.rank]) * (16 << 20) for a, b in pairs)
+
+
+@pytest.mark.parametrize("size", [1000, 100_000, 3 << 20])
+def test_bulk_frames_all_arrive_though_no_receive_is_posted(network, size):
+    meshes = [network.start(rank) for rank in range(3)]
+    pairs = [(a, b) for a in meshes for b in meshes if a is not b]
+    sends = [(a, b, step) for step in range(8 * LEAST_BYTES // size + 3) for a, b in pairs]
+
+    def data(a, b, step):
+        return bytes([a.rank, b.rank, *divmod(step, 256)]) * (size // 4)
+
+    for transfer in [a.send(b.rank, n, "x", [data(a, b, n)], bulk=True) for a, b, n in sends]:
+        transfer.wait()
+    assert all(b.receive(a.rank, n, "x").wait() == data(a, b, n) for a, b, n in sends)
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_late_peer_holds_up_bulk_frames_for_all_and_no_others(network, dies):
+    a, c = network.start(0), network.start(2)
+    for _ in range(LEAST_FRAMES):
+        a.send(1, 1, "x", [bytes(LEAST_BYTES)], bulk=True)
+    held = a.send(2, 1, "x", [b"bulk"], bulk=True)
+    assert talk(a, c) and not held.done
+    if dies:
+        network.listeners[1].close()
+        with pytest.raises(PeerLost, match="Lost rank 1"):
+            held.wait()
+    else:
+        network.start(1)
+        assert c.receive(0, 1, "x").wait() == b"bulk"
+
+
+def test_a_link_knows_its_round_trip(network):
+    a, b = network.start(0), network.start(1)
+    assert talk(a, b) and talk(b, a)
+    assert 0 < a._links[1].round_trip < 1
 
 
 def test_only_ranks_that_talk_connect(network):
@@ -250,6 +287,13 @@ def test_a_flipped_bit_anywhere_in_a_frame_is_caught(network, bit):
     damaged[bit // 8] ^= 1 << bit % 8
     network.prove(1, 0).sendall(damaged)
     with pytest.raises(PeerLost, match="failed its checksum"):
+        transfer.wait()
+
+
+def test_a_receipt_that_nothing_asked_for_is_refused(network):
+    transfer = network.start(1).receive(0, 0, "x")
+    network.prove(1, 0).sendall(frame(b"", frames.Tag(operation=0)))
+    with pytest.raises(PeerLost, match="a receipt that nothing had asked for"):
         transfer.wait()
 
 

@@ -1,6 +1,5 @@
 """A host's working copy of the weights: how new values reach it, and how it is checked."""
 
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import numpy as np
@@ -12,12 +11,6 @@ from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.ownership import Piece, relay_for
 from samebits.transport.mesh import Mesh
-
-# Buckets of weights that may be on their way at once. With all of them queued, each connection goes
-# at its own pace, and forward waits for the first layers of the slowest.
-AHEAD = 2
-# In step, a packet lost on any connection holds up all of them. With more hosts that cost more.
-MOST_HOSTS_IN_STEP = 8
 
 
 class Seal:
@@ -63,17 +56,15 @@ class Copies:
         self._memory, self._mesh = memory, mesh
         self._rounds = 0
         self._awaited: set[int] = set()
-        self._sender = ThreadPoolExecutor(1, "weights")
         ownership = memory.ownership
         self.own: list[Parcel] = []
         self._sends: list[list[tuple[int, list[Array]]]] = []
         self._outboxes: list[dict[str, list[Array]]] = []
         self._receives: list[tuple[int, int, list[Array]]] = []
         self._received: list[Seal] = []
-        others = [host for host, ranks in enumerate(layout.ranks) if ranks and host != memory.host]
-        self._in_step = len(others) < MOST_HOSTS_IN_STEP
         owns = any(rank in runs for runs in ownership.runs)
-        relays = {host: relay_for(layout, rank, host) for host in others if owns}
+        others = layout.hosts_after(memory.host) if owns else []
+        relays = {host: relay_for(layout, rank, host) for host in others}
         for bucket, runs in enumerate(ownership.runs):
             parcel = Parcel(list(runs.get(rank, {}).values()), memory)
             self.own.append(parcel)
@@ -120,18 +111,8 @@ class Copies:
                 buffer[:] = source
         if self.own[bucket].seals:
             self._memory.weights_arrived.arrive(bucket)
-        if self._sends[bucket]:
-            self._sender.submit(self._send, bucket, step, self._rounds)
-
-    def _send(self, bucket: int, step: int, rounds: int) -> None:
-        """Every host waits for what it gets from all the others, so they keep in step."""
-        try:
-            if self._in_step and bucket + AHEAD < len(self.own) - 1:  # frozen ones come only once
-                self._memory.weights_arrived.wait(bucket + AHEAD, rounds)
-            for relay, buffers in self._sends[bucket]:
-                self._mesh.send(relay, step, f"weights {bucket}", buffers)
-        except BaseException as error:
-            self._mesh.fail(error)
+        for relay, buffers in self._sends[bucket]:
+            self._mesh.send(relay, step, f"weights {bucket}", buffers, bulk=True)
 
     def is_awaited(self, parameter: str) -> bool:
         return self._memory.ownership.bucket_of[parameter] in self._awaited

@@ -242,7 +242,7 @@ class Exchange:
 
     def _send(self, index: int, step: int, early: bool) -> None:
         for owner, buffers in self._buckets[index].messages(early):
-            self._mesh.send(owner, step, _operation(index, early), buffers)
+            self._mesh.send(owner, step, _operation(index, early), buffers, bulk=True)
 
     def _finish(self, index: int, arriving: dict[Source, Transfer]) -> int | None:
         for transfer in arriving.values():

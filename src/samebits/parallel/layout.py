@@ -45,6 +45,12 @@ class Layout(msgspec.Struct, frozen=True):
     def host_of(self, rank: int) -> int:
         return bisect_right(list(accumulate(self.ranks)), rank)
 
+    def hosts_after(self, host: int) -> list[int]:
+        """The other hosts in use, from the next one round. Sending in this order, hosts don't all
+        send to the same one at once."""
+        hosts = (*range(host + 1, len(self.ranks)), *range(host))
+        return [other for other in hosts if self.ranks[other]]
+
     def group_of(self, rank: int) -> range:
         """The ranks of the replica that `rank` is part of."""
         first = rank - rank % self.tp

@@ -88,8 +88,9 @@ class HostMemory:
         self.even_shares = Shares(layout, graph.leaves)
         self.levels = self.even_shares.depth() + layout.spare_levels
         self.relayed: dict[int, list[int]] = {rank: [] for rank in ranks}
-        for owner in sorted({owner for runs in self.ownership.runs for owner in runs}):
-            if ranks and owner not in ranks:
+        owners = {owner for runs in self.ownership.runs for owner in runs}
+        for other in layout.hosts_after(host) if ranks else ():
+            for owner in sorted(owners.intersection(layout.ranks_on(other))):
                 self.relayed[relay_for(layout, owner, host)].append(owner)
 
         # A host touches only its own columns' slices.

@@ -5,6 +5,7 @@ import itertools
 import os
 import select
 import socket
+import struct
 import threading
 import time
 from collections import deque
@@ -22,6 +23,7 @@ REDIAL_SECONDS = 0.05
 PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we have seen took 3
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 _TCP_RTO_MAX_MS = 44  # in linux/tcp.h, since Linux 6.15
+_MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
@@ -126,6 +128,14 @@ class Link:
     def idle(self) -> bool:
         """Nothing is left to send."""
         return not self._outgoing
+
+    @property
+    def round_trip(self) -> float:
+        """The shortest that the kernel has seen lately, in seconds. For the loop's thread."""
+        if self._sock is None:
+            return 0.0
+        info = self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT.size)
+        return int(_MIN_RTT.unpack(info.ljust(_MIN_RTT.size, b"\0"))[0]) / 1e6
 
     def close(self) -> None:
         with self._lock:

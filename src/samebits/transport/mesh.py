@@ -3,6 +3,7 @@
 import os
 import socket
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -15,8 +16,11 @@ from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Header, Tag, derive_key
 from samebits.transport.link import Link, Listener, views
 from samebits.transport.loop import Callback, Loop
+from samebits.transport.window import Window
 
 Item = TypeVar("Item")
+# The lowest bit of a frame's operation asks for a receipt, which is an empty frame of its own.
+_ASKS, _RECEIPT = 1, 0
 
 
 class PeerLost(Unavailable):
@@ -86,21 +90,31 @@ class Mesh:
         self._posted: dict[tuple[int, Tag], deque[Transfer]] = {}
         self._early: dict[tuple[int, Tag], deque[bytearray]] = {}
         self._pending: set[Transfer] = set()
+        self._window = Window[tuple[Link, Tag, list[memoryview], Callback]]()
         self._failure: BaseException | None = None
         Listener(loop, listener, self._key(rank), timeout, self._welcome)
 
-    def send(self, peer: int, step: int, op: str, buffers: Sequence[object]) -> Transfer:
+    def send(
+        self, peer: int, step: int, op: str, buffers: Sequence[object], bulk: bool = False
+    ) -> Transfer:
+        """A `bulk` frame waits its turn behind those for any peer, and others may pass it."""
         parts = views(buffers)
-        transfer = Transfer(parts)
+        transfer, size = Transfer(parts), sum(map(len, parts))
+        tag, sent = self._tag(step, op), partial(self._finish, transfer)
         with self._lock:
             if not self._admit(transfer):
                 return transfer
             self.sent_frames += 1
-            self.sent_bytes += sum(map(len, parts))
+            self.sent_bytes += size
             if (link := self._links.get(peer)) is None:
                 link = self._links[peer] = Link(self._loop, self, peer)
                 link.dial(self._addresses[peer], self._key(peer), self.rank, self._timeout)
-        link.send(self._tag(step, op), parts, partial(self._finish, transfer))
+            if bulk:
+                self._window.add(peer, size, (link, tag, parts, sent))
+        if bulk:
+            self._release()
+        else:
+            link.send(tag, parts, sent)
         return transfer
 
     def receive(
@@ -132,23 +146,47 @@ class Mesh:
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
         if header.tag.generation != self._generation:
             raise BadFrame(f"it sent a frame of generation {header.tag.generation}")
-        key = link.peer, header.tag
-        with self._lock:
-            self.received_bytes += header.size
-            parts = self._posted[key][0].parts if key in self._posted else None
-            if parts is not None and sum(map(len, parts)) == header.size:
-                return parts, partial(self._finish, _take(self._posted, key))
-        data = bytearray(header.size)
-        return views([data]), partial(self._arrived, key, data)
+        operation = header.tag.operation
+        if operation == _RECEIPT:
+            with self._lock:
+                if header.size or not self._window.awaits(link.peer):
+                    raise BadFrame("it sent a receipt that nothing had asked for")
+                self._window.receipt(link.peer, time.monotonic(), link.round_trip)
+            return [], self._release
+        tag = header.tag._replace(operation=operation & ~_ASKS)
+        parts, arrived = self._room_for((link.peer, tag), header.size)
+
+        def answer() -> None:
+            with self._lock:
+                self.sent_frames += 1
+            link.send(Tag(self._generation, 0, _RECEIPT), [])
+            arrived()
+
+        return parts, answer if operation & _ASKS else arrived
 
     def closed(self, link: Link, reason: str) -> None:
         self.fail(PeerLost(link.peer, reason))
+
+    def _room_for(self, key: tuple[int, Tag], size: int) -> tuple[list[memoryview], Callback]:
+        with self._lock:
+            self.received_bytes += size
+            parts = self._posted[key][0].parts if key in self._posted else None
+            if parts is not None and sum(map(len, parts)) == size:
+                return parts, partial(self._finish, _take(self._posted, key))
+        data = bytearray(size)
+        return views([data]), partial(self._arrived, key, data)
+
+    def _release(self) -> None:
+        with self._lock:
+            frames = [] if self._failure else list(self._window.release(time.monotonic()))
+        for (link, tag, parts, sent), asks in frames:
+            link.send(tag._replace(operation=tag.operation | _ASKS * asks), parts, sent)
 
     def _key(self, listener: int) -> bytes:
         return derive_key(self._secret, f"generation {self._generation} rank {listener}")
 
     def _tag(self, step: int, op: str) -> Tag:
-        return Tag(self._generation, step, xxh3_64_intdigest(op.encode()))
+        return Tag(self._generation, step, xxh3_64_intdigest(op.encode()) & ~_ASKS)
 
     def _welcome(self, link: Link) -> "Mesh":
         # If both ranks dialed at once, each goes on sending on the link that it dialed.
