@@ -1,6 +1,9 @@
 import time
 
 from samebits.parallel.shares import Shares
+from samebits.parallel.vote import Ballot
+from samebits.transport import window
+from samebits.transport.frames import checksum
 from tests.parallel.harness import (
     gather,
     job_of,
@@ -10,6 +13,40 @@ from tests.parallel.harness import (
     reference,
     take_steps,
 )
+
+
+def test_early_and_late_frames_keep_their_bytes_while_they_wait_in_line(monkeypatch):
+    for name in "LEAST_BYTES", "LEAST_FRAMES", "RECEIPT_BYTES":
+        monkeypatch.setattr(window, name, 1)
+    monkeypatch.setattr(window, "GAIN", 0)
+    job = job_of(*llama(), batch=8)
+
+    def work(worker):
+        line, added, kinds = worker.mesh._window, {}, set()
+        add, release, send = line.add, line.release, worker.mesh.send
+
+        def adding(peer, size, frame):
+            added[peer, frame[1]] = checksum(frame[2])
+            add(peer, size, frame)
+
+        def releasing(now):
+            for (link, tag, parts, sent), asks in release(now):
+                assert checksum(parts) == added.pop((link.peer, tag))
+                yield (link, tag, parts, sent), asks
+
+        def sending(peer, step, op, buffers, bulk=False):
+            kinds.add((op.rstrip("0123456789 "), bulk))
+            return send(peer, step, op, buffers, bulk)
+
+        worker.weights()
+        worker._poll.vote(Ballot("the first weights have left", worker.rank))
+        line.add, line.release, worker.mesh.send = adding, releasing, sending
+        return take_steps(worker, [1, 2, 3]), kinds
+
+    results, kinds = zip(*on_workers(job, layout_of([1, 1, 1]), work), strict=True)
+    assert gather(results) == reference(job, 3)
+    in_bulk = {kind for each in kinds for kind, bulk in each if bulk}
+    assert in_bulk == {"early gradients", "gradients", "weights"}
 
 
 def test_a_finished_subtree_leaves_before_the_final_pass_begins():

@@ -7,6 +7,7 @@ import pytest
 from samebits.cluster.clerk import LEASES, Clerk, Lease, ReadLease, WriteLease
 from samebits.store import RunLog, open_store
 from samebits.store.checkpoints import ShardLost
+from samebits.store.entries import checkpoint_folder
 from samebits.store.records import entry_name
 from tests.store.servers import BUCKET
 from tests.store.writer import Writer, load, spied
@@ -47,6 +48,11 @@ def test_a_shard_of_which_only_the_data_is_left_is_never_committed(bucket, cut_o
     cut_off(shards[0].name)
     with pytest.raises(ShardLost):
         writer.manifest(2, shards)
+
+
+def test_a_run_can_start_where_only_a_shard_that_was_cut_off_is_left(bucket, cut_off):
+    cut_off(f"{checkpoint_folder(2, 1)}/a.shard")
+    assert Writer(bucket).save(2).log.state.latest.step == 2
 
 
 def test_a_lease_that_was_cut_off_is_free_to_take(bucket, cut_off):

@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing, suppress
 import numpy as np
 import pytest
 
-from samebits.transport import frames, link
+from samebits.transport import frames, link, window
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.loop import Loop
 from samebits.transport.mesh import Mesh, PeerLost
@@ -144,10 +144,21 @@ def test_a_late_peer_holds_up_bulk_frames_for_all_and_no_others(network, dies):
         assert c.receive(0, 1, "x").wait() == b"bulk"
 
 
-def test_a_link_knows_its_round_trip(network):
-    a, b = network.start(0), network.start(1)
-    assert talk(a, b) and talk(b, a)
-    assert 0 < a._links[1].round_trip < 1
+def test_receipts_open_the_window_and_bring_the_kernel_s_round_trip(network, monkeypatch):
+    monkeypatch.setattr(window, "SLACK_SECONDS", 60)  # so that none is late on a busy machine
+    a, round_trips = network.start(0), []
+    receipt = a._window.receipt
+
+    def noting(peer, now, round_trip):
+        round_trips.append(round_trip)
+        receipt(peer, now, round_trip)
+
+    a._window.receipt = noting
+    sends = [a.send(1, step, "x", [bytes(LEAST_BYTES)], bulk=True) for step in range(100)]
+    network.start(1)
+    wait_for(lambda: all(each.done for each in sends), "the sends", 60)
+    assert a._window.size > 8 * LEAST_BYTES
+    assert 0 < round_trips[-1] < 0.001  # the least of all packets', which needs no core of ours
 
 
 def test_only_ranks_that_talk_connect(network):

@@ -47,7 +47,7 @@ class Buckets:
         self.dense_size = sum(dense)
         one_host = max(layout.ranks) == layout.size
         # Nothing hides the first bucket of weights on a link, or the last of gradients.
-        elements = OWNER_ELEMENTS if one_host else OWNER_ELEMENTS // 4
+        elements = OWNER_ELEMENTS if one_host else OWNER_ELEMENTS // 16
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
         self.buckets = _group(dense, target)
 

@@ -95,11 +95,11 @@ class RunLog:
     ) -> bool:
         """Starts the run. False means that it has a start already, which `state` now shows."""
         # Listed first: a run that starts meanwhile has a log before it has a checkpoint.
-        orphans = not self.state.entries and not origin and self.store.list("checkpoints")
+        orphans = not self.state.entries and not origin and self._has_checkpoint_files()
         self.refresh()
         if self.state.entries:
             return False
-        if orphans and any(FOLDER_NAME.fullmatch(name) for name in orphans):
+        if orphans:
             raise Damaged(
                 f"{self.store.url} has checkpoints but no log, and starting again would delete "
                 "them. Restore its log folder, or use another place."
@@ -111,6 +111,10 @@ class RunLog:
             return True
         self.refresh()
         return False
+
+    def _has_checkpoint_files(self) -> bool:
+        folders = filter(FOLDER_NAME.fullmatch, self.store.list("checkpoints"))
+        return any(self.store.files(f"checkpoints/{name}") for name in folders)
 
     def spec(self) -> bytes:
         if self.state.start is None:

@@ -97,7 +97,8 @@ class Mesh:
     def send(
         self, peer: int, step: int, op: str, buffers: Sequence[object], bulk: bool = False
     ) -> Transfer:
-        """A `bulk` frame waits its turn behind those for any peer, and others may pass it."""
+        """A `bulk` frame waits its turn behind those for any peer. Others may pass it, so it
+        needs a step and operation of its own."""
         parts = views(buffers)
         transfer, size = Transfer(parts), sum(map(len, parts))
         tag, sent = self._tag(step, op), partial(self._finish, transfer)
