@@ -290,7 +290,7 @@ def gentle_changes_lose_no_step(history):
     """cluster.md: joins, signals, refused or slow hosts and short pauses or cuts redo nothing."""
     statuses = [(call, parse(call["lines"][0])) for call in history.calls("status")]
     for turn in history.of["round"]:
-        if turn["name"] in ("gentle", "slow", "interrupt", "cross", "end"):
+        if turn["name"] in ("gentle", "slow", "interrupt", "cross", "jam", "end"):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
             after = [s for call, s in statuses if call["at"] < end][-1]["generations"]
@@ -327,23 +327,84 @@ def the_store_holds_what_the_log_says(history):
         if save["index"] < rewind["index"] and save["checkpoint"]["step"] > rewind["step"]
     }
     retired |= voided & {each["folder"] for each in history.of["deleted"]}  # by the user
+    planted = {fault["file"].partition("/")[2] for fault in history.damaged.values()}
     for left in history.of["left"]:
-        if extra := set(left["folders"]) - (saved - retired):
-            yield f"{sorted(extra)} outlasted the job"
-        if missing := saved - retired - set(left["folders"]):
-            yield f"{sorted(missing)} went without being retired"
+        kept = saved - retired
+        if extra := [file for file in left["files"] if file.partition("/")[0] not in kept]:
+            yield f"{extra} outlasted the job"
+        for name in sorted(kept):
+            shards, manifest = left["shards"].get(name), f"{name}/manifest.json"
+            due = {manifest, *(f"{name}/{shard}" for shard in shards or [])}
+            if missing := due - set(left["files"]) - planted:
+                yield f"{sorted(missing)} went without being retired"
+            elif not shards and manifest not in planted:
+                yield f"{manifest} names no shard"
 
 
 def compute_times_are_the_hosts(history):
-    """formats.md: a step has a time for each host of its generation, and none if it is idle."""
-    ranks = {entry["number"]: entry["layout"]["ranks"] for entry in history.logged("generation")}
+    """formats.md, layout.md: a step has a time for each host, above zero if it had leaves.
+
+    The log doesn't say who had leaves. But a replica works as a whole, and until shares can follow
+    the hosts' paces, after two steps, none has more than its even share, rounded up.
+    """
+    generations = {entry["number"]: entry for entry in history.logged("generation")}
+    batch = tomllib.loads(history.job["config"])["train"]["batch"]
     for entry in history.logged("steps"):
-        hosts = ranks[entry["generation"]]
+        generation = generations[entry["generation"]]
+        hosts, tp = generation["layout"]["ranks"], generation["layout"]["tp"]
+        homes = [host for host, ranks in enumerate(hosts) for _ in range(ranks)]
+        replicas = [set(homes[first : first + tp]) for first in range(0, len(homes), tp)]
+        began = (key(generation["checkpoint"]) or (0, 0))[1]
         for record in entry["records"]:
             times = record["compute"]
-            fit = (0 <= t < (math.inf if n else 1e-9) for t, n in zip(times, hosts, strict=True))
-            if len(times) != len(hosts) or not any(times) or not all(fit):
-                yield f"step {record['step']} has the compute times {times} on ranks {hosts}"
+            timed = {host for host, seconds in enumerate(times) if seconds}
+            working = [replica for replica in replicas if replica <= timed]
+            share = math.ceil(batch / len(replicas)) if record["step"] <= began + 2 else batch
+            if (
+                len(times) != len(hosts)
+                or not all(0 <= seconds < math.inf for seconds in times)
+                or timed != set().union(*working)
+                or len(working) * share < batch
+            ):
+                yield f"step {record['step']} has the compute times {times} on ranks {hosts}, {tp=}"
+
+
+def each_round_did_its_work(history):
+    """No promise, but a round that missed its aim would pass without having tested any."""
+    crowded = crowded_steps(history)
+    statuses = [(call["at"], parse(call["lines"][0])) for call in history.calls("status")]
+    for turn in history.of["round"]:
+        began, end = turn["at"], history.after(turn["at"], "round")
+        if turn["name"] == "forget" and history.job["store"] == "bucket":
+            lost = [
+                fault["file"] for fault in history.faults("forget") if began < fault["at"] < end
+            ]
+            before = [status for at, status in statuses if at < began][-1]["generations"][-1]
+            after = [status for at, status in statuses if at < end][-1]["generations"][-1]
+            if not lost:
+                yield f"no shard was forgotten at {began:.1f} s"
+            elif after["generation"] == before["generation"]:  # protocol.md
+                yield f"no generation began after the loss of {lost[0]}"
+        if turn["name"] == "cross":
+            after = [status for at, status in statuses if at < end][-1]["generations"][-1]
+            if after["generation"] not in {generation["number"] for generation, _ in crowded}:
+                yield f"the round at {began:.1f} s didn't end with ranks on over 8 hosts"
+    if history.job["name"] == "crowd":
+        if not any(sum(map(bool, record["compute"])) > 8 for _, record in crowded):
+            yield "no step was computed by over 8 hosts"
+        if missing := {1, 2} - {generation["layout"]["tp"] for generation, _ in crowded}:
+            yield f"no step ran on over 8 hosts at TP {sorted(missing)}"
+
+
+def crowded_steps(history):
+    """Each record of a generation with ranks on over 8 hosts, after that generation's entry."""
+    generations = {entry["number"]: entry for entry in history.logged("generation")}
+    return [
+        (generation, record)
+        for entry in history.logged("steps")
+        if sum(map(bool, (generation := generations[entry["generation"]])["layout"]["ranks"])) > 8
+        for record in entry["records"]
+    ]
 
 
 PROMISES = [
@@ -358,6 +419,7 @@ PROMISES = [
     training_goes_on,
     the_store_holds_what_the_log_says,
     compute_times_are_the_hosts,
+    each_round_did_its_work,
 ]
 
 

@@ -48,14 +48,22 @@ data = {kind="zipf", seq=4}
 model = {kind="llama", dim=128, layers=6, heads=4, kv_heads=4, ffn=384, vocab=257}
 data = {kind="zipf", seq=8}
 """,
+    # Its 11 MB of weights cross slow links, so a fault finds frames waiting in the send window. On
+    # a bucket's hosts, which share loopback, that window grows until it holds little back.
+    "bulky": """
+model = {kind="llama", dim=192, layers=6, heads=4, kv_heads=4, ffn=512, vocab=257}
+data = {kind="zipf", seq=4}
+""",
 }
 # What the large jobs need of their hosts: whole TP groups, or much state for each rank.
 HOSTS = {
     "wide": {"ranks": [2, 2, 4], "threads": [1, 2], "tp": [None, 2, 2, 4]},
     "heavy": {"ranks": [1, 1, 2], "tp": [None, 1]},
-    "crowd": {"ranks": [1, 1, 1, 2], "tp": [1]},
+    "crowd": {"ranks": [1, 1, 1, 2], "tp": [1, 2]},
+    "bulky": {"ranks": [1, 1, 2], "tp": [1]},
 }
-BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24]}
+BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24], "bulky": [4, 6]}
+LINKS = {"bulky": "100mbit"}
 
 
 def write_job(folder, name, random):

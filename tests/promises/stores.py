@@ -1,5 +1,9 @@
-"""The stores that a storm can run on. Each has a `url`, and can `fail` until it is mended."""
+"""The stores that a storm can run on. Each has a `url`, and can `fail` until it is mended.
 
+`files` and `read` look at a run's checkpoints without samebits. Their names start at a folder's.
+"""
+
+import importlib
 import os
 import shutil
 import subprocess
@@ -11,7 +15,7 @@ import pytest
 
 from tests import needs
 from tests.cluster.test_full_disk import fill
-from tests.store.servers import Minio
+from tests.store.servers import BUCKET, PASSWORD, USER, Minio
 
 STORES = ("directory", "bucket", "ext4")
 
@@ -48,6 +52,18 @@ class Disk:
         copy.replace(self._image)
         self._mount_image()
 
+    def files(self):
+        """An empty folder is named too, with a final slash, since it could have been removed."""
+        top = Path(self.url, "checkpoints")
+        return sorted(
+            str(path.relative_to(top)) + "/" * path.is_dir()
+            for path in top.rglob("*")
+            if not (path.is_dir() and any(path.iterdir()))
+        )
+
+    def read(self, name):
+        return Path(self.url, "checkpoints", name).read_bytes()
+
     def way_to_fail(self, random):
         return "full"
 
@@ -64,6 +80,21 @@ class Bucket:
         self._minio = Minio(folder / "minio").start()
         stack.callback(self._minio.stop)
         self.url = self._minio.use(stack.enter_context(pytest.MonkeyPatch.context()))
+        self._client = importlib.import_module("obstore.store").S3Store(
+            BUCKET,
+            prefix=f"{self.url.removeprefix(f's3://{BUCKET}/')}/checkpoints",
+            endpoint=self._minio.environment["AWS_ENDPOINT_URL"],
+            access_key_id=USER,
+            secret_access_key=PASSWORD,
+            client_options={"allow_http": True},
+        )
+
+    def files(self, folder=None):
+        """Has no delimiter, with which MinIO would list the remains of a cut-off PUT too."""
+        return sorted(item["path"] for item in self._client.list(folder).collect())
+
+    def read(self, name):
+        return bytes(self._client.get(name).bytes())
 
     def way_to_fail(self, random):
         return "stopped" if random.random() < 0.5 else "killed"

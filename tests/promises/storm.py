@@ -5,6 +5,7 @@ The seed fixes the job and the kinds of fault. Where each one lands is up to the
 
 import json
 import random
+import subprocess
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -17,7 +18,7 @@ from samebits.store import RunLog, open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE
-from tests.promises.jobs import HOSTS, JOBS, write_job
+from tests.promises.jobs import HOSTS, JOBS, LINKS, write_job
 from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
 from tests.promises.stores import Bucket, Disk
 
@@ -51,6 +52,7 @@ class Storm(Recorder):
         self.settings |= self.random.choice(
             [{}, {"checkpoint.every": 3}, {"checkpoint.every": 20}, {"checkpoint.seconds": 0.2}]
         )
+        self._shapes = HOSTS.get(large, {})
         self._undo, self._machines, self._over = [], {}, threading.Event()
         facts = {"config": self.config.read_text(), "keep": KEEP, "keep_every": KEEP_EVERY}
         self.note("job", name=job, store=store, seed=seed, settings=self.settings, **facts)
@@ -73,6 +75,8 @@ class Storm(Recorder):
                     self._delete_voided()
                     if self.large == "crowd":
                         self._cross()
+                    if self.large == "bulky":
+                        self._jam()
                 self._finish()
             self._over.set()
             self._mend()
@@ -88,6 +92,10 @@ class Storm(Recorder):
             self.network, self._server = None, Bucket(self.folder, stack)
         else:
             self.network = stack.enter_context(Network(self.folder, MACHINES))
+            if rate := LINKS.get(self.large):
+                limit = f"tc qdisc add dev eth0 root tbf rate {rate} burst 128k latency 50ms"
+                for machine in range(MACHINES):
+                    subprocess.run([*self.network.inside(machine), *limit.split()], check=True)
             size = "8g" if self.large else "256m"
             self._server = Disk(self.folder, self.network, self.store, size)
         self.url = self._server.url
@@ -99,7 +107,7 @@ class Storm(Recorder):
         """Starts a host, by the CLI or the API, of any size and with any wishes for the layout."""
         pick = self._choice
         shape = {"ranks": pick([1, 2, 3]), "threads": 1, "tp": pick([None, 1, 2, 4])}
-        shape |= {name: pick(values) for name, values in HOSTS.get(self.large, {}).items()}
+        shape |= {name: pick(values) for name, values in self._shapes.items()}
         options = {name: value for name, value in (shape | options).items() if value is not None}
         wishes = [{}, {"layout.micro_batch": 3}, {"layout.recompute": True}]
         settings = self.settings | pick(wishes) | dict(settings)
@@ -152,13 +160,13 @@ class Storm(Recorder):
         where = ["--run", self.folder / "reference", "--until", max([1, *steps])]
         self.call("follow", "reference", self.config, *where)
 
-    def _until(self, condition, what):
+    def _until(self, condition, what, pause=0.2):
         deadline = time.monotonic() + PATIENCE
         while not (value := condition()):
             if time.monotonic() > deadline:
                 self.note("stuck", what=what)
                 raise Stuck
-            time.sleep(0.2)
+            time.sleep(pause)
         return value
 
     def _ended(self, clients):
@@ -196,6 +204,10 @@ class Storm(Recorder):
         for client in clients:
             self._signal(client, SIGKILL, "")
         self._ended(clients)
+
+    def _stop_everything(self):
+        for client in self.running("host"):
+            self._signal(client, SIGTERM, "launcher", [client.pid])
 
     def _cut(self, seconds):
         one, other = self.random.sample(range(MACHINES), 2)
@@ -244,9 +256,14 @@ class Storm(Recorder):
         self._host(**both), self._host(**both)  # one TP group, across two hosts
         self._calm(least=2)
         if self.large == "crowd":
-            for client in self.running("host"):
-                self._signal(client, SIGTERM, "launcher", [client.pid])
-            self._cross()
+            for tp in self.random.sample([1, 2], 2):  # The leader's wish counts, so all have it.
+                self._stop_everything()
+                self._shapes = HOSTS["crowd"] | {"tp": [tp]}
+                self._cross()
+            self._shapes = HOSTS["crowd"]
+        if self.large == "bulky":  # At TP 4 it would be one replica, which sends no weights.
+            self._stop_everything()
+            self._calm()
 
     def _rough(self):
         """Faults that overlap each other, and the recoveries from them."""
@@ -308,24 +325,30 @@ class Storm(Recorder):
 
     def _forget(self):
         """A bucket loses a shard that it has acknowledged, before the manifest is there."""
+        if self.store != "bucket":
+            return
         store, hosts = open_store(self.url), self.running("host")
         agents = [p for c in hosts for p, name in c.processes().items() if name == "sb-agent-0"]
 
         def uncommitted():
-            for folder in store.list("checkpoints")[-2:]:
-                if "manifest.json" not in (files := store.list(f"checkpoints/{folder}")):
-                    yield from (f"checkpoints/{folder}/{file}" for file in files)
+            """The shards of the newest generation's newest save, if it has no manifest yet."""
+            folder = max(store.list("checkpoints"), key=lambda name: name.split("-")[::-1])
+            files = self._server.files(folder)
+            return [] if f"{folder}/manifest.json" in files else files
 
-        end, lost = self.now() + 3 * self.timeout, None
-        while not (self.network or lost) and self.now() < end:
-            if any(uncommitted()):
-                for client in hosts:
-                    client.send(SIGSTOP, agents)
-                if lost := next(uncommitted(), None):
-                    self.note("fault", name="forget", file=lost)
-                    store.delete(lost)
-                for client in hosts:
-                    client.send(SIGCONT, agents)
+        def lose_one():
+            if not uncommitted():
+                return False
+            for client in hosts:
+                client.send(SIGSTOP, agents)
+            if files := uncommitted():
+                self.note("fault", name="forget", file=f"checkpoints/{files[0]}")
+                store.delete(f"checkpoints/{files[0]}")
+            for client in hosts:
+                client.send(SIGCONT, agents)
+            return files
+
+        self._until(lose_one, "a shard with no manifest", pause=0)
 
     def _outage(self):
         """The store is out for long enough that hosts may give up."""
@@ -415,6 +438,27 @@ class Storm(Recorder):
             self._signal(client, SIGTERM, "launcher", [client.pid])
         self._calm(least=8)
         self._calm(least=self._choice([9, 9, 10]))
+        if (
+            sum(map(bool, self._until(self._status, "a status").generations[-1].layout["ranks"]))
+            < 9
+        ):
+            self._host(ranks=1)  # At TP 2, an odd number of ranks may leave hosts out.
+            self._calm()
+
+    def _jam(self):
+        """Holds up receipts by a pause and a cut, which lose no step. Then kills during a pause."""
+        self.note("round", name="jam")
+        self._strike(SIGSTOP, "", self.timeout / 5)
+        self._mend()
+        if self.network:
+            self._idle(self.random.uniform(0.5, 1.5))
+            self._cut(self.timeout / 8)
+        self._calm()
+        self.note("round", name="kill in a jam")
+        self._strike(SIGSTOP, "", self.timeout / 5)
+        self._idle(self.timeout / 8)
+        self._strike(SIGKILL, self.random.choice(["sb-rank", ""]))
+        self._calm()
 
     def _finish(self):
         self.note("round", name="end")
@@ -425,14 +469,23 @@ class Storm(Recorder):
         until = self._status().step + 10
         self.note("until", step=until)
         self._ended([self._host("finisher", until=until, min_hosts=2) for _ in range(2)])
-        store = open_store(self.url)
-        folders = store.list("checkpoints")
-        # MinIO lists a prefix for an empty directory on its drive, and deleting it has no effect.
-        empty = [
-            x for x in folders if self.store == "bucket" and not store.list(f"checkpoints/{x}")
-        ]
-        self.note("left", folders=[x for x in folders if x not in empty], empty=empty)
+        files = self._server.files()
+        shards = {
+            file.partition("/")[0]: self._shards(file)
+            for file in files
+            if file.endswith("/manifest.json")
+        }
+        self.note(
+            "left", files=files, shards=shards, listed=open_store(self.url).list("checkpoints")
+        )
         self._ended([self._host("finisher", until=until)])
+
+    def _shards(self, manifest):
+        """The files that a manifest names, or None if it can't be read."""
+        with suppress(ValueError, KeyError):
+            shards = json.loads(self._server.read(manifest))["shards"]
+            return [f"rank-{shard['rank']:05}-{shard['part']:03}.shard" for shard in shards]
+        return None
 
     def _audit(self):
         reports = [e for e in self.events if e.get("name") == "status" and e["code"] == 0]

@@ -1,8 +1,12 @@
 """Two short storms. Each record must keep every promise, and must break one when doctored."""
 
 import json
+import uuid
+from contextlib import ExitStack
 
+from samebits.store import open_store
 from tests.promises import check
+from tests.promises.stores import Bucket
 from tests.promises.storm import Storm
 
 TIMEOUT = 8.0  # long enough that a loaded machine doesn't look like a pause
@@ -25,6 +29,23 @@ def test_a_job_across_namespaces_keeps_its_promises_and_no_doctored_record_does(
         if not any(words in complaint for complaint in promise(check.History(doctored))):
             missed.append(words)
     assert missed == []
+
+
+def test_a_buckets_files_are_all_of_its_objects_and_no_remains_of_a_put(tmp_path):
+    objects = ["a/.hidden", "a/b/nested", "a/empty", "b", "c/beside.shard"]
+    with ExitStack() as stack:
+        bucket = Bucket(tmp_path, stack)
+        store = open_store(bucket.url)
+        for name in objects:
+            store.create(f"checkpoints/{name}", [b""])
+        drive = tmp_path / "minio/data" / bucket.url.removeprefix("s3://") / "checkpoints"
+        (drive / "d/empty.shard").mkdir(parents=True)
+        for folder in "ce":
+            (data := drive / folder / "cut.shard" / str(uuid.uuid4())).mkdir(parents=True)
+            (data / "part.1").write_bytes(b"data")
+        assert store.list("checkpoints") == list("abcde")
+        assert store.list("checkpoints/e") == ["cut.shard"]
+        assert bucket.files() == objects
 
 
 def events(record, kind, **facts):
@@ -85,16 +106,47 @@ def retire_the_newest(rows):
 
 
 def forget_a_saved_shard(record):
-    file = f"checkpoints/{events(record, 'left')[0]['folders'][0]}/rank-00000-000.shard"
+    file = f"checkpoints/{events(record, 'left')[0]['files'][-1]}"
     record.append({"kind": "fault", "name": "forget", "file": file})
 
 
 def excuse_a_kept_checkpoint(record):
     last = f"step-{events(record, 'until')[0]['step']:09}"
-    folders = events(record, "left")[0]["folders"]
-    (folder,) = [name for name in folders if name.startswith(last)]
-    folders.remove(folder)
+    (left,) = events(record, "left")
+    (folder,) = [name for name in left["shards"] if name.startswith(last)]
+    left["files"] = [file for file in left["files"] if not file.startswith(folder)]
     record.append({"kind": "deleted", "folder": folder})
+
+
+def lose_a_kept_shard(record):
+    last, files = (
+        f"step-{events(record, 'until')[0]['step']:09}",
+        events(record, "left")[0]["files"],
+    )
+    files.remove(max(file for file in files if file.startswith(last)))
+
+
+def time_one_host(tp):
+    """The first generation has two hosts of two ranks."""
+
+    def doctor(record):
+        edit_entry("generation", lambda all: all[0]["layout"].update(tp=tp))(record)
+        edit_entry("steps", lambda all: all[0]["records"][0].update(compute=[0.1, 0]))(record)
+
+    return doctor
+
+
+def add_round(name, **job):
+    def doctor(record):
+        events(record, "job")[0].update(job)
+        record.append({"kind": "round", "name": name, "at": record[-1]["at"]})
+
+    return doctor
+
+
+def forget_to_no_effect(record):
+    add_round("forget", store="bucket")(record)
+    record.append({"kind": "fault", "name": "forget", "file": "a/b/c", "at": record[-1]["at"] + 1})
 
 
 def ignore_ctrl_c(record):
@@ -110,7 +162,7 @@ def stall(record):
 
 START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
-BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES = check.PROMISES
+BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
@@ -143,8 +195,17 @@ DOCTORS = [
     (show('{"event": "Outcome", "raised": true}'), ENDS, '"raised": true'),
     (ignore_ctrl_c, ENDS, '"raised": false'),
     (forget_a_saved_shard, FILES, "committed without"),
-    (put("left", {}, folders=["step-1"]), FILES, "outlasted"),
-    (put("left", {}, folders=[]), FILES, "without being retired"),
+    (put("left", {}, files=["step-1/.a"]), FILES, "outlasted"),
+    (put("left", {}, files=[]), FILES, "without being retired"),
+    (put("left", {}, shards={}), FILES, "names no shard"),
+    (lose_a_kept_shard, FILES, ".shard'] went without"),
     (excuse_a_kept_checkpoint, FILES, "went without"),
     (edit_entry("steps", lambda all: all[0]["records"][0]["compute"].pop()), TIMES, "compute"),
+    (time_one_host(4), TIMES, "[0.1, 0] on ranks [2, 2], tp=4"),
+    (time_one_host(2), TIMES, "[0.1, 0] on ranks [2, 2], tp=2"),
+    (add_round("forget", store="bucket"), AIMS, "no shard was forgotten"),
+    (forget_to_no_effect, AIMS, "no generation began"),
+    (add_round("cross"), AIMS, "didn't end with ranks on over 8"),
+    (put("job", {}, name="crowd"), AIMS, "computed by over 8"),
+    (put("job", {}, name="crowd"), AIMS, "at TP [1, 2]"),
 ]
