@@ -22,10 +22,11 @@ breaks a promise is kept.
 | Refusals, exit codes, Ctrl-C raising in the API, no traceback, no process left | README 5; cluster; reference | each exit, against the faults that host got |
 | Joins, signals, a slow host, and short pauses and cuts lose no step | cluster | nothing is redone in those rounds |
 | Training goes on once faults stop | protocol | every host joins, and a new step is saved, within 120 s |
-| A save with a forgotten shard isn't committed; retired files go, and no others | protocol, formats | the log, against the lost shards and a listing at the end |
-| A step has a compute time for each host | formats | each record, against its generation's layout |
+| A save with a forgotten shard isn't committed; retired files go, and no others | protocol, formats | the log, against the lost shards, and the files and manifests at the end |
+| A step has a compute time for each host that had leaves | formats, layout | each record, against its generation's layout |
+| A lost shard starts a generation; a round did what it is for | protocol | each `forget` round, and each crossing of 8 hosts |
 
-35 doctored records each break the check meant for them. Three bugs planted in the real code were
+44 doctored records each break the check meant for them. Three bugs planted in the real code were
 each found in one run of under a minute's faults: showing steps before they are logged, resuming from
 an older checkpoint, and dropout that depends on the layout from step 60.
 
@@ -204,7 +205,7 @@ its opening. And a `rough` round adds a host only below 4, so a crowd's joins se
 
 Reading the check showed two more weak spots. A `forget` round passes if it finds no shard to delete, as it always
 does on a disk. On MinIO, all 10 such rounds of the first seven runs found one. And a step's compute times pass if only one
-working host has a time above zero.
+working host has a time above zero. All but the limit on joins were [tightened later](#objects-weak-spots-and-the-send-window).
 
 ## The closing repeat
 
@@ -222,20 +223,63 @@ These ran `f4d91eb`, which has the fix to `replay` and the tightened check, side
 
 No run had a wrong bit, a lost step or a lost save. In 212, the folder of a save that was never committed outlasted
 the job, which formats.md rules out. Generation 58 had begun that save when MinIO was paused and a rank was killed,
-and the bucket still listed the folder 16 generations later. **The cause is unproven.**
-MinIO may list an empty folder that has no object to delete, or samebits may have left files. The record has only
-the folders' names, so it can't tell which.
+and the bucket still listed the folder 16 generations later. [The same faults](left-in-a-bucket.md) make MinIO list
+a folder that holds no object, and 1,100 kills left no object there. So the check's rule was wrong. The record has only
+the folders' names, so **it can't prove that this folder held no object**.
 
-Since c7b61ad, the check excuses a bucket's folder whose own listing is empty. **It is as strict about what formats.md
-promises**, which is that files are deleted. A dot file, a nested object or an object of 0 bytes still counts as left,
-and a kept checkpoint with no object now counts as missing. It would excuse an object named exactly like a folder,
-which is not in the format. On a real MinIO, an empty directory `step-3/a.shard/` made on the drive kept `step-3`
-listed, with nothing in it, and `store.delete` didn't remove it. With a stray part file below it, `a.shard` was listed
-too, though no object existed, so the check can still fail on MinIO's own leftovers.
+Commit `c7b61ad` excused a folder whose own listing is empty. That covers only some remains: those with data are listed
+in the folder too, as a prefix. Seed 212 then passed once, with 123 faults, 87 generations and 15,909 steps. That run had
+no such folder, and a seed doesn't fix the timing, so it says nothing about the first.
 
-Seed 212 was then run once more, for 4 minutes on 32 cores shared with a CI run. It passed, with 123 faults,
-87 generations and 15,909 steps. Its `empty` list had no folder, so the change excused nothing and the failure didn't recur.
-A seed doesn't fix the timing, so this proves nothing about the first run, whose failure stands.
+## Objects, weak spots and the send window
+
+A repeat of the experiment, with 100 kills during a pause, left 13 listed folders and no object. Four of them listed a
+shard's name, and would still have failed the check. Commit `bd01039` changes these rules.
+
+| Rule | Now |
+|---|---|
+| Nothing is left | The check's own S3 client lists objects with no delimiter, and their names go in the record. Dot files, nested and empty objects, and one named like a folder all count. On a disk an empty folder does too. |
+| Nothing kept is missing | Each kept checkpoint has its manifest and every shard that it names, but for planted damage. Any file used to do. |
+| `forget` | On MinIO it must delete a shard of the newest save, and a new generation must follow. |
+| Compute times | The hosts with a time make up whole replicas. In a generation's first two steps there are enough of those for even shares. Later the pacer may leave a host no leaves, and the log doesn't say so. |
+| `crowd` | It opens on over 8 hosts at both TP 1 and TP 2. Each crossing must end with ranks on over 8 hosts, and over 8 must compute some step. |
+
+Two bugs were planted in one run, of seed 294. A deletion that skips one shard was reported with the names of both
+objects that it left. Reporting only the first host's compute time drew 120 complaints.
+
+Counters in a copy of the source showed when frames waited in the send window. On unlimited links the window grows, and
+no pause or cut held a frame. A larger model alone did little, and nor did 400 Mbit/s, as TP often left one replica,
+which sends no weights. So `--large bulky` has 11 MB of weights, TP 1 and links of 100 Mbit/s. After each round it pauses a host,
+cuts a link, and kills during a pause. Only disks have those links, so it is of little use on MinIO.
+
+| Seed | Job | Waits that ended | Ranks that died waiting | Pauses that met a wait | Cuts | Kills |
+|--:|---|--:|--:|--:|--:|--:|
+| 291 | wide | 201 | 0 | 0 of 1 | 0 of 2 | 0 of 13 |
+| 292 | crowd | 3,743 | 3 | 0 of 3 | 0 of 4 | 18 of 19, killed in groups |
+| 299 | bulky | 728 | 23 | 6 of 6 | 2 of 3 | 3 of 3 |
+| 300 | bulky | 292 | 21 | 7 of 12 | 4 of 6 | 4 of 8 |
+
+A fault met a wait if one that began by 0.7 s after it lasted until 0.9 s after it, or if one that began from 2 s before
+to 0.7 s after it never ended. Only the second counts for a kill. Seed 300 had the finer buckets of `02bf02d`, and the others
+didn't. These four passed, as did the trials with seeds 293 and 295 to 298.
+
+These then ran the source of `bd01039`, once each for 3 minutes, about five at a time on 16 cores. The time-out was 4 s
+for the small jobs and 8 s for the large ones. Seed 308 keeps every 20th step, as `bulky` now does: at 1 s a step,
+redoing 100 after a rewind could outlast a calm. No run had met that.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 301 | tmpfs | GPT-2 | 71 | 50 | 4,169 | 3.1 | passed |
+| 302 | MinIO | masked Llama | 59 | 49 | 3,695 | 6.1 | passed |
+| 303 | ext4 | tied Llama | 68 | 41 | 4,008 | 4.4 | passed |
+| 304 | MinIO | wide | 41 | 36 | 866 | 5.9 | passed |
+| 305 | ext4 | heavy | 40 | 18 | 454 | 10.5 | passed |
+| 306 | MinIO | crowd | 67 | 47 | 1,081 | 17.1 | passed, with 415 steps logged above 8 hosts, 151 of them at TP 2 |
+| 307 | tmpfs | bulky | 48 | 26 | 127 | 7.4 | passed |
+| 308 | ext4 | bulky | 23 | 13 | 192 | 26.6 | passed |
+| all | | | 417 | 280 | 14,592 | | |
+
+None of the three buckets ended with a folder that had no object, so the new rule excused nothing.
 
 ## Tests that had been loosened
 
@@ -279,4 +323,5 @@ each failed the test meant for it.
 | Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
 | Timing | "At once", and when saves are due. Only progress within 120 s is required, and not that a slow host gets less work. |
 | Commands | `fork`, `diff`, `report`, `rewind --skip-damaged`, and the secret. `replay` runs once, on the last steps. |
-| Retention | That retired files go before the job's end |
+| Retention | That retired files go before the job's end, and a leader that dies after the last save |
+| The send window | Its size and fairness, links with delay or loss, and slow links together with MinIO or over 8 hosts |

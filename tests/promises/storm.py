@@ -48,13 +48,15 @@ class Storm(Recorder):
         self.random, self._choice = random.Random(seed), random.Random(seed).choice
         job = large or list(JOBS)[seed % len(JOBS)]
         self.config = write_job(folder, job, self.random)
-        self.settings = {"cluster.timeout": timeout, "checkpoint.keep_every": KEEP_EVERY}
+        # After a rewind a calm may have to redo that many steps, and on slow links each takes 1 s.
+        keep_every = KEEP_EVERY // 5 if large in LINKS else KEEP_EVERY
+        self.settings = {"cluster.timeout": timeout, "checkpoint.keep_every": keep_every}
         self.settings |= self.random.choice(
             [{}, {"checkpoint.every": 3}, {"checkpoint.every": 20}, {"checkpoint.seconds": 0.2}]
         )
         self._shapes = HOSTS.get(large, {})
         self._undo, self._machines, self._over = [], {}, threading.Event()
-        facts = {"config": self.config.read_text(), "keep": KEEP, "keep_every": KEEP_EVERY}
+        facts = {"config": self.config.read_text(), "keep": KEEP, "keep_every": keep_every}
         self.note("job", name=job, store=store, seed=seed, settings=self.settings, **facts)
 
     def run(self, seconds, rounds=()):
