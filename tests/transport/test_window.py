@@ -97,6 +97,7 @@ def test_ranks_get_equal_shares_of_a_link_that_one_had_to_itself():
     for _ in range(5):
         wire.run(1)
         wire.drain()
+    wire.run(0.1)  # refilling the empty queue would count as more than the link carried
     assert wire.run(1)[0] == pytest.approx([0.25] * 4, rel=0.1)
 
 
