@@ -14,8 +14,7 @@ MB = 1e6
 class Wire:
     """One queue that empties at `rate`. Each window always has frames of `size` waiting for it."""
 
-    def __init__(self, rate, round_trip, size, windows=1, proxy=False):
-        self._known = 0.0 if proxy else round_trip
+    def __init__(self, rate, round_trip, size, windows=1):
         self.rate, self.round_trip, self.size = rate, round_trip, size
         self.windows = [Window() for _ in range(windows)]
         self.now = self._free_at = 0.0
@@ -29,17 +28,11 @@ class Wire:
             self._send(index)
         while self.now < end:
             self.now, index, peer = heapq.heappop(self._receipts)
-            self.windows[index].receipt(peer, self.now, self._known)
+            self.windows[index].receipt(peer, self.now, self.round_trip)
             self._send(index)
             longest = max(longest, (self._free_at - self.now) * self.rate)
         sent = [(now - then) * self.size for now, then in zip(self._left, before, strict=True)]
         return [each / self.rate / seconds for each in sent], longest
-
-    def drain(self):
-        """As at a step's vote."""
-        while self._receipts:
-            self.now, index, peer = heapq.heappop(self._receipts)
-            self.windows[index].receipt(peer, self.now, self._known)
 
     def _send(self, index):
         window = self.windows[index]
@@ -66,13 +59,6 @@ def test_it_fills_the_link_and_keeps_its_queue_short(rate, round_trip, size):
     assert longest < LEAST_BYTES + rate * (0.03 + round_trip) + 3 * max(size, RECEIPT_BYTES)
 
 
-@pytest.mark.parametrize("round_trip", [0.01, 0.04, 0.2])
-def test_it_fills_a_link_whose_length_a_proxy_hides(round_trip):
-    wire = Wire(125 * MB, round_trip, 160_000, proxy=True)
-    wire.run(100 * round_trip)
-    assert wire.run(3)[0][0] > 0.94
-
-
 def test_several_frames_leave_at_once_however_large():
     window = Window()
     for number in range(5):
@@ -94,11 +80,15 @@ def test_it_follows_a_link_that_slows_down_and_recovers():
 def test_ranks_get_equal_shares_of_a_link_that_one_had_to_itself():
     wire = Wire(500 * MB, 0.001, 160_000, windows=4)
     wire.windows[0].size = 20 * MB
-    for _ in range(5):
-        wire.run(1)
-        wire.drain()
-    wire.run(0.1)  # refilling the empty queue would count as more than the link carried
+    wire.run(5)
     assert wire.run(1)[0] == pytest.approx([0.25] * 4, rel=0.1)
+
+
+@pytest.mark.parametrize(("rate", "size"), [(125 * MB, 160_000), (1250 * MB, 2_500_000)])
+def test_the_rank_that_starts_behind_the_others_queues_gets_no_more(rate, size):
+    wire = Wire(rate, 0.001, size, windows=16)
+    wire.run(5)
+    assert wire.run(3)[0] == pytest.approx([1 / 16] * 16, rel=0.1)
 
 
 def test_quick_receipts_dont_grow_a_window_that_held_nothing_back():

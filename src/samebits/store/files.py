@@ -105,11 +105,11 @@ class Store:
 
         MinIO lists what is left of an interrupted PUT as a folder with the file's name.
         """
-        return self.list(folder, prefixes=False)
+        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder, False)))
 
-    def list(self, folder: str, *, prefixes: bool = True) -> list[str]:
+    def list(self, folder: str) -> list[str]:
         """The names of the files and folders directly in `folder`, sorted."""
-        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder, prefixes)))
+        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder, True)))
 
     def each(self, call: Callable[[Item], Result], items: Sequence[Item]) -> Sequence[Result]:
         """`call`, which makes small requests, on each item: several at a time in a bucket."""

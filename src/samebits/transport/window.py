@@ -5,7 +5,6 @@ share, and each goes at its own pace, whatever is needed first. So bulk frames w
 receipts from the peers let them go.
 """
 
-import math
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from typing import Generic, TypeVar
@@ -33,7 +32,6 @@ class Window(Generic[Frame]):
         self.size: float = LEAST_BYTES
         self._line: deque[tuple[int, int, Frame]] = deque()
         self._unasked = self._awaited = self._receipts = 0
-        self._quickest = math.inf
         self._asked: defaultdict[int, deque[tuple[float, int]]] = defaultdict(deque)
 
     def add(self, peer: int, nbytes: int, frame: Frame) -> None:
@@ -63,10 +61,7 @@ class Window(Generic[Frame]):
         sent, nbytes = self._asked[peer].popleft()
         self._awaited -= nbytes
         self._receipts -= 1
-        self._quickest = min(self._quickest, now - sent)
         if self._line:  # or the window held nothing back, and this says nothing of its size
-            # The kernel's round trip may end at a proxy, but a link is idle once in each step.
-            round_trip = max(round_trip, self._quickest - SLACK_SECONDS)
             lateness = (now - sent) / (2 * round_trip + SLACK_SECONDS)
             change = LEAST_BYTES + self.size * (1 - lateness)
             share = min(1.0, nbytes / self.size)
