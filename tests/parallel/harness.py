@@ -49,12 +49,12 @@ def on_workers(job, layout, function, checkpoint=None, small_buckets=True):
     """
 
     def prepare(host):
-        usual = buckets.OWNER_ELEMENTS
-        buckets.OWNER_ELEMENTS = 256 if small_buckets else usual
+        usual = buckets.OWNER_ELEMENTS, buckets.FLOPS_A_MESSAGE
+        buckets.OWNER_ELEMENTS, buckets.FLOPS_A_MESSAGE = (256, 0) if small_buckets else usual
         try:
             return HostMemory(job.spec, layout, host)
         finally:
-            buckets.OWNER_ELEMENTS = usual
+            buckets.OWNER_ELEMENTS, buckets.FLOPS_A_MESSAGE = usual
 
     def work(host, rank, memory, mesh):
         worker = Worker(job, layout, rank, memory, mesh)

@@ -1,6 +1,8 @@
 """The estimates against real processes and sockets."""
 
 import re
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 import pytest
@@ -42,6 +44,12 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout):
     ],
 )
 def test_memory_is_within_15_percent_of_the_estimate(precision, layout):
+    with ProcessPoolExecutor(1, get_context("spawn")) as fresh:  # or ranks inherit pytest's heap
+        estimated, measured = fresh.submit(memory_of, precision, layout).result()
+    assert estimated == pytest.approx(measured, rel=0.15)
+
+
+def memory_of(precision, layout):
     job = job_of(*llama(seq=32, layers=6, **SHAPE), batch=8, precision=precision)
 
     def work(worker):
@@ -54,8 +62,7 @@ def test_memory_is_within_15_percent_of_the_estimate(precision, layout):
 
     measured = sum(on_workers(job, layout, work, small_buckets=False))
     estimates = Estimates(job.spec, layout)
-    estimated = sum(estimates.memory(host).total for host in range(len(layout.ranks)))
-    assert estimated == pytest.approx(measured, rel=0.15)
+    return sum(estimates.memory(host).total for host in range(len(layout.ranks))), measured
 
 
 def test_only_the_groups_that_span_hosts_go_without_shared_memory():

@@ -65,6 +65,17 @@ def test_between_equal_hosts_a_rank_has_one_peer_on_each():
         assert {relay_for(layout, owner, host) % 16 for host in range(8)} == {owner % 16}
 
 
+def test_between_hosts_a_longer_pass_pays_for_more_buckets():
+    graph = graph_of(dim=256, layers=24, head_dim=16, ffn=768, seq=256)
+
+    def count(ranks, micro_batch):
+        return len(Buckets(graph, layout_of(ranks, micro_batch=micro_batch)).buckets)
+
+    counts = [count([1] * 64, micro_batch) for micro_batch in (1, 8, 16, 10_000)]
+    assert count([64], 1) == count([64], 10_000) == counts[0]
+    assert counts == sorted(set(counts)) and counts[-1] < 1.25 * bucketing.MOST_BUCKETS
+
+
 def test_the_ring_is_small_and_keeps_neighbouring_buckets_apart():
     buckets = Buckets(graph_of(dim=512, layers=24, head_dim=32, ffn=1536), layout_of([4]))
     assert buckets.ring_size < buckets.dense_size / 8

@@ -59,6 +59,14 @@ def test_it_fills_the_link_and_keeps_its_queue_short(rate, round_trip, size):
     assert longest < LEAST_BYTES + rate * (0.03 + round_trip) + 3 * max(size, RECEIPT_BYTES)
 
 
+def test_a_large_window_asks_for_few_receipts():
+    window = Window()
+    window.size = 160 * RECEIPT_BYTES
+    for _ in range(200):
+        window.add(1, RECEIPT_BYTES, None)
+    assert [asks for _, asks in window.release(0)] == ([False] * 9 + [True]) * 16
+
+
 def test_several_frames_leave_at_once_however_large():
     window = Window()
     for number in range(5):

@@ -12,6 +12,9 @@ from samebits.parallel.shares import Part, Pass
 OWNER_ELEMENTS = 1 << 16
 # ...but a large model isn't cut finer than this, which already overlaps all but its last 2%.
 MOST_BUCKETS = 48
+# Between hosts it is cut up to this much finer, while a pass has these FLOP for each message.
+MOST_FINER = 16
+FLOPS_A_MESSAGE = 1 << 28
 # While backward writes a bucket to the ring, owners may still be reading this many before it.
 UNREAD_BUCKETS = 3
 
@@ -46,8 +49,7 @@ class Buckets:
         dense = [_aligned(size) for size in dense_sizes(graph, layout.tp)]
         self.dense_size = sum(dense)
         one_host = max(layout.ranks) == layout.size
-        # Nothing hides the first bucket of weights on a link, or the last of gradients.
-        elements = OWNER_ELEMENTS if one_host else OWNER_ELEMENTS // 16
+        elements = OWNER_ELEMENTS if one_host else _between_hosts(graph, layout, self.dense_size)
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
         self.buckets = _group(dense, target)
 
@@ -87,6 +89,14 @@ class Buckets:
 def sparse_header(shape: tuple[int, ...]) -> int:
     """The room before a sparse gradient's values, for its count of rows and their numbers."""
     return _aligned(1 + shape[0])
+
+
+def _between_hosts(graph: nn.Graph, layout: Layout, dense_size: int) -> int:
+    """Nothing hides the first bucket of weights on a link, or the last of gradients, so small ones
+    shorten a step. But messages take a core's time, and a short pass hides little anyway."""
+    flops = graph.flops * graph.leaf_rows * layout.micro_batch // layout.tp
+    elements = dense_size * FLOPS_A_MESSAGE // max(1, flops)
+    return min(max(elements, OWNER_ELEMENTS // MOST_FINER), OWNER_ELEMENTS)
 
 
 def _aligned(elements: int) -> int:

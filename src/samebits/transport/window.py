@@ -20,6 +20,7 @@ SLACK_SECONDS = 0.025
 GAIN = 0.25
 # One receipt stands for at least this much, sent to any peers, so small frames seldom need one.
 RECEIPT_BYTES = 128 << 10
+MOST_RECEIPTS = 16  # for a whole window, since each costs as much of a core as a frame
 
 
 class Window(Generic[Frame]):
@@ -42,7 +43,7 @@ class Window(Generic[Frame]):
         while self._line and (self._awaited < self.size or self._receipts < LEAST_FRAMES):
             peer, nbytes, frame = self._line.popleft()
             self._unasked += nbytes
-            if asks := self._unasked >= RECEIPT_BYTES:
+            if asks := self._unasked >= max(RECEIPT_BYTES, self.size / MOST_RECEIPTS):
                 self._asked[peer].append((now, self._unasked))
                 self._awaited += self._unasked
                 self._receipts += 1
