@@ -71,7 +71,7 @@ def test_between_hosts_a_longer_pass_pays_for_more_buckets():
     def count(ranks, micro_batch):
         return len(Buckets(graph, layout_of(ranks, micro_batch=micro_batch)).buckets)
 
-    counts = [count([1] * 64, micro_batch) for micro_batch in (1, 8, 16, 10_000)]
+    counts = [count([1] * 64, micro_batch) for micro_batch in (1, 4, 8, 10_000)]
     assert count([64], 1) == count([64], 10_000) == counts[0]
     assert counts == sorted(set(counts)) and counts[-1] < 1.25 * bucketing.MOST_BUCKETS
 

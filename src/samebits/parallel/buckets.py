@@ -14,7 +14,7 @@ OWNER_ELEMENTS = 1 << 16
 MOST_BUCKETS = 48
 # Between hosts it is cut up to this much finer, while a pass has these FLOP for each message.
 MOST_FINER = 16
-FLOPS_A_MESSAGE = 1 << 28
+FLOPS_A_MESSAGE = 1 << 27
 # While backward writes a bucket to the ring, owners may still be reading this many before it.
 UNREAD_BUCKETS = 3
 
