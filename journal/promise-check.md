@@ -21,10 +21,10 @@ breaks a promise is kept.
 | Damage is named, and readers work during training | audit | the result of every call |
 | Refusals, exit codes, Ctrl-C raising in the API, no traceback, no process left | README 5; cluster; reference | each exit, against the faults that host got |
 | Joins, signals, a slow host, and short pauses and cuts lose no step | cluster | nothing is redone in those rounds |
-| Training goes on once faults stop | protocol | every host joins, and a new step is saved, within 120 s |
+| Training goes on once faults stop | protocol | every host joins, and their generation saves a new step, within 120 s |
 | A save with a forgotten shard isn't committed; retired files go, and no others | protocol, formats | the log, against the lost shards, and the files and manifests at the end |
 | A step has a compute time for each host that had leaves | formats, layout | each record, against its generation's layout |
-| A lost shard starts a generation; a round did what it is for | protocol | each `forget` round, and each crossing of 8 hosts |
+| A lost shard starts a generation; a round did what it is for | protocol | each `forget` round, and each resize to many hosts |
 
 44 doctored records each break the check meant for them. Three bugs planted in the real code were
 each found in one run of under a minute's faults: showing steps before they are logged, resuming from
@@ -281,6 +281,61 @@ redoing 100 after a rewind could outlast a calm. No run had met that.
 
 None of the three buckets ended with a folder that had no object, so the new rule excused nothing.
 
+## Fewer buckets and fewer receipts
+
+Since `c1ee282`, buckets between hosts are cut finer only if a pass has the compute to pay for them. That left `crowd`
+with 2 or 3, so it now has 20 MB of weights, and 6 to 11 buckets on 8 hosts or more. `bulky` still has 9 to 24. Only `wide`
+gets the finer cut, where the micro-batch decides who owns a block. The small jobs and `heavy` have one dense bucket.
+Nothing changes above 8 hosts any more, so a crowd's 9 are plain coverage of many hosts.
+
+Two trials with counters in a copy of the source passed, and showed that frames still wait in the send window.
+
+| Seed | Job | Waits that ended | Ranks that died waiting | Pauses that met a wait | Cuts | Kills |
+|--:|---|--:|--:|--:|--:|--:|
+| 309 | crowd | 2,846 | 12 | 1 of 3 | none made | 1 of 28 |
+| 310 | bulky | 856 | 40 | 15 of 17 | 7 of 9 | 7 of 7 |
+
+These ran the source of `8ac3a3d`, once each for 3 minutes, on 4 to 8 cores each. The time-out was 4 s for the small jobs
+and 8 s for the large ones. Seeds 318 and 319 were added because 316 logged only one step on many hosts at TP 2.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 311 | tmpfs | masked Llama | 93 | 61 | 16,104 | 1.9 | passed |
+| 312 | MinIO | tied Llama | 77 | 70 | 17,110 | 2.9 | passed |
+| 313 | ext4 | GPT-2 | 83 | 48 | 16,707 | 2.9 | passed |
+| 314 | MinIO | wide | 63 | 51 | 1,173 | 4.1 | passed |
+| 315 | ext4 | heavy | 46 | 23 | 798 | 3.7 | passed |
+| 316 | MinIO | crowd | 62 | 39 | 1,462 | 3.2 | passed, with 363 steps logged on 9 hosts or more |
+| 317 | tmpfs | bulky | 87 | 46 | 430 | 5.4 | passed |
+| 318 | tmpfs | crowd | 84 | 55 | 2,100 | 27.2 | passed, with 590 such steps, 281 of them at TP 2 |
+| 319 | ext4 | crowd | 129 | 68 | 2,065 | 6.3 | **failed**, with 4 complaints |
+| all | | | 724 | 461 | 57,949 | | |
+
+In 319, four generations of 9 hosts logged no step, as the next round's fault came within 0.6 s of their start. The calm
+had ended too soon: a join makes the old generation save, and that counted as a new step saved by all hosts. So it did in
+170 of these runs' 299 calms. **The waits above, and in earlier sections, may therefore end before the last generation's first step.**
+
+A calm now lasts until the newest generation has saved a step of its own, within the same 120 s. That is stricter, though
+a round's first fault now seldom meets a generation that is starting. Each job then ran once more on the same source.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 319 | ext4 | crowd | 105 | 58 | 1,107 | 6.0 | passed |
+| 321 | tmpfs | tied Llama | 67 | 44 | 9,384 | 2.6 | passed |
+| 322 | MinIO | GPT-2 | 71 | 58 | 3,424 | 4.9 | **failed**, with 1 complaint |
+| 323 | ext4 | masked Llama | 79 | 53 | 7,293 | 3.9 | passed |
+| 324 | MinIO | wide | 45 | 33 | 817 | 19.6 | **failed**, with 1 complaint |
+| 325 | ext4 | heavy | 50 | 26 | 473 | 8.0 | passed |
+| 327 | tmpfs | bulky | 20 | 13 | 392 | 29.5 | passed |
+| all | | | 437 | 285 | 22,890 | | |
+
+None of the 16 runs had a wrong bit, a lost step or a lost save. Neither of the last two failures is mended, or was run again.
+
+| Seed | Complaint | What the record shows | At fault |
+|--:|---|---|---|
+| 322 | No generation began after the loss of a shard of step 1,506. | That save wasn't committed, and generation 19 began 0.23 s after the loss and named the shard. But the old one had saved step 1,509 first, which ended the calm, and the round's last `status` was begun before the new entry. | The check, which reads `status` too early |
+| 324 | A host died of SIGTERM, and didn't end with code 75. | It had stopped for Ctrl-C, with step 142 saved. SIGTERM came 1 ms before its last line was read. | samebits, it seems: the default handlers are put back before the command exits |
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
@@ -324,4 +379,4 @@ each failed the test meant for it.
 | Timing | "At once", and when saves are due. Only progress within 120 s is required, and not that a slow host gets less work. |
 | Commands | `fork`, `diff`, `report`, `rewind --skip-damaged`, and the secret. `replay` runs once, on the last steps. |
 | Retention | That retired files go before the job's end, and a leader that dies after the last save |
-| The send window | Its size and fairness, links with delay or loss, and slow links together with MinIO or over 8 hosts |
+| The send window | Its size and fairness, links with delay or loss, and slow links together with MinIO or many hosts |

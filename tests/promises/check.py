@@ -10,6 +10,7 @@ from functools import cache
 
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped")
+MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 SCREEN = {
     "Step": r"step (?P<step>\d+)/\d+  loss (?P<loss>\S+) .* digest (?P<digest>\w+)  "
     r"saved (?P<saved>\d+)",
@@ -388,21 +389,25 @@ def each_round_did_its_work(history):
         if turn["name"] == "cross":
             after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if after["generation"] not in {generation["number"] for generation, _ in crowded}:
-                yield f"the round at {began:.1f} s didn't end with ranks on over 8 hosts"
+                yield f"the round at {began:.1f} s didn't end with ranks on {MANY} hosts or more"
     if history.job["name"] == "crowd":
-        if not any(sum(map(bool, record["compute"])) > 8 for _, record in crowded):
-            yield "no step was computed by over 8 hosts"
+        if not any(sum(map(bool, record["compute"])) >= MANY for _, record in crowded):
+            yield f"no step was computed by {MANY} hosts or more"
         if missing := {1, 2} - {generation["layout"]["tp"] for generation, _ in crowded}:
-            yield f"no step ran on over 8 hosts at TP {sorted(missing)}"
+            yield f"no step ran on {MANY} hosts or more at TP {sorted(missing)}"
 
 
 def crowded_steps(history):
-    """Each record of a generation with ranks on over 8 hosts, after that generation's entry."""
-    generations = {entry["number"]: entry for entry in history.logged("generation")}
+    """Each record of a generation with ranks on many hosts, after that generation's entry."""
+    crowds = {
+        entry["number"]: entry
+        for entry in history.logged("generation")
+        if sum(map(bool, entry["layout"]["ranks"])) >= MANY
+    }
     return [
-        (generation, record)
+        (crowds[entry["generation"]], record)
         for entry in history.logged("steps")
-        if sum(map(bool, (generation := generations[entry["generation"]])["layout"]["ranks"])) > 8
+        if entry["generation"] in crowds
         for record in entry["records"]
     ]
 

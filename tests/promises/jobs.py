@@ -42,10 +42,10 @@ data = {kind="zipf", seq=512}
 model = {kind="gpt2", dim=64, layers=1, heads=4, vocab=257, positions=600000}
 data = {kind="zipf", seq=4}
 """,
-    # It runs on about 8 hosts, past which they stop sending weights in step. That needs several
-    # buckets of weights, and rows for every rank.
+    # It runs on many hosts, and has rows for every rank. A pass is too short to pay for finer
+    # buckets, so it takes 20 MB of weights to make several.
     "crowd": """
-model = {kind="llama", dim=128, layers=6, heads=4, kv_heads=4, ffn=384, vocab=257}
+model = {kind="llama", dim=256, layers=6, heads=4, kv_heads=4, ffn=768, vocab=257}
 data = {kind="zipf", seq=8}
 """,
     # Its 11 MB of weights cross slow links, so a fault finds frames waiting in the send window. On

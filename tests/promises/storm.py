@@ -401,8 +401,9 @@ class Storm(Recorder):
             hosts = status.generations[-1].hosts if status and status.generations else ()
             fresh = complete(hosts) and status and (status.saved or 0) > before.step
             # `before` may be behind entries that an outage held back, so the redoing is asked for.
+            # So is a step of the newest generation: a join makes the one before it save.
             last = status.generations[-1] if fresh else None
-            return status if last and status.saved >= last.step + last.redone else None
+            return status if last and status.saved >= last.step + max(last.redone, 1) else None
 
         status = self._until(saved, "new steps to be saved by all hosts")
         self._leader = agent_of(status.generations[-1].leader)
@@ -434,7 +435,7 @@ class Storm(Recorder):
             log.store.delete(f"checkpoints/{folder}")
 
     def _cross(self):
-        """Takes the job to over 8 hosts, by way of 8 if it has more, so that faults meet both."""
+        """Resizes the job to 8 hosts and then to 9 or 10, so that the next faults meet many."""
         self.note("round", name="cross")
         for client in self.running("host")[8:]:
             self._signal(client, SIGTERM, "launcher", [client.pid])

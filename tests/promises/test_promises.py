@@ -205,7 +205,7 @@ DOCTORS = [
     (time_one_host(2), TIMES, "[0.1, 0] on ranks [2, 2], tp=2"),
     (add_round("forget", store="bucket"), AIMS, "no shard was forgotten"),
     (forget_to_no_effect, AIMS, "no generation began"),
-    (add_round("cross"), AIMS, "didn't end with ranks on over 8"),
-    (put("job", {}, name="crowd"), AIMS, "computed by over 8"),
+    (add_round("cross"), AIMS, "didn't end with ranks on 9 hosts"),
+    (put("job", {}, name="crowd"), AIMS, "computed by 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "at TP [1, 2]"),
 ]
