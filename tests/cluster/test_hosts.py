@@ -5,6 +5,7 @@ import signal
 import socket
 import stat
 import sys
+import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -31,6 +32,17 @@ def test_a_signal_stops_at_a_steps_end_and_loses_nothing(run, number, whom):
     run.train(1, 3, "--until", state.step + 3).ends_with(0)
     run.check()
     assert run.redid_nothing()
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("command", ["train", "join"])
+def test_signals_that_go_on_until_the_exit_dont_change_its_code(run, command, number):
+    launcher = run.start(command, "--ranks=2")
+    run.wait(lambda: run.state.step, "a step")
+    while launcher.poll() is None:
+        launcher.send_signal(number)
+        time.sleep(0.001)
+    assert "Traceback" not in launcher.ends_with(75)
 
 
 CALLER = """

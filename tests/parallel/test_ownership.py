@@ -76,6 +76,19 @@ def test_between_hosts_a_longer_pass_pays_for_more_buckets():
     assert counts == sorted(set(counts)) and counts[-1] < 1.25 * bucketing.MOST_BUCKETS
 
 
+def test_buckets_follow_a_ranks_compute_within_limits():
+    def count(hosts, tp=1, leaf_rows=1, micro_batch=1, seq=256):
+        shape = {"dim": 256, "layers": 24, "head_dim": 16, "ffn": 768, "seq": seq}
+        graph = job_of(*llama(**shape), batch=64, leaf_rows=leaf_rows).spec.graph
+        return len(Buckets(graph, layout_of(hosts, tp, micro_batch)).buckets)
+
+    hosts, many = [1] * 32, [1] * 256
+    assert count(hosts, seq=4) == count([32], seq=4) > 3
+    assert count(hosts, leaf_rows=2) == count(hosts, micro_batch=2) > count(hosts)
+    assert count([2] * 32, tp=2, micro_batch=2) == pytest.approx(count(hosts), abs=1)
+    assert count(many, micro_batch=10_000) < bucketing.MOST_BUCKETS / 2
+
+
 def test_the_ring_is_small_and_keeps_neighbouring_buckets_apart():
     buckets = Buckets(graph_of(dim=512, layers=24, head_dim=32, ffn=1536), layout_of([4]))
     assert buckets.ring_size < buckets.dense_size / 8

@@ -5,7 +5,7 @@ from typing import Any
 import click
 
 from samebits.api.training import join
-from samebits.cli import options
+from samebits.cli import options, signals
 from samebits.cli.display import show
 
 
@@ -27,4 +27,5 @@ from samebits.cli.display import show
 @options.tensorboard
 def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
     """Add this host to a job. Run the same line on every host."""
-    show(partial(join, config, **arguments), tensorboard)
+    with signals.last_job():
+        show(partial(join, config, **arguments), tensorboard)

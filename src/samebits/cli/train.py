@@ -5,7 +5,7 @@ from typing import Any
 import click
 
 from samebits.api.training import train
-from samebits.cli import options
+from samebits.cli import options, signals
 from samebits.cli.display import show
 
 
@@ -21,4 +21,5 @@ from samebits.cli.display import show
 @options.tensorboard
 def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
     """Train on this machine. The same command resumes the run."""
-    show(partial(train, config, **arguments), tensorboard)
+    with signals.last_job():
+        show(partial(train, config, **arguments), tensorboard)
