@@ -24,9 +24,9 @@ breaks a promise is kept.
 | Training goes on once faults stop | protocol | every host joins, and their generation saves a new step, within 120 s |
 | A save with a forgotten shard isn't committed; retired files go, and no others | protocol, formats | the log, against the lost shards, and the files and manifests at the end |
 | A step has a compute time for each host that had leaves | formats, layout | each record, against its generation's layout |
-| A lost shard starts a generation; a round did what it is for | protocol | each `forget` round, and each resize to many hosts |
+| A lost shard starts a generation; a round did what it is for | protocol | the cause of the generation after each `forget` round, and each resize to many hosts |
 
-44 doctored records each break the check meant for them. Three bugs planted in the real code were
+46 doctored records each break the check meant for them. Three bugs planted in the real code were
 each found in one run of under a minute's faults: showing steps before they are logged, resuming from
 an older checkpoint, and dropout that depends on the layout from step 60.
 
@@ -329,12 +329,66 @@ a round's first fault now seldom meets a generation that is starting. Each job t
 | 327 | tmpfs | bulky | 20 | 13 | 392 | 29.5 | passed |
 | all | | | 437 | 285 | 22,890 | | |
 
-None of the 16 runs had a wrong bit, a lost step or a lost save. Neither of the last two failures is mended, or was run again.
+None of the 16 runs had a wrong bit, a lost step or a lost save. The next section follows up the last two failures.
 
 | Seed | Complaint | What the record shows | At fault |
 |--:|---|---|---|
 | 322 | No generation began after the loss of a shard of step 1,506. | That save wasn't committed, and generation 19 began 0.23 s after the loss and named the shard. But the old one had saved step 1,509 first, which ended the calm, and the round's last `status` was begun before the new entry. | The check, which reads `status` too early |
 | 324 | A host died of SIGTERM, and didn't end with code 75. | It had stopped for Ctrl-C, with step 142 saved. SIGTERM came 1 ms before its last line was read. | samebits, it seems: the default handlers are put back before the command exits |
+
+## The closing check, repeated
+
+The record of 322 bears out that reading. The shard went at 73.38 s, and three hosts showed generation 19 by 73.62 s. The last
+`status` of the round began at 73.53 s, and the next round at 73.75 s. The rule now asks that the log's next generation
+names the lost shard as its cause, and that a host or `status` showed it before the next round. So the deadline is the same,
+and another cause no longer passes. Three doctored records break it. The old record of 322 passes, as do the 14 losses in the
+records of 312, 314, 316 and 324. A later save can still end the calm just before that generation, which would fail a sound run.
+
+These ran the source of `5eae72e`, which mends 324, once each for 3 minutes, on 4 to 7 cores each. The time-out was 4 s
+for the small jobs and 8 s for the large ones. They were a shell's background jobs, so Ctrl-C did nothing to a host until
+samebits had set a handler.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 331 | tmpfs | GPT-2 | 75 | 51 | 8,318 | 2.9 | passed |
+| 322 | MinIO | GPT-2 | 71 | 57 | 4,139 | 6.3 | passed |
+| 333 | ext4 | tied Llama | 64 | 47 | 10,881 | 2.7 | passed |
+| 324 | MinIO | wide | 46 | 38 | 1,083 | 10.2 | passed |
+| 335 | ext4 | heavy | 48 | 36 | 666 | 9.4 | passed |
+| 336 | MinIO | crowd | 72 | 54 | 961 | 7.8 | passed |
+| 337 | tmpfs | bulky | 69 | 39 | 550 | 6.6 | passed |
+| all | | | 445 | 322 | 26,598 | | |
+
+### Faults that meet a starting generation
+
+The longer calm only adds a condition, so it judges as strictly. But fewer faults now come between the line that shows a
+generation and its first step. The new `ambush` round aims a kill, a long pause or SIGTERM there. `test_promises.py` plays
+it twice. It isn't among the random rounds, so seeds keep their meaning. Seeds 341 (ext4) and 342 (MinIO) played it 20 times
+each on the same source, and passed, with 82 faults and 13,171 steps.
+
+| Runs | Generations | Met by a fault as they started |
+|---|--:|--:|
+| the nine with the shorter calm | 461 | 51 |
+| the 14 with the longer calm | 607 | 17 |
+| 341 and 342 | 93 | 35 |
+
+### Signals at the start and the end
+
+A seed doesn't repeat the timing of 324, so `5eae72e` was also tried directly: 192 times, with SIGTERM and Ctrl-C, `train` and
+`join`, on a directory and MinIO. No process was left.
+
+| The signal came | Trials | Result |
+|---|--:|---|
+| during the imports, up to 0.5 s after the start | 54 | Death by SIGTERM. Ctrl-C gave code 1, or a traceback in Python's own start. |
+| later in the first second | 26 | Code 75 |
+| once, during training | 16 | Code 75, with a checkpoint |
+| every 0.2 to 100 ms until the exit | 40 | Code 75. In 29, the last line, which says what is saved, was missing. |
+| up to 0.1 s after the last step | 40 | Code 0, or in 5 code 75 without the last line |
+| each millisecond from the last line of a run that reached `--until` | 16 | Code 0 |
+
+**That commit also made SIGTERM wait for a silent bucket.** With over 256 MiB of data, a host reads stored hashes before its job
+starts, and Python runs no handler until that native call returns. With MinIO paused, `join` was still there 75 s after SIGTERM.
+The commit before died at once. Ctrl-C waits in both. The check's jobs have too little data to meet this.
 
 ## Tests that had been loosened
 

@@ -380,12 +380,10 @@ def each_round_did_its_work(history):
             lost = [
                 fault["file"] for fault in history.faults("forget") if began < fault["at"] < end
             ]
-            before = [status for at, status in statuses if at < began][-1]["generations"][-1]
-            after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if not lost:
                 yield f"no shard was forgotten at {began:.1f} s"
-            elif after["generation"] == before["generation"]:  # protocol.md
-                yield f"no generation began after the loss of {lost[0]}"
+            for file in lost:
+                yield from a_lost_shard_starts_a_generation(history, file, end)
         if turn["name"] == "cross":
             after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if after["generation"] not in {generation["number"] for generation, _ in crowded}:
@@ -395,6 +393,25 @@ def each_round_did_its_work(history):
             yield f"no step was computed by {MANY} hosts or more"
         if missing := {1, 2} - {generation["layout"]["tp"] for generation, _ in crowded}:
             yield f"no step ran on {MANY} hosts or more at TP {sorted(missing)}"
+
+
+def a_lost_shard_starts_a_generation(history, file, deadline):
+    """protocol.md: the next generation begins for that reason, and before the next round's faults.
+
+    A later save of the old one may end the calm, so the round's last `status` can be too early.
+    """
+    number = int(file.split("/")[1].rpartition("-")[2]) + 1
+    causes = {entry["number"]: entry["cause"] for entry in history.logged("generation")}
+    seen = [e["generation"] for e in history.said if e["event"] == "Started" and e["at"] < deadline]
+    for call in history.calls("status"):
+        if call["at"] < deadline:
+            seen += [each["generation"] for each in parse(call["lines"][0])["generations"]]
+    if number not in causes:
+        yield f"no generation began after the loss of {file}"
+    elif file not in causes[number]:
+        yield f"generation {number} didn't begin for the loss of {file}: {causes[number]}"
+    elif number not in seen:
+        yield f"generation {number} wasn't shown in the round that lost {file}"
 
 
 def crowded_steps(history):

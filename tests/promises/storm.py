@@ -18,6 +18,7 @@ from samebits.store import RunLog, open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE
+from tests.promises.check import told
 from tests.promises.jobs import HOSTS, JOBS, LINKS, write_job
 from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
 from tests.promises.stores import Bucket, Disk
@@ -291,6 +292,24 @@ class Storm(Recorder):
                 case "misfit":
                     self._misfit()
             self._idle(self.random.expovariate(1.0))
+
+    def _ambush(self):
+        """A fault as soon as a generation is shown. After a calm, few others meet one so early."""
+        mark = len(self.events)
+
+        def begun():
+            lines = [event["text"] for event in self.events[mark:] if event["kind"] == "line"]
+            return any(told(line)["event"] == "Started" for line in lines)
+
+        if len(self.running("host")) < MOST_HOSTS:
+            self._host()
+        else:
+            self._kill_everything()
+            self._host(), self._host()
+        self._until(begun, "a generation to begin", pause=0.002)
+        number = self.random.choice([SIGKILL, SIGKILL, SIGSTOP, SIGTERM])
+        part = "launcher" if number == SIGTERM else self.random.choice(PARTS)
+        self._strike(number, part, 1.5 * self.timeout if number == SIGSTOP else None)
 
     def _gentle(self):
         """What must lose no step: a short pause or cut, a refused host, a join, and SIGTERM."""

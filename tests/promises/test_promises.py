@@ -13,7 +13,8 @@ TIMEOUT = 8.0  # long enough that a loaded machine doesn't look like a pause
 
 
 def test_a_job_in_a_bucket_keeps_its_promises(tmp_path):
-    record = Storm(tmp_path, 2, "bucket", TIMEOUT).run(0, ["rough", "twice", "forget"])
+    rounds = ["rough", "twice", "forget", "ambush", "ambush"]
+    record = Storm(tmp_path, 2, "bucket", TIMEOUT).run(0, rounds)
     assert check.broken_promises(record) == []
 
 
@@ -144,9 +145,20 @@ def add_round(name, **job):
     return doctor
 
 
-def forget_to_no_effect(record):
-    add_round("forget", store="bucket")(record)
-    record.append({"kind": "fault", "name": "forget", "file": "a/b/c", "at": record[-1]["at"] + 1})
+def forget(generation, named=False):
+    """A round that loses a shard, and is over before any host has started."""
+    file = f"checkpoints/step-000000001-gen-{generation:06}/a.shard"
+
+    def doctor(record):
+        events(record, "job")[0].update(store="bucket")
+        record[:0] = [
+            {"kind": "round", "name": "forget", "at": -2},
+            {"kind": "fault", "name": "forget", "file": file, "at": -1},
+        ]
+        if named:
+            edit_entry("generation", lambda all: all[generation].update(cause=file))(record)
+
+    return doctor
 
 
 def ignore_ctrl_c(record):
@@ -204,7 +216,9 @@ DOCTORS = [
     (time_one_host(4), TIMES, "[0.1, 0] on ranks [2, 2], tp=4"),
     (time_one_host(2), TIMES, "[0.1, 0] on ranks [2, 2], tp=2"),
     (add_round("forget", store="bucket"), AIMS, "no shard was forgotten"),
-    (forget_to_no_effect, AIMS, "no generation began"),
+    (forget(999), AIMS, "no generation began"),
+    (forget(1), AIMS, "generation 2 didn't begin for the loss"),
+    (forget(1, named=True), AIMS, "generation 2 wasn't shown in the round"),
     (add_round("cross"), AIMS, "didn't end with ranks on 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "computed by 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "at TP [1, 2]"),
