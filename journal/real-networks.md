@@ -61,6 +61,8 @@ free on the link in several of the target's set-ups. It was not timed against th
 
 ## Weights go two buckets at a time
 
+[One window for all peers](send-window.md) has since replaced this.
+
 Eight hosts hid less of a capped link than four: a step took 1.14 to 1.27x compute. Changing TCP's
 congestion control made no difference, and a rough try at ordering the sends in each host was no
 better. `experiments/arrivals` then traced every frame. Gradients were never the problem: they took
@@ -106,8 +108,8 @@ The kernel counted hundreds of fast retransmits and loss probes a host in such a
 of 240 connections holds up all of them. Having each host begin with a different peer, against incast, changed
 nothing (2.2 to 2.3 s). With a model four times the size at 800 Mbit/s, where transfer was under half of
 compute, the window was level on 4 and 8 hosts and slightly ahead on 16 (0.17 against 0.27 s). So it isn't the
-number of hosts alone, and a window in bytes that adapts to loss is probably the right design. For now the
-window is used on up to eight hosts, where it was never clearly worse, and 16 hosts miss the goal.
+number of hosts alone, and a window in bytes that adapts to loss is probably the right design. Until there was one, the
+window was used on up to eight hosts, where it was never clearly worse, and 16 hosts missed the goal.
 
 ### The floor
 

@@ -1,8 +1,6 @@
-"""How much a rank may have on its way to all of its peers together. There is no I/O here.
+"""A send window that lost to `samebits.transport.window`: see ../send-window.md.
 
-TCP limits each connection by itself. Dozens of them then overflow the queue of the link that they
-share, and each goes at its own pace, whatever is needed first. So bulk frames wait in one line, and
-receipts from the peers let them go.
+To try it in a mesh, give `receipt` the round trip as a third argument, which it has no use for.
 """
 
 import heapq
