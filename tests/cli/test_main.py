@@ -1,7 +1,5 @@
 """Input that a command can't use gives a message and exit code 2, and never a traceback."""
 
-import signal
-
 import pytest
 from click.testing import CliRunner
 
@@ -42,7 +40,6 @@ def test_the_help_lists_every_command():
 )
 def test_bad_input_is_refused(folder, monkeypatch, words, message):
     monkeypatch.chdir(folder)
-    monkeypatch.setattr(signal, "signal", lambda *_: None)  # `train` takes its process for its own
     result = CliRunner().invoke(main, words.split())
     assert result.exit_code == 2, result.exception
     assert message in result.output

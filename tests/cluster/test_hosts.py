@@ -42,7 +42,8 @@ def test_signals_that_go_on_until_the_exit_dont_change_its_code(run, command, nu
     while launcher.poll() is None:
         launcher.send_signal(number)
         time.sleep(0.001)
-    assert "Traceback" not in launcher.ends_with(75)
+    output = launcher.ends_with(75)
+    assert "Stopped at step" in output and "Traceback" not in output
 
 
 CALLER = """

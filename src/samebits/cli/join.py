@@ -5,8 +5,9 @@ from typing import Any
 import click
 
 from samebits.api.training import join
-from samebits.cli import options, signals
+from samebits.cli import options
 from samebits.cli.display import show
+from samebits.transport.loop import last_job
 
 
 @click.command("join")
@@ -27,5 +28,5 @@ from samebits.cli.display import show
 @options.tensorboard
 def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
     """Add this host to a job. Run the same line on every host."""
-    with signals.last_job():
+    with last_job():
         show(partial(join, config, **arguments), tensorboard)

@@ -5,8 +5,9 @@ from typing import Any
 import click
 
 from samebits.api.training import train
-from samebits.cli import options, signals
+from samebits.cli import options
 from samebits.cli.display import show
+from samebits.transport.loop import last_job
 
 
 @click.command("train")
@@ -21,5 +22,5 @@ from samebits.cli.display import show
 @options.tensorboard
 def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
     """Train on this machine. The same command resumes the run."""
-    with signals.last_job():
+    with last_job():
         show(partial(train, config, **arguments), tensorboard)

@@ -6,6 +6,7 @@ written to from the thread that computes.
 
 import heapq
 import itertools
+import os
 import select
 import signal
 import socket
@@ -14,8 +15,22 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 
 Callback = Callable[[], None]
+
+_LAST_JOB = ContextVar[int | None]("the process that ends with its job", default=None)
+
+
+@contextmanager
+def last_job() -> Iterator[None]:
+    """For a job that this process ends with: signals that a loop has handled stay ignored after it.
+    Otherwise a late one would replace the exit code, which schedulers read."""
+    token = _LAST_JOB.set(os.getpid())
+    try:
+        yield
+    finally:
+        _LAST_JOB.reset(token)
 
 
 class Loop:
@@ -91,7 +106,8 @@ class Loop:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
             signal.set_wakeup_fd(bell)
             for number, handler in before.items():
-                signal.signal(number, signal.SIG_DFL if handler is None else handler)
+                usual = signal.SIG_DFL if handler is None else handler
+                signal.signal(number, signal.SIG_IGN if _LAST_JOB.get() == os.getpid() else usual)
 
     def close(self) -> None:
         self._poll.close()
