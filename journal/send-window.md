@@ -73,6 +73,17 @@ The target's shape has the most buckets allowed under any of the three.
 Receipts were also nearly as many as frames. A large window now asks for 16, which took 16 hosts on loopback from
 about 255 frames a step to 205.
 
+Against the code before the window, on loopback with 32 cores (medians of three alternating runs, seconds a step):
+
+| Hosts x ranks | 16 x 1 | 16 x 4 | 16 x 16 | 64 x 4 | 64 x 16 | 256 x 1 | 256 x 4 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| before | 0.11 | 0.09 | 0.17 | 0.35 | 0.69 | 0.64 | 1.11 |
+| now | 0.08 | 0.08 | 0.18 | 0.43 | 0.77 | 0.82 | 1.53 |
+
+So it is still 6 to 38% slower where eight or more ranks share each core, probably because every receipt waits for a
+core. Skipping the window on loopback would hide that, and would also take it out of every fault test, so it stays. On 64
+real hosts of 16 ranks the median step was 0.63 s, against 0.61 s on another day before the window.
+
 ## On more even machines
 
 A first set of runs had the finest buckets for every job, and machines that were all slow: the average host
