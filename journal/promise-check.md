@@ -389,6 +389,46 @@ A seed doesn't repeat the timing of 324, so `5eae72e` was also tried directly: 1
 **That commit also made SIGTERM wait for a silent bucket.** With over 256 MiB of data, a host reads stored hashes before its job
 starts, and Python runs no handler until that native call returns. With MinIO paused, `join` was still there 75 s after SIGTERM.
 The commit before died at once. Ctrl-C waits in both. The check's jobs have too little data to meet this.
+Commit `ff577d5` mends this for SIGTERM, as the next section shows.
+
+## After the last fix to signals
+
+Commit `ff577d5` leaves the default handlers in place until the job starts, and ignores both signals once it has ended.
+These ran its source, once each for 3 minutes, on 4 to 7 cores each. The time-out was 4 s for the small jobs and 8 s for the
+large ones. Ctrl-C had its default handler, and most of the signal trials below shared the cores with the first four.
+
+| Seed | Store | Job | Faults | Generations | Steps | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 351 | tmpfs | tied Llama | 73 | 55 | 7,538 | 5.1 | passed |
+| 352 | MinIO | GPT-2 | 77 | 51 | 5,850 | 4.3 | passed |
+| 353 | ext4 | masked Llama | 90 | 54 | 12,929 | 3.2 | passed |
+| 324 | MinIO | wide | 45 | 34 | 915 | 8.5 | passed |
+| 355 | ext4 | heavy | 38 | 24 | 535 | 19.4 | passed |
+| 356 | MinIO | crowd | 55 | 39 | 1,476 | 64.3 | passed |
+| 357 | tmpfs | bulky | 50 | 31 | 888 | 8.9 | passed |
+| all | | | 428 | 288 | 30,131 | | |
+
+**The long wait in 356 is unexplained.** Five hosts started together with no fault on. Four joined in 3 s, and the fifth showed
+nothing for 62 s and then joined, while the others trained. That fits one request that met the bucket client's read time-out of
+60 s, but the record holds no requests. Ten processes then ran a host's opening probe of the store 3,054 times on MinIO, with no such stall.
+
+The direct trials were repeated, again with both signals, `train` and `join`, a directory and MinIO. No process was left, and
+every exit with code 0 or 75 had its last line.
+
+| The signal came | Trials | Result |
+|---|--:|---|
+| before the job began, up to 0.5 s after the start | 53 | Death by SIGTERM in 27. Ctrl-C gave code 1 in 22, and a traceback in Python's own start in 4. |
+| later in the first second | 27 | Code 75 |
+| once, during training | 16 | Code 75, with a checkpoint |
+| every 0.2 to 100 ms until the exit | 40 | Code 75, with a checkpoint |
+| up to 0.1 s after the last step | 40 | Code 0 |
+| each millisecond from the last line of a run that reached `--until` | 16 | Code 0. Another 16 waited for the wrong line and sent no signal. |
+| with MinIO paused, and little data | 4 | Code 75 within 0.2 s |
+| with MinIO paused, and 4 GiB of data: SIGTERM | 6 | Death by SIGTERM within 0.1 s |
+| the same: Ctrl-C, once or every second for 8 s | 3 | **Still there** 8 s after the signals, and killed |
+
+So SIGTERM no longer waits for a silent bucket. Ctrl-C still does while a host reads its stored hashes, even if pressed again,
+as it did before either commit.
 
 ## Tests that had been loosened
 
