@@ -9,6 +9,7 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import samebits
@@ -44,6 +45,23 @@ def test_signals_that_go_on_until_the_exit_dont_change_its_code(run, command, nu
         time.sleep(0.001)
     output = launcher.ends_with(75)
     assert "Stopped at step" in output and "Traceback" not in output
+
+
+def test_sigterm_doesnt_wait_for_a_silent_bucket_before_the_job(run, tmp_path, monkeypatch):
+    needs.module("obstore")
+    tokens = tmp_path / "tokens.npy"  # so large that its hashes are looked up in the store
+    np.lib.format.open_memmap(tokens, "w+", np.uint16, (1 << 28,))
+    run.url = "s3://runs/a"
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        silent.settimeout(60)
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{silent.getsockname()[1]}")
+        monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+        for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+            monkeypatch.setenv(name, "dummy")
+        launcher = run.join(1, data__kind="tokens", data__files=tokens)
+        with silent.accept()[0]:
+            launcher.terminate()
+            assert launcher.wait(30) == -signal.SIGTERM
 
 
 CALLER = """
