@@ -19,6 +19,7 @@ from samebits.transport.addresses import Address
 from tests import needs
 from tests.cluster.real import CONFIG, agent_of, reference_digest, session
 from tests.processes import alive, descendants, wait_for
+from tests.store.servers import environment_for
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
@@ -38,7 +39,7 @@ def test_a_signal_stops_at_a_steps_end_and_loses_nothing(run, number, whom):
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
 @pytest.mark.parametrize("command", ["train", "join"])
 def test_signals_that_go_on_until_the_exit_dont_change_its_code(run, command, number):
-    launcher = run.start(command, "--ranks=2")
+    launcher = run.train(1, 2) if command == "train" else run.join(2)
     run.wait(lambda: run.state.step, "a step")
     while launcher.poll() is None:
         launcher.send_signal(number)
@@ -54,10 +55,8 @@ def test_sigterm_doesnt_wait_for_a_silent_bucket_before_the_job(run, tmp_path, m
     run.url = "s3://runs/a"
     with socket.create_server(("127.0.0.1", 0)) as silent:
         silent.settimeout(60)
-        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{silent.getsockname()[1]}")
-        monkeypatch.setenv("NO_PROXY", "127.0.0.1")
-        for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
-            monkeypatch.setenv(name, "dummy")
+        for name, value in environment_for(silent.getsockname()[1]).items():
+            monkeypatch.setenv(name, value)
         launcher = run.join(1, data__kind="tokens", data__files=tokens)
         with silent.accept()[0]:
             launcher.terminate()

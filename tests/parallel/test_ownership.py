@@ -65,23 +65,20 @@ def test_between_equal_hosts_a_rank_has_one_peer_on_each():
         assert {relay_for(layout, owner, host) % 16 for host in range(8)} == {owner % 16}
 
 
+def count(hosts, tp=1, leaf_rows=1, micro_batch=1, seq=256):
+    """How many buckets a deep model is cut into."""
+    shape = {"dim": 256, "layers": 24, "head_dim": 16, "ffn": 768, "seq": seq}
+    graph = job_of(*llama(**shape), batch=64, leaf_rows=leaf_rows).spec.graph
+    return len(Buckets(graph, layout_of(hosts, tp, micro_batch)).buckets)
+
+
 def test_between_hosts_a_longer_pass_pays_for_more_buckets():
-    graph = graph_of(dim=256, layers=24, head_dim=16, ffn=768, seq=256)
-
-    def count(ranks, micro_batch):
-        return len(Buckets(graph, layout_of(ranks, micro_batch=micro_batch)).buckets)
-
-    counts = [count([1] * 64, micro_batch) for micro_batch in (1, 4, 8, 10_000)]
-    assert count([64], 1) == count([64], 10_000) == counts[0]
+    counts = [count([1] * 64, micro_batch=micro_batch) for micro_batch in (1, 4, 8, 10_000)]
+    assert count([64], micro_batch=1) == count([64], micro_batch=10_000) == counts[0]
     assert counts == sorted(set(counts)) and counts[-1] < 1.25 * bucketing.MOST_BUCKETS
 
 
 def test_buckets_follow_a_ranks_compute_within_limits():
-    def count(hosts, tp=1, leaf_rows=1, micro_batch=1, seq=256):
-        shape = {"dim": 256, "layers": 24, "head_dim": 16, "ffn": 768, "seq": seq}
-        graph = job_of(*llama(**shape), batch=64, leaf_rows=leaf_rows).spec.graph
-        return len(Buckets(graph, layout_of(hosts, tp, micro_batch)).buckets)
-
     hosts, many = [1] * 32, [1] * 256
     assert count(hosts, seq=4) == count([32], seq=4) > 3
     assert count(hosts, leaf_rows=2) == count(hosts, micro_batch=2) > count(hosts)

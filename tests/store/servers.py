@@ -14,6 +14,17 @@ BUCKET = "runs"
 USER, PASSWORD = "dummy-user", "dummy-password"
 
 
+def environment_for(port):
+    """What sends an S3 client to this port of our own, with dummy keys."""
+    return {
+        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}",
+        "AWS_ACCESS_KEY_ID": USER,
+        "AWS_SECRET_ACCESS_KEY": PASSWORD,
+        "AWS_REGION": "us-east-1",
+        "NO_PROXY": "127.0.0.1",
+    }
+
+
 class Minio:
     def __init__(self, folder):
         self.folder = folder
@@ -26,13 +37,7 @@ class Minio:
 
     @property
     def environment(self):
-        return {
-            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.port}",
-            "AWS_ACCESS_KEY_ID": USER,
-            "AWS_SECRET_ACCESS_KEY": PASSWORD,
-            "AWS_REGION": "us-east-1",
-            "NO_PROXY": "127.0.0.1",
-        }
+        return environment_for(self.port)
 
     def start(self):
         environment = {
