@@ -14,7 +14,7 @@ from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer, Schedule, Settings, Train
 from samebits.errors import Refused
-from samebits.spec import ARITHMETIC, Spec
+from samebits.spec import ARITHMETIC, Spec, model_table
 
 
 class Job:
@@ -49,7 +49,7 @@ class Job:
             config.convert(schedule or {}, Schedule, "schedule"),
             nn.trace(model, self.data.fields, train),
             data="",
-            model=models.to_table(model),
+            model=model_table(model),
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
         self._sealed = False

@@ -1,23 +1,42 @@
-"""The spec: everything that decides a run's bits, resolved once and stored with the run."""
+"""The spec: everything that decides a run's bits, resolved once and stored with the run.
 
+Its encoding is the same in every release. A key that a later release added is written only when
+it is not at its default, so a new key changes no hash. Its default must keep the earlier bits.
+"""
+
+import re
 from collections.abc import Iterator
+from functools import cached_property
 from typing import Any
 
 import msgspec
 from blake3 import blake3
 
-from samebits.config import Optimizer, Schedule, Train
+from samebits.config import Optimizer, Schedule, Section, Table, Train
 from samebits.errors import Damaged, Refused
-from samebits.nn import Graph
+from samebits.models import to_table
+from samebits.nn import Graph, Module
 
 ARITHMETIC = 1
+
+# The keys that the first release wrote even at their defaults, by table. Never add to this.
+_ALWAYS_WRITTEN = {
+    "": "weights model",
+    "train": "seed precision max_tp leaf_rows non_finite",
+    "optimizer": "kind lr beta1 beta2 eps momentum weight_decay groups clip",
+    "schedule": "kind warmup final",
+    "graph.parameters": "padded",
+    "llama": "kv_heads head_dim tied qkv_bias rope_theta rope_scaling norm_eps dropout init_std",
+    "gpt2": "ffn tied norm_eps dropout attention_dropout init_std",
+}
+_NEWER = re.compile(r"unknown field|Invalid enum value|There is no operation|A node of kind")
 
 
 class _Versioned(msgspec.Struct):
     arithmetic: int
 
 
-class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """`data` and `weights` are content fingerprints; `model` describes a built-in model."""
 
     arithmetic: int
@@ -30,7 +49,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     model: dict[str, Any] | None = None
 
     def encode(self) -> bytes:
-        return msgspec.json.encode(self, order="sorted")
+        return msgspec.json.encode(_written(self, ""), order="sorted")
 
     @staticmethod
     def decode(raw: bytes) -> "Spec":
@@ -43,11 +62,50 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 )
             return msgspec.json.decode(raw, type=Spec)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            if _NEWER.search(str(error)):
+                raise Refused(
+                    f"The run's spec uses something that this release of samebits doesn't have: "
+                    f"{error}. Use a newer release."
+                ) from None
             raise Damaged(f"The stored spec can't be read: {error}.") from None
 
-    @property
+    @cached_property
     def hash(self) -> str:
         return blake3(self.encode()).hexdigest()
+
+
+def model_table(model: Module) -> Table | None:
+    """A built-in model's table as a spec holds it."""
+    if (table := to_table(model)) is None:
+        return None
+    return {"kind": table["kind"], **_written(vars(model)["config"], table["kind"])}
+
+
+def _written(value: Any, table: str) -> Any:
+    """`value` without the later keys that are at their defaults."""
+    if isinstance(value, list | tuple):
+        return [_written(item, table) for item in value]
+    if not isinstance(value, msgspec.Struct) or value.__struct_config__.omit_defaults:
+        return value
+    keys = msgspec.structs.asdict(value)
+    always = _ALWAYS_WRITTEN.get(table, "").split()
+    defaults = zip(reversed(list(keys)), reversed(value.__struct_defaults__), strict=False)
+    for key, default in defaults:
+        if key not in always and default is not msgspec.NODEFAULT:
+            rest = {name: item for name, item in keys.items() if name != key}
+            keys = rest if _implied(value, key, default, rest) else keys
+    return {key: _written(item, f"{table}.{key}".lstrip(".")) for key, item in keys.items()}
+
+
+def _implied(struct: msgspec.Struct, key: str, default: object, rest: Table) -> bool:
+    """Whether the `rest` of a struct's keys give it again, without `key`."""
+    if isinstance(struct, Section):  # It may work a default out from its other keys.
+        try:
+            return type(struct)(**rest) == struct
+        except (Refused, ValueError):
+            return False
+    factory = getattr(default, "factory", None)
+    return bool(getattr(struct, key) == (factory() if factory else default))
 
 
 _FINGERPRINTS = {"data": "data (fingerprint)", "weights": "starting weights (fingerprint)"}
@@ -69,7 +127,7 @@ def differences(a: Spec, b: Spec) -> list[str]:
 def _differing(path: str, a: Any, b: Any) -> Iterator[str]:
     if isinstance(a, dict) and isinstance(b, dict):
         for key in sorted(a.keys() | b.keys()):
-            yield from _differing(f"{path}.{key}".lstrip("."), a.get(key), b.get(key))
+            yield from _differing(f"{path}.{key}".lstrip("."), a.get(key, ...), b.get(key, ...))
     elif isinstance(a, list) and isinstance(b, list):
         for index, pair in enumerate(zip(a, b, strict=False)):
             yield from _differing(f"{path}[{index}]", *pair)
@@ -80,5 +138,5 @@ def _differing(path: str, a: Any, b: Any) -> Iterator[str]:
 
 
 def _brief(value: Any) -> str:
-    text = msgspec.json.encode(value).decode()
+    text = "the default" if value is ... else msgspec.json.encode(value).decode()
     return text if len(text) <= 80 else f"{text[:77]}..."

@@ -70,7 +70,8 @@ def test_the_digest_is_recomputed_from_the_bytes(run):
     arrays[-1].view("u4")[-1, -1] ^= 1
     shards = write_shards(log.store, 12, 2, 0, [(id, [array]) for id, array in enumerate(arrays)])
     log.append(Generation(2, "a", (), log.state.latest))
-    log.append(Saved(write_manifest(log.store, "", 12, 2, log.state.latest.digest, shards)))
+    spec = log.state.start.spec
+    log.append(Saved(write_manifest(log.store, spec, 12, 2, log.state.latest.digest, shards)))
     (problem,) = samebits.verify(run).problems
     assert "step-000000012-gen-000002 holds a state with digest" in problem
 

@@ -23,6 +23,8 @@ class Contents:
         self.store = store
         self.manifest: Manifest = read_manifest(store, checkpoint)
         self._where = f"The checkpoint {store.path(checkpoint.folder)}"
+        if self.manifest.spec != spec.hash:
+            raise Damaged(f"{self._where} was saved under another spec than the run's.")
         self._parameters = {info.name: (slots(spec, info), info) for info in spec.graph.parameters}
         sizes = {block.id: block.size for shard in self.manifest.shards for block in shard.blocks}
         self._homes = {

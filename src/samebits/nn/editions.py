@@ -1,0 +1,54 @@
+"""Editions of tracing, by which a model's code is still recognised in a run that it began.
+
+A release that changes the nodes which a function traces to numbers that change with a new edition,
+and keeps the old formula behind `before`. A stored graph is the model's own if the model traces to
+exactly that graph in some edition. The run then goes on with it, and keeps its bits.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import TypeVar
+
+from samebits.errors import Refused
+
+LATEST = 2
+
+Traced = TypeVar("Traced")
+
+
+@dataclass
+class _Tracing:
+    edition: int
+    changed: int = 1  # the last edition, up to this one, that changed something which was traced
+
+
+_TRACING: ContextVar[_Tracing] = ContextVar("edition")
+
+
+def before(edition: int) -> bool:
+    """Whether to trace as releases did before the change that `edition` made."""
+    tracing = _TRACING.get(_Tracing(LATEST))
+    if tracing.edition < edition:
+        return True
+    tracing.changed = max(tracing.changed, edition)
+    return False
+
+
+def in_each(trace: Callable[[], Traced]) -> list[Traced]:
+    """What `trace` gives in the latest edition, and then in each earlier one that may differ."""
+    found: list[Traced] = []
+
+    def attempt(tracing: _Tracing) -> None:
+        token = _TRACING.set(tracing)
+        try:
+            found.append(trace())
+        finally:
+            _TRACING.reset(token)
+
+    attempt(tracing := _Tracing(LATEST))
+    while tracing.changed > 1:
+        with suppress(Refused):  # Then no release of that edition can have stored this model.
+            attempt(tracing := _Tracing(tracing.changed - 1))
+    return found
