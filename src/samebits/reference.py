@@ -1,6 +1,7 @@
 """The single-process trainer that every layout must equal. It knows no rank, shard or socket."""
 
 import time
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -9,9 +10,11 @@ from numpy.typing import NDArray
 from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
+from samebits.data import Dataset
 from samebits.job import Job
 from samebits.nn.group import Writer
-from samebits.state import digest, optimizer
+from samebits.nn.scoring import Scorer
+from samebits.state import digest, held_out, optimizer
 from samebits.state.blocks import Block, blocks_of
 from samebits.state.optimizer import Floats
 from samebits.state.record import StepRecord
@@ -59,15 +62,25 @@ class Reference:
 
     def gradients(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
         """A step's summed loss, its count of targets, and the summed loss's gradients."""
-        for info in self.graph.parameters:
-            if info.rounded:
-                kernels.convert(self._working[info.name], self.arrays[info.name][0])
+        self._round_weights()
         gradients: dict[str, Floats] = {}
         with np.errstate(all="ignore"):
             loss, count, by_use = self._tree(step, Span(0, self.graph.leaves))
             for use, value in zip(self.graph.uses, by_use, strict=True):
                 gradients[use.parameter] = gradients.get(use.parameter, np.float32(0)) + value
         return loss, count, gradients
+
+    def evaluate(self, dataset: Dataset, batches: int) -> float:
+        """The mean loss, without dropout, over the rows of the first `batches` batches."""
+        self._round_weights()
+        graph, parts = self.graph, []
+        end = held_out.rows_used(graph, dataset, batches)
+        most = min(self._most_leaves, graph.leaves) * graph.leaf_rows
+        scorer_for = cache(lambda rows: Scorer(graph, rows, nn.Alone(), self._working))
+        for first in range(0, end, most):
+            rows = Span(first, min(first + most, end))
+            parts += held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
+        return held_out.add(parts).mean
 
     def state(self) -> list[tuple[Block, list[Floats]]]:
         """Every block, with its rows of the master weights and moments."""
@@ -79,6 +92,11 @@ class Reference:
 
     def digest(self) -> str:
         return digest.finish(digest.add(digest.block_lanes(*block) for block in self.state()))
+
+    def _round_weights(self) -> None:
+        for info in self.graph.parameters:
+            if info.rounded:
+                kernels.convert(self._working[info.name], self.arrays[info.name][0])
 
     def _tree(self, step: int, span: Span) -> tuple[np.float32, int, list[Floats]]:
         if span.size > self._most_leaves:

@@ -242,5 +242,5 @@ def test_ranks_that_make_different_calls_are_told_both():
     def disagree(worker):
         return worker.close() if worker.rank else worker.evaluate(job.data, 1)
 
-    with pytest.raises(Refused, match="Rank 0 is at held-out leaf 0, but rank 1 is at the end"):
+    with pytest.raises(Refused, match="Rank 0 is at the held-out loss, but rank 1 is at the end"):
         on_workers(job, layout_of([2]), disagree)

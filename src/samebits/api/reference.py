@@ -1,20 +1,24 @@
 """The reference trainer's steps and checkpoints, kept as an ordinary run."""
 
+import math
 import socket
 import time
 from os import PathLike
 from typing import Literal
+
+from msgspec.structs import replace
 
 from samebits import store
 from samebits.api.training import OnEvent, OnStep, listener, require_counts
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.launch import Outcome
-from samebits.config import Checkpoints, Overrides
+from samebits.config import Checkpoints, Evaluation, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job, resolve
 from samebits.reference import Reference
 from samebits.spec import Spec, differences
+from samebits.state import held_out
 from samebits.state.record import StepRecord
 from samebits.store.checkpoints import none_whole
 from samebits.store.memo import StoreMemo
@@ -40,7 +44,7 @@ def train_reference(
     spec = job.seal(StoreMemo(place))
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
-    writer = _Writer(job, place, settings.checkpoint)
+    writer = _Writer(job, place, settings.checkpoint, settings.eval)
     reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
     if reference.steps < last:
         deliver(writer.begin(last))
@@ -55,7 +59,10 @@ def train_reference(
 class _Writer:
     """One generation of one process, from the run's last whole checkpoint."""
 
-    def __init__(self, job: Job, place: store.Store, policy: Checkpoints) -> None:
+    def __init__(
+        self, job: Job, place: store.Store, policy: Checkpoints, evaluation: Evaluation
+    ) -> None:
+        self._job, self._evaluation = job, evaluation
         self._store, self._policy = place, policy
         store.probe(self._store)
         self._log = store.RunLog(self._store)
@@ -97,7 +104,7 @@ class _Writer:
                 f"Step {record.step} has digest {record.digest[:16]} in the reference, but "
                 f"{self._logged[record.step].digest[:16]} in the log. See `samebits replay`."
             )
-        self._pending.append(record)
+        self._pending.append(self._evaluated(record))
         save = final or self._save_due(record.step, now)
         if not save and now - self._logged_at < _LOG_SECONDS:
             return []
@@ -109,6 +116,13 @@ class _Writer:
 
     def end(self, outcome: Literal["finished", "stopped"]) -> None:
         self._append(store.Ended(self._generation, outcome))
+
+    def _evaluated(self, record: StepRecord) -> StepRecord:
+        dataset, last = self._job.held_out, self._job.spec.train.steps
+        if dataset is None or not held_out.is_due(self._evaluation, record.step, last):
+            return record
+        loss = self.reference.evaluate(dataset, self._evaluation.batches)
+        return replace(record, eval_loss=loss if math.isfinite(loss) else None)
 
     def _commit(self) -> tuple[StepRecord, ...]:
         records, self._pending, self._logged_at = tuple(self._pending), [], time.monotonic()

@@ -39,7 +39,8 @@ def command(
         click.echo(msgspec.json.encode(score))
         return
     at = "" if score.step is None else f"step {score.step}  "
+    perplexity = "" if score.perplexity is None else f"perplexity {score.perplexity:.3f}  "
     click.echo(
-        f"{at}loss {score.loss:.6f}  perplexity {score.perplexity:.3f}  "
+        f"{at}loss {score.loss:.6f}  {perplexity}"
         f"({score.tokens:,} targets in {score.rows:,} rows of {score.data})"
     )

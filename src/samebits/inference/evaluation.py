@@ -1,19 +1,18 @@
-"""A model's mean loss on a dataset: one tree over all its rows, so the same in every layout."""
+"""A model's mean loss on a dataset: the held-out loss, for a checkpoint or published weights."""
 
-import operator
 import os
 import tempfile
 from collections.abc import Callable
 from functools import cache, partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from samebits import data as datasets
 from samebits import nn
-from samebits.arithmetic import elementary, tree
+from samebits.arithmetic import elementary
 from samebits.arithmetic.tree import Span
 from samebits.config import Precision
 from samebits.data.documents import is_text
@@ -21,16 +20,21 @@ from samebits.data.formats import Paths, find
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.inference import ranks as local
+from samebits.nn.scoring import Scorer
+from samebits.state import held_out
 from samebits.trained import Trained
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
 
 
 class Score(msgspec.Struct, frozen=True):
-    """`loss` is the mean over `tokens` targets. `data` says which rows they came from."""
+    """`loss` is the mean over `tokens` targets. `data` says which rows they came from.
+
+    `perplexity` is that of the model's cross-entropy alone, and None if it has none.
+    """
 
     loss: float
-    perplexity: float
+    perplexity: float | None
     tokens: int
     rows: int
     step: int | None
@@ -59,7 +63,9 @@ def evaluate(
     `data` is a dataset, or names token or text files to cut into rows of `seq`. Without it, a run
     is evaluated on its held-out set, or else on a sample of its training data.
     """
-    trained = Trained.open(source, step)
+    if rows is not None and rows < 1:
+        raise Refused(f"rows must be at least 1, not {rows}.")
+    trained = local.open_model(source, step)
     with tempfile.TemporaryDirectory(prefix="samebits-") as scratch:
         if data is None:
             dataset, name = _own_data(trained, seq)
@@ -77,57 +83,47 @@ def evaluate(
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
         dataset.seal(trained.memo if data is None else None)
         graph = trained.graph_for(dataset.fields, precision)
-        root = Span(0, min(len(dataset), len(dataset) if rows is None else rows) // graph.leaf_rows)
-        if root.size < 1:
-            raise Refused(f"There are too few rows to evaluate. It takes {graph.leaf_rows}.")
-        shape = local.arrange(graph, ranks, tp, threads, root.size)
-        total, count = _summed_loss(trained, graph, dataset, root, shape, on_progress)
-    if not count:
+        rows = len(dataset) if rows is None else min(rows, len(dataset))
+        shape = local.arrange(graph, ranks, tp, threads, -(-rows // graph.leaf_rows))
+        loss, *entropy = _totals(trained, graph, dataset, rows, shape, on_progress)
+    if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")
-    loss = float(total / np.float32(count))
-    return Score(
-        loss, float(elementary.exp(loss)), count, root.size * graph.leaf_rows, trained.step, name
-    )
+    perplexity = float(elementary.exp(entropy[0].mean)) if entropy else None
+    return Score(loss.mean, perplexity, loss.targets, rows, trained.step, name)
 
 
-def _summed_loss(
+def _totals(
     trained: Trained,
     graph: nn.Graph,
     dataset: datasets.Dataset,
-    root: Span,
+    rows: int,
     shape: local.Ranks,
     on_progress: Callable[[int, int], None],
-) -> tuple[np.float32, int]:
-    most = local.micro_batch(graph, root.size, shape)
+) -> list[held_out.Total]:
+    """The loss of the first `rows` rows, and then their cross-entropy if the model has one."""
+    most = graph.leaf_rows * local.micro_batch(graph, -(-rows // graph.leaf_rows), shape)
     done = 0
 
-    def on_message(leaves: int) -> None:
+    def on_message(count: int) -> None:
         nonlocal done
-        on_progress(done := done + leaves, root.size)
+        on_progress(done := done + count, rows)
 
-    spans = tree.split(root, most)
-    work = partial(
-        _work, graph, dataset, [spans[i :: shape.replicas] for i in range(shape.replicas)]
-    )
-    parts = local.run(graph, trained.weights, shape, work, on_message)
-    losses = {span: loss for part in parts for span, (loss, _) in part.items()}
-    count = sum(count for part in parts for _, count in part.values())
-    return tree.fold(root, losses, operator.add), count
+    spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
+    shares = [spans[i :: shape.replicas] for i in range(shape.replicas)]
+    work = partial(_work, graph, dataset, shares)
+    parts = chain.from_iterable(local.run(graph, trained.weights, shape, work, on_message))
+    return [held_out.add(totals) for totals in zip(*parts, strict=True)]
 
 
 def _work(
     graph: nn.Graph, dataset: datasets.Dataset, shares: list[list[Span]], member: local.Member
-) -> dict[Span, tuple[np.float32, int]]:
-    @cache
-    def program(rows: int) -> nn.Program:
-        return nn.Program(graph, rows, member.group, member.weights, training=False)
-
-    values = {}
+) -> list[list[held_out.Total]]:
+    scorer_for = cache(lambda rows: Scorer(graph, rows, member.group, member.weights, entropy=True))
+    parts = []
     for span in shares[member.replica]:
-        indices = np.arange(span.lo * graph.leaf_rows, span.hi * graph.leaf_rows)
-        values[span] = program(len(indices)).run(dataset.read(indices), 0, 0)
+        parts.append(held_out.score(scorer_for, dataset, span, graph.leaf_rows))
         member.tell(span.size)
-    return values
+    return parts
 
 
 def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]:

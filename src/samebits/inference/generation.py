@@ -18,7 +18,6 @@ from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.inference import ranks as local
 from samebits.inference.sampling import Sampling, choose
-from samebits.trained import Trained
 from samebits.transport import shared
 
 MAX_POSITIONS = 1 << 20
@@ -91,7 +90,7 @@ def generate(
     options = {"temperature": temperature, "top_k": top_k, "top_p": top_p, "seed": seed}
     sampling = convert(options, Sampling)
     prompts = [prompts] if isinstance(prompts, str) else list(prompts)
-    trained = Trained.open(source, step)
+    trained = local.open_model(source, step)
     graph = trained.graph_for(trained.graph.fields, precision)
     needs_text = tokenizer is not None or any(isinstance(prompt, str) for prompt in prompts)
     coder = trained.load_tokenizer(tokenizer) if needs_text else trained.known_tokenizer()

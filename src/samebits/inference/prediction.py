@@ -12,7 +12,6 @@ from samebits import nn
 from samebits.errors import Refused
 from samebits.inference import ranks as local
 from samebits.nn.graph import needed_nodes
-from samebits.trained import Trained
 from samebits.transport import shared
 
 
@@ -29,7 +28,7 @@ def predict(
 
     `source` is a run, or a Hugging Face name or folder. `data` needs no targets.
     """
-    trained, dataset = Trained.open(source, step), datasets.as_dataset(data)
+    trained, dataset = local.open_model(source, step), datasets.as_dataset(data)
     graph = trained.graph
     if trained.table and (inputs := dataset.fields.get("inputs")) and len(inputs.shape) == 1:
         graph = trained.graph_for(datasets.token_fields(inputs.shape[0]), None)

@@ -1,6 +1,7 @@
 """Loads a model's weights once, and forks ranks that all read that one copy."""
 
 import math
+import os
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
@@ -8,12 +9,12 @@ from typing import Any, NamedTuple, TypeVar
 from numpy.typing import NDArray
 
 from samebits import nn
-from samebits.arithmetic import kernels
+from samebits.arithmetic import kernels, selftest
 from samebits.errors import Refused
 from samebits.parallel.collectives import GroupMemory, SharedGroup
 from samebits.parallel.local import LocalMesh, run_ranks
 from samebits.parallel.weights import copy_bytes, lay_out
-from samebits.trained import Rows
+from samebits.trained import Rows, Trained
 from samebits.transport import machine, processes, shared
 
 Result = TypeVar("Result")
@@ -38,6 +39,12 @@ class Member(NamedTuple):
     group: nn.Group
     weights: Mapping[str, NDArray[Any]]
     tell: Callable[[Any], None]
+
+
+def open_model(source: str | os.PathLike[str], step: int | None) -> Trained:
+    """The caller's process traces the model and finishes the results, so it is tested too."""
+    selftest.check()
+    return Trained.open(source, step)
 
 
 def arrange(
@@ -87,6 +94,7 @@ def run(
     ) -> Result:
         weights, groups = memory
         kernels.configure(threads=ranks.threads)
+        selftest.check()
         replica, index = divmod(rank, ranks.tp)
         group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else nn.Alone()
         return work(Member(replica, group, weights, mesh.tell if index == 0 else lambda _: None))

@@ -27,7 +27,9 @@ class Ballot(msgspec.Struct, frozen=True, array_like=True):
     rank: int
     losses: tuple[tuple[Span, float], ...] = ()  # subtrees of the batch
     count: int = 0
-    squares: str | None = "0"  # an integer too large for MessagePack, so in decimal
+    # An exact sum, of the gradient's squares or of held-out losses. It is too large for
+    # MessagePack, so it is in decimal.
+    squares: str | None = "0"
     flags: int = 0
     compute: dict[int, float] = {}  # each host's seconds in its passes, waits left out
     seconds: float = 0.0  # the longest that a rank took to get to this vote, waits included

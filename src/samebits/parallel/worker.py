@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -13,8 +14,9 @@ from samebits.arithmetic import kernels, selftest
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged
 from samebits.job import Job
+from samebits.nn.scoring import Scorer
 from samebits.parallel.collectives import MeshGroup, SharedGroup
 from samebits.parallel.copies import Copies
 from samebits.parallel.exchange import Exchange, Routes
@@ -27,7 +29,7 @@ from samebits.parallel.sink import Sink
 from samebits.parallel.snapshot import Snapshot
 from samebits.parallel.stopwatch import Stopwatch
 from samebits.parallel.vote import Ballot, Poll, merge
-from samebits.state import digest, optimizer
+from samebits.state import digest, held_out, optimizer
 from samebits.store import Manifest, Store
 from samebits.transport import shared
 from samebits.transport.mesh import Mesh
@@ -64,8 +66,8 @@ class Worker:
         self._clock = Stopwatch()
         self._sink = Sink(layout, rank, memory, self._clock)
         self._mover = ThreadPoolExecutor(1, "gradients")
-        self._arena: nn.Arena | None = None
-        self._programs: dict[tuple[int, bool], nn.Program] = {}
+        self._programs: dict[int, nn.Program] = {}
+        self._scorers: dict[int, Scorer] = {}
         self._snapshot: Snapshot | None = None
         self._steps = 0
         self._adopt(memory.even_shares)
@@ -157,7 +159,7 @@ class Worker:
             self._sink.skip()
             return Ballot(subject, self.rank)
         leaf_rows = self._spec.graph.leaf_rows
-        programs = [self._program(each.leaves.size * leaf_rows, True) for each in self._passes]
+        programs = [self._program(each.leaves.size * leaf_rows) for each in self._passes]
         self._clock.restart()
         results = {}
         for each, program in zip(self._passes, programs, strict=True):
@@ -176,31 +178,23 @@ class Worker:
         return merge(self.shares.root, [ballot]) if len(losses) > 1 else ballot
 
     def evaluate(self, dataset: Dataset, batches: int) -> float:
-        """The mean loss, without dropout, over the whole leaves of the first `batches` batches."""
-        graph = self._spec.graph
-        leaves = min(len(dataset) // graph.leaf_rows, batches * graph.leaves)
-        if not leaves:
-            raise Refused(
-                f"The held-out data has {len(dataset)} rows, fewer than the {graph.leaf_rows} of "
-                "train.leaf_rows. Hold more rows out."
-            )
-        loss, count = 0.0, 0
-        for first in range(0, leaves, graph.leaves):
-            spans = [each.leaves for each in self._passes]
-            results = {span: self._score(dataset, span, first, leaves) for span in spans}
-            total = self._poll.vote(self._ballot(f"held-out leaf {first}", results))
-            loss, count = loss + total.loss, count + total.count
-        return loss / max(count, 1)
-
-    def _score(self, dataset: Dataset, span: Span, first: int, end: int) -> tuple[np.float32, int]:
-        """A subtree of the batch that starts at leaf `first`. Leaves from `end` on count as 0."""
-        if first + span.lo >= end:
-            return np.float32(0), 0
-        if first + span.hi > end:
-            left, right = (self._score(dataset, half, first, end) for half in span.halves())
-            return left[0] + right[0], left[1] + right[1]
-        rows = np.arange(*((first + edge) * self._spec.graph.leaf_rows for edge in span))
-        return self._program(len(rows), False).run(dataset.read(rows), 0, 0, None, self._before_use)
+        """The mean loss, without dropout, over the rows of the first `batches` batches."""
+        graph, parts = self._spec.graph, []
+        end = held_out.rows_used(graph, dataset, batches)
+        for first in range(0, end, graph.batch):
+            for each in self._passes:
+                lo, hi = (min(first + edge * graph.leaf_rows, end) for edge in each.leaves)
+                if lo < hi:
+                    parts += held_out.score(
+                        self._scorer, dataset, Span(lo, hi), graph.leaf_rows, self._before_use
+                    )
+        # Every member of a replica has the same losses.
+        units, count = held_out.add([] if self.group.index else parts)
+        exact = None if units is None else str(units)
+        total = self._poll.vote(Ballot("the held-out loss", self.rank, count=count, squares=exact))
+        return held_out.Total(
+            None if total.squares is None else int(total.squares), total.count
+        ).mean
 
     def weights(self) -> Mapping[str, Array]:
         """This host's working copy, once all that it needs has arrived."""
@@ -233,20 +227,28 @@ class Worker:
         routes = Routes(self._spec.graph, shares, self.rank, self._memory, self.owned)
         self._exchange = Exchange(routes, self.mesh)
 
-    def _program(self, rows: int, training: bool) -> nn.Program:
-        if (rows, training) not in self._programs:
-            self._arena = self._arena or nn.Arena(self._memory.arena_bytes)
-            self._programs[rows, training] = nn.Program(
+    @cached_property
+    def _arena(self) -> nn.Arena:
+        return nn.Arena(self._memory.arena_bytes)
+
+    def _program(self, rows: int) -> nn.Program:
+        if rows not in self._programs:
+            self._programs[rows] = nn.Program(
                 self._spec.graph,
                 rows,
                 self.group,
                 self._memory.weights,
                 seed=self._spec.train.seed,
-                recompute=self.layout.recompute and training,
-                training=training,
+                recompute=self.layout.recompute,
                 arena=self._arena,
             )
-        return self._programs[rows, training]
+        return self._programs[rows]
+
+    def _scorer(self, rows: int) -> Scorer:
+        if rows not in self._scorers:
+            graph, weights = self._spec.graph, self._memory.weights
+            self._scorers[rows] = Scorer(graph, rows, self.group, weights, self._arena)
+        return self._scorers[rows]
 
     def _before_use(self, parameter: str) -> None:
         if self._copies.is_awaited(parameter):

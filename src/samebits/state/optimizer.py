@@ -16,7 +16,7 @@ from samebits.spec import Spec
 Floats = NDArray[np.float32]
 
 # Every finite float32 is a whole multiple of 2^-149, so sums in that unit are exact integers.
-_UNITS = 2**149
+UNITS = 2**149
 _CLIP_GUARD = 1e-6
 
 
@@ -41,7 +41,7 @@ def slots(spec: Spec, info: ParameterInfo) -> int:
 def squares(gradient: Floats) -> int | None:
     """One block's sum of squares as an exact integer, or None if it is not finite."""
     total = float(kernels.sum_squares(gradient))
-    return int(total * _UNITS) if math.isfinite(total) else None
+    return int(total * UNITS) if math.isfinite(total) else None
 
 
 def add_squares(parts: Iterable[int | None]) -> int | None:
@@ -81,7 +81,7 @@ def decide(
     """Settle a step from its batch's totals. Raises NonFinite if the spec says to stop on it."""
     targets = max(count, 1)
     loss = _single(float(loss_sum) / targets) if math.isfinite(loss_sum) else None
-    norm = None if squares is None else math.sqrt(squares / _UNITS) / targets
+    norm = None if squares is None else math.sqrt(squares / UNITS) / targets
     if loss is None or norm is None:
         if spec.train.non_finite == "stop":
             raise NonFinite(
