@@ -1,6 +1,7 @@
 project('samebits', 'c', meson_version: '>=1.3', default_options: ['c_std=gnu11', 'optimization=3'])
 
 python = import('python').find_installation(pure: false)
+compiler = meson.get_compiler('c')
 
 # A compiler that fused a * b + c on its own, or took fast-math from CFLAGS, would change bits.
 add_project_arguments(
@@ -12,7 +13,16 @@ instruction_sets = {'plain': ['-O1']}  # a last resort, so built quickly
 if host_machine.cpu_family() == 'x86_64'
   avx2 = ['-mavx2', '-mfma']
   avx512 = avx2 + ['-mavx512f', '-mavx512bw', '-mavx512dq', '-mavx512vl']
-  instruction_sets += {'avx2': avx2, 'avx512': avx512, 'avx512bf16': avx512 + ['-mavx512bf16']}
+  instruction_sets += {'avx2': avx2, 'avx512': avx512}
+  # GCC before 10 lacks this one, and so do the assemblers of its time. No bit depends on it.
+  bf16 = '''
+    #include <immintrin.h>
+    __m512 dot(__m512 sum, __m512i a) { return _mm512_dpbf16_ps(sum, (__m512bh)a, (__m512bh)a); }
+    int main(void) { return __builtin_cpu_supports("avx512bf16"); }
+  '''
+  if compiler.links(bf16, args: avx512 + ['-mavx512bf16'], name: 'avx512bf16')
+    instruction_sets += {'avx512bf16': avx512 + ['-mavx512bf16']}
+  endif
 elif host_machine.cpu_family() == 'aarch64'
   instruction_sets += {'neon': []}
 endif
@@ -28,8 +38,9 @@ endforeach
 
 python.extension_module(
   '_native', 'src/native/module.c',
+  c_args: 'avx512bf16' in instruction_sets ? ['-DHAS_AVX512BF16'] : [],
   link_with: loops,
-  dependencies: [dependency('threads'), meson.get_compiler('c').find_library('m')],
+  dependencies: [dependency('threads'), compiler.find_library('m')],
   limited_api: '3.11',
   install: true,
   subdir: 'samebits/arithmetic',

@@ -21,7 +21,9 @@ static void find_instruction_sets(void) {
 #define HAS __builtin_cpu_supports
     int avx2 = HAS("avx2") && HAS("fma");
     int avx512 = avx2 && HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl");
+#ifdef HAS_AVX512BF16
     if (avx512 && HAS("avx512bf16")) OFFER(avx512bf16);
+#endif
     if (avx512) OFFER(avx512);
     if (avx2) OFFER(avx2);
 #elif defined(__aarch64__)
