@@ -2,6 +2,7 @@ import json
 from html.parser import HTMLParser
 
 import msgspec
+import pytest
 
 import samebits
 from samebits import StepRecord
@@ -90,3 +91,15 @@ def test_the_page_of_a_long_run_stays_small(run, tmp_path):
     )
     samebits.report(run, tmp_path / "report.html")
     assert (tmp_path / "report.html").stat().st_size < 150_000
+
+
+@pytest.mark.parametrize("name", ["chats.json", "chats.html"])
+def test_a_report_replaces_an_earlier_one_but_no_other_file_unasked(run, tmp_path, name):
+    mine, page = tmp_path / name, tmp_path / "chats.html"
+    mine.write_text('{"text": "my only copy"}\n')
+    refused = command("report", run, "-o", page)
+    assert refused.returncode == 2 and name in refused.stderr and "--overwrite" in refused.stderr
+    assert list(tmp_path.glob("chats.*")) == [mine] and "my only copy" in mine.read_text()
+    assert command("report", run, "-o", page, "--overwrite").returncode == 0
+    again = samebits.report(run, page)
+    assert json.loads((tmp_path / "chats.json").read_text())["written"] == again.written

@@ -1,6 +1,8 @@
 """A run's report: one HTML page, and the same facts as JSON."""
 
+import re
 from os import PathLike
+from pathlib import Path
 
 import msgspec
 
@@ -8,14 +10,29 @@ from samebits.audit.facts import Report, gather
 from samebits.audit.page import render
 from samebits.audit.status import Run
 from samebits.errors import Refused
-from samebits.userfiles import expanded, written
+from samebits.userfiles import expanded, opened, written
+
+_PAGE_MARK = re.compile(rb"<!doctype html>\n<html .*? \xc2\xb7 samebits</title>", re.DOTALL)
+_JSON_MARK = re.compile(rb'\{"url":".*?","written":[\d.]+,"store_format":')
 
 
-def report(run: Run, out: str | PathLike[str] | None = None, *, head: str | None = None) -> Report:
-    """Verifies a run and returns its facts. The page goes to `out`, and the JSON beside it."""
+def report(
+    run: Run,
+    out: str | PathLike[str] | None = None,
+    *,
+    head: str | None = None,
+    overwrite: bool = False,
+) -> Report:
+    """Verifies a run and returns its facts. The page goes to `out`, and the JSON beside it.
+
+    They replace an earlier report, but any other file only with `overwrite`.
+    """
     page = None if out is None else expanded(out)
     if page and page.suffix not in (".html", ".htm"):
         raise Refused(f"The report's name must end in .html, unlike {page}.")
+    if page and not overwrite:
+        _require_replaceable(page, _PAGE_MARK)
+        _require_replaceable(page.with_suffix(".json"), _JSON_MARK)
     facts = gather(run, head)
     if page:
         with written(page) as file:
@@ -23,3 +40,15 @@ def report(run: Run, out: str | PathLike[str] | None = None, *, head: str | None
         with written(page.with_suffix(".json")) as file:
             file.write(msgspec.json.encode(facts) + b"\n")
     return facts
+
+
+def _require_replaceable(path: Path, mark: re.Pattern[bytes]) -> None:
+    if not path.is_file():
+        return
+    with opened(path) as file:
+        start = file.read(1 << 16)
+    if start and not mark.match(start):
+        raise Refused(
+            f"The report would replace {path}, which is not an earlier report. "
+            "Choose another name with --out, or pass --overwrite."
+        )
