@@ -71,6 +71,6 @@ def test_refusals(tmp_path, monkeypatch):
     (tmp_path / "file").touch()
     with pytest.raises(Refused, match="Can't write scalars"):
         TensorBoard(tmp_path / "file" / "board")
-    monkeypatch.setitem(sys.modules, "tensorboardX.event_file_writer", None)
+    monkeypatch.setitem(sys.modules, "tensorboardX.proto", None)
     with pytest.raises(Refused, match=r"samebits\[tensorboard\]"):
         TensorBoard(tmp_path)

@@ -1,67 +1,68 @@
-"""TensorBoard scalars from committed steps."""
+"""TensorBoard scalars from committed steps.
 
+TensorBoard follows only a folder's last file. So all writers, on any host, take turns to add to
+that one file, and each adds only the steps that it doesn't show yet.
+"""
+
+import fcntl
+import math
+import re
+import struct
 import time
+import warnings
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 
 from samebits.errors import Refused
 from samebits.state.record import StepRecord
+from samebits.userfiles import expanded
 
-_FLUSH_SECONDS = 1.0
+_WRITE_SECONDS = 1.0
+_CLOSE_SECONDS = 3.0
+_MOST_PENDING = 100_000
+_NAME = re.compile(r"events\.out\.tfevents\.(\d{10})\..*\.\d{19}")
+_HEADER = struct.Struct("<QI")  # an event's size, and the checksum of that
+_CHECKSUM = struct.Struct("<I")
+
+Scalars = dict[str, float]
 
 
 class TensorBoard:
     """A callback for `on_step`. Close it, or use it in a `with` block.
 
     When a step comes again, after a recovery, a resume or a rewind, TensorBoard is told to drop
-    what it had from that step on. So its curves show one history.
+    what it had from that step on. So its curves show one history. Hosts may share the folder.
+    If it can't be written, `warn` is told, and training goes on.
     """
 
-    def __init__(self, folder: str | PathLike[str]) -> None:
+    def __init__(
+        self, folder: str | PathLike[str], *, warn: Callable[[str], object] = warnings.warn
+    ) -> None:
+        self._folder, self._warn = expanded(folder).absolute(), warn
+        self._files = _EventFiles(self._folder)
+        self._pending: deque[StepRecord] = deque(maxlen=_MOST_PENDING)
+        self._tried = -math.inf
+        self._failing = False
         try:
-            from tensorboardX.event_file_writer import EventsWriter
-            from tensorboardX.proto import event_pb2
-        except ImportError:
-            raise Refused(
-                "TensorBoard scalars need tensorboardX. Run: pip install 'samebits[tensorboard]'"
-            ) from None
-        self._events = event_pb2
-        try:
-            Path(folder).mkdir(parents=True, exist_ok=True)
-            # Files are read in the order of their names, which otherwise count only seconds.
-            self._writer = EventsWriter(
-                str(Path(folder).absolute() / "events"), f".{time.time_ns()}"
-            )
+            self._write()
         except OSError as error:
             raise Refused(f"Can't write scalars to {folder}: {error.strerror}.") from None
-        self._next: int | None = None
-        self._flushed = -_FLUSH_SECONDS
 
     def __call__(self, record: StepRecord) -> None:
-        if record.step != self._next:
-            self._write(record.step, session_log={"status": self._events.SessionLog.START})
-        self._next = record.step + 1
-        scalars = {
-            "train/loss": record.loss,
-            "train/grad_norm": record.grad_norm,
-            "train/skipped": record.skipped,
-            "eval/loss": record.eval_loss,
-            "speed/step_seconds": record.seconds,
-            "speed/tokens_per_second": record.tokens / record.seconds if record.seconds else None,
-        }
-        values = [
-            {"tag": tag, "simple_value": float(value)}
-            for tag, value in scalars.items()
-            if value is not None
-        ]
-        self._write(record.step, summary={"value": values})
-        if time.monotonic() >= self._flushed + _FLUSH_SECONDS:
-            self._writer.flush()
-            self._flushed = time.monotonic()
+        self._pending.append(record)
+        if time.monotonic() >= self._tried + _WRITE_SECONDS:
+            self._try_to_write()
 
     def close(self) -> None:
-        self._writer.close()
+        deadline = time.monotonic() + _CLOSE_SECONDS
+        self._try_to_write()
+        while self._pending and not self._failing and time.monotonic() < deadline:
+            time.sleep(0.02)
+            self._try_to_write()
 
     def __enter__(self) -> Self:
         return self
@@ -69,5 +70,152 @@ class TensorBoard:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _write(self, step: int, **content: Any) -> None:
-        self._writer.write_event(self._events.Event(wall_time=time.time(), step=step, **content))
+    def _try_to_write(self) -> None:
+        self._tried = time.monotonic()
+        try:
+            self._write()
+            self._failing = False
+        except OSError as error:
+            if not self._failing:
+                self._warn(f"Can't write scalars to {self._folder}: {error.strerror}.")
+            self._failing = True
+
+    def _write(self) -> None:
+        """Write what is pending, unless it is another writer's turn."""
+        self._folder.mkdir(parents=True, exist_ok=True)
+        with (self._folder / ".lock").open("ab") as lock:
+            with suppress(OSError):  # Some file systems have no locks.
+                try:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    return
+            while self._pending:
+                self._files.add(self._pending[0].step, _scalars(self._pending[0]))
+                self._pending.popleft()
+
+
+def _scalars(record: StepRecord) -> Scalars:
+    scalars = {
+        "train/loss": record.loss,
+        "train/grad_norm": record.grad_norm,
+        "train/skipped": record.skipped,
+        "eval/loss": record.eval_loss,
+        "speed/step_seconds": record.seconds,
+        "speed/tokens_per_second": record.tokens / record.seconds if record.seconds else None,
+    }
+    return {tag: float(value) for tag, value in scalars.items() if value is not None}
+
+
+class _EventFiles:
+    """A folder's event files, and the history that TensorBoard shows for them."""
+
+    def __init__(self, folder: Path) -> None:
+        try:
+            from google.protobuf.message import DecodeError  # type: ignore[import-untyped]
+            from tensorboardX.proto import event_pb2
+            from tensorboardX.record_writer import masked_crc32c
+        except ImportError:
+            raise Refused(
+                "TensorBoard scalars need tensorboardX. Run: pip install 'samebits[tensorboard]'"
+            ) from None
+        self._folder, self._crc, self._torn = folder, masked_crc32c, DecodeError
+        self._event, self._summary = event_pb2.Event, type(event_pb2.Event().summary)
+        self._start = {"status": event_pb2.SessionLog.START}
+        self._shown: dict[int, bytes] = {}  # summaries, in the order of their steps
+        self._last, self._read = "", 0  # the last file, and how many of its bytes are whole events
+
+    def add(self, step: int, scalars: Scalars) -> None:
+        whole, summary = self._catch_up(), self._encode(scalars)
+        # A step that is redone takes another time, so an equal one is another host's copy.
+        if self._shown.get(step) == summary.SerializeToString():
+            return
+        events = [*self._restart(step, scalars)] if step <= self._last_step() else []
+        events.append(self._event(wall_time=time.time(), step=step, summary=summary))
+        if whole:
+            with suppress(PermissionError):  # It is another user's file.
+                self._append(self._last, events)
+                return
+        # Files are read in the order of their names, whatever this host's clock says.
+        seconds = max(int(time.time()), int(self._last.split(".")[3]) + 1 if self._last else 0)
+        # TensorBoard takes a folder's first start marker for no restart.
+        head = [
+            self._event(wall_time=time.time(), file_version="brain.Event:2"),
+            self._event(wall_time=time.time(), step=step, session_log=self._start),
+        ]
+        self._append(f"events.out.tfevents.{seconds}.samebits.{time.time_ns()}", head + events)
+
+    def _restart(self, step: int, scalars: Scalars) -> Iterator[Any]:
+        """Events that drop all from `step` on.
+
+        One of TensorBoard's two readers obeys a start marker. The other cuts a curve only where
+        that curve goes back. So the restart reaches back to a point of each curve that `scalars`
+        lacks, and a curve that has none is cut by a NaN.
+        """
+        lacking: set[str] = set()
+        first, now = step, time.time()
+        for earlier, summary in reversed(self._shown.items()):
+            tags = {value.tag for value in self._summary.FromString(summary).value}
+            if earlier >= step:
+                lacking |= tags - scalars.keys()
+            elif not lacking:
+                break
+            elif lacking & tags:
+                first, lacking = earlier, lacking - tags
+        if lacking:
+            cuts = self._encode(dict.fromkeys(sorted(lacking), math.nan))
+            yield self._event(wall_time=now, step=step, summary=cuts)
+        yield self._event(wall_time=now, step=first, session_log=self._start)
+        for earlier in range(first, step):
+            if again := self._shown.get(earlier):
+                yield self._event(
+                    wall_time=now, step=earlier, summary=self._summary.FromString(again)
+                )
+
+    def _catch_up(self) -> bool:
+        """Read what is new. Returns whether there is a last file, that ends with a whole event."""
+        names = sorted(path.name for path in self._folder.iterdir() if _NAME.fullmatch(path.name))
+        if self._last not in names:  # The user may clear the folder at any time.
+            self._shown, self._last, self._read = {}, "", 0
+        whole = False
+        for name in names:
+            if name > self._last:
+                self._last, self._read = name, 0
+            if name == self._last:
+                whole = self._read_last()
+        return whole
+
+    def _read_last(self) -> bool:
+        with (self._folder / self._last).open("rb") as file:
+            file.seek(self._read)
+            while len(header := file.read(_HEADER.size)) == _HEADER.size:
+                size, checksum = _HEADER.unpack(header)
+                if checksum != self._crc(header[:8]):
+                    return False
+                data = file.read(size + _CHECKSUM.size)
+                if len(data) < size + _CHECKSUM.size:
+                    return False
+                try:  # Its checksum, in Python, would take seconds for a long run.
+                    self._show(self._event.FromString(data[:size]))
+                except self._torn:
+                    return False
+                self._read = file.tell()
+        return not header and self._read > 0
+
+    def _show(self, event: Any) -> None:
+        if event.HasField("session_log") or event.HasField("summary"):
+            while self._last_step() >= max(event.step, 0):
+                self._shown.popitem()
+        if event.HasField("summary"):
+            self._shown[event.step] = event.summary.SerializeToString()
+
+    def _last_step(self) -> int:
+        return next(reversed(self._shown), -1)
+
+    def _encode(self, scalars: Scalars) -> Any:
+        return self._summary(value=[{"tag": tag, "simple_value": x} for tag, x in scalars.items()])
+
+    def _append(self, name: str, events: list[Any]) -> None:
+        with (self._folder / name).open("ab") as file:
+            for data in (event.SerializeToString() for event in events):
+                header = _HEADER.pack(len(data), self._crc(struct.pack("<Q", len(data))))
+                file.write(header + data + _CHECKSUM.pack(self._crc(data)))
