@@ -1,14 +1,18 @@
 """The command line. Each command is a module here, imported only when it is used."""
 
+import errno
 import importlib
 import os
 import sys
-from typing import Any
+from typing import Any, NoReturn
 
 import click
 
 from samebits import __version__
+from samebits.cli.output import Output, discard_unwritten, replace_closed_streams
 from samebits.errors import Refused, SamebitsError
+from samebits.transport.limits import out_of_files
+from samebits.transport.signals import fatal_by_default
 
 COMMANDS = (
     *("init", "prepare", "plan", "train", "join", "reference"),
@@ -30,17 +34,32 @@ class _Commands(click.Group):
         command: click.Command = importlib.import_module(f"{__name__}.{cmd_name}").command
         return command
 
-    def invoke(self, ctx: click.Context) -> Any:
-        try:
-            return super().invoke(ctx)
-        except SamebitsError as error:
-            click.echo(f"samebits: {error}", err=True)
-            sys.exit(error.exit_code)
-        except OSError as error:  # Even asking whether a path exists can fail.
-            if error.filename is None:
-                raise
-            click.echo(f"samebits: Can't use {error.filename}: {error.strerror}.", err=True)
-            sys.exit(Refused.exit_code)
+    def main(self, *arguments: Any, **options: Any) -> Any:
+        with fatal_by_default():
+            try:
+                replace_closed_streams()
+                return super().main(*arguments, **options)
+            except SamebitsError as error:
+                _fail(error)
+            except OSError as error:
+                _fail(_refusal(error))
+
+
+def _refusal(error: OSError) -> SamebitsError:
+    if refusal := out_of_files(error):
+        return refusal
+    if error.filename is not None:  # Even asking whether a path exists can fail.
+        return Refused(f"Can't use {error.filename}: {error.strerror}.")
+    if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO):
+        return Refused(f"Can't write the output: {error.strerror}.")
+    raise error
+
+
+def _fail(error: SamebitsError) -> NoReturn:
+    discard_unwritten()
+    with Output(sys.stderr) as output:
+        output.write(f"samebits: {error}\n")
+    sys.exit(error.exit_code)
 
 
 @click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"]})

@@ -7,6 +7,8 @@ from contextlib import contextmanager
 
 import click
 
+from samebits.cli.output import discard_unwritten
+
 _LINE_SECONDS = 5.0
 
 
@@ -20,7 +22,10 @@ def progress(label: str) -> Iterator[Callable[[int, int], None]]:
             nonlocal due
             if time.monotonic() >= due:
                 due = time.monotonic() + _LINE_SECONDS
-                click.echo(f"{label}: {done / max(total, 1):.0%}", err=True)
+                try:
+                    click.echo(f"{label}: {done / max(total, 1):.0%}", err=True)
+                except OSError:  # Nobody reads it, which is no reason to give up the work.
+                    discard_unwritten()
 
         yield line
         return

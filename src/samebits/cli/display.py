@@ -6,10 +6,9 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TextIO, cast
 
-import click
-
+from samebits.cli.output import Output
 from samebits.cluster.events import Event, Notice, Saved, Started
 from samebits.cluster.launch import Interrupted, Outcome
 from samebits.errors import Unavailable
@@ -23,28 +22,32 @@ _REDRAW_SECONDS = 0.1
 
 def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None:
     """Call `start` with the callbacks that show it, and say how it ended."""
-    with ExitStack() as stack:
-        on_step = None
-        if tensorboard is not None:
-            from samebits.tracking import TensorBoard
+    with Output(sys.stdout) as output:
+        with ExitStack() as stack:
+            display, on_step = _Display(output, stack), None
+            if tensorboard is not None:
+                from samebits.tracking import TensorBoard
 
-            on_step = stack.enter_context(TensorBoard(tensorboard))
-        try:
-            outcome = start(on_event=_Display(stack), on_step=on_step)
-        except Interrupted as interrupted:
-            outcome = interrupted.outcome
-    saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
-    if outcome.reason == "finished":
-        click.echo(f"Finished at step {outcome.step}. {saved}")
-        return
-    click.echo(f"Stopped at step {outcome.step}. {saved} Run the command again to go on.")
+                on_step = stack.enter_context(TensorBoard(tensorboard, warn=display.say))
+            try:
+                outcome = start(on_event=display, on_step=on_step)
+            except Interrupted as interrupted:
+                outcome = interrupted.outcome
+        saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
+        if outcome.reason == "finished":
+            output.write(f"Finished at step {outcome.step}. {saved}\n")
+        else:
+            output.write(
+                f"Stopped at step {outcome.step}. {saved} Run the command again to go on.\n"
+            )
     if outcome.reason == "stopped":
         sys.exit(Unavailable.exit_code)
 
 
 class _Display:
-    def __init__(self, stack: ExitStack) -> None:
-        self._stack, self._steps = stack, 0
+    def __init__(self, output: Output, stack: ExitStack) -> None:
+        self._output, self._stack, self._steps = output, stack, 0
+        self._terminal = output.isatty()
         self._recent: deque[StepRecord] = deque(maxlen=RATE_STEPS)
         self._saved = 0
         self._bar: Progress | None = None
@@ -61,35 +64,36 @@ class _Display:
                 self._saved, self._steps = event.step, event.until
                 self._recent.clear()
                 cause = f" ({event.cause})" if event.cause else ""
-                self._say(
+                self.say(
                     f"Generation {event.generation} from step {event.step}{cause}: {event.layout}"
                 )
             case Notice():
-                self._say(event.text)
+                self.say(event.text)
 
     def _step(self, record: StepRecord) -> None:
         rate = tokens_a_second(self._recent) or 0
         loss = "skipped: not finite" if record.skipped else f"loss {record.loss:.4f}"
         facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
-        # While a bar shows, an older rich replaces stdout with something that is no terminal.
-        if self._bar is None and not sys.stdout.isatty():
-            click.echo(f"step {record.step}/{self._steps}  {facts}")
+        if not self._terminal:
+            self.say(f"step {record.step}/{self._steps}  {facts}")
         else:
             self._draw(record.step, facts)
             if record.skipped:
-                self._say(f"step {record.step}  {loss}")
+                self.say(f"step {record.step}  {loss}")
         if record.eval_loss is not None:
-            self._say(f"step {record.step}  held-out loss {record.eval_loss:.4f}")
+            self.say(f"step {record.step}  held-out loss {record.eval_loss:.4f}")
 
     def _draw(self, step: int, facts: str) -> None:
         if self._bar is None:
             from rich import progress
+            from rich.console import Console
 
             self._bar = progress.Progress(
                 progress.MofNCompleteColumn(),
                 progress.BarColumn(bar_width=None),
                 progress.TimeRemainingColumn(),
                 progress.TextColumn("{task.description}"),
+                console=Console(file=cast(TextIO, self._output)),
                 auto_refresh=False,
             )
             self._stack.enter_context(self._bar).add_task(facts, total=self._steps, completed=step)
@@ -98,8 +102,8 @@ class _Display:
         if due:
             self._drawn = time.monotonic()
 
-    def _say(self, text: str) -> None:
+    def say(self, text: str) -> None:
         if self._bar is None:
-            click.echo(text)
+            self._output.write(f"{text}\n")
         else:
             self._bar.console.print(text, markup=False, highlight=False, emoji=False)

@@ -20,8 +20,10 @@ from samebits.parallel.layout import Layout
 from samebits.store import open_store
 from samebits.transport import machine, processes
 from samebits.transport.addresses import LOOPBACK, resolve
+from samebits.transport.limits import require_files
 from samebits.transport.loop import Callback, Loop
-from samebits.transport.processes import Child, Pipe
+from samebits.transport.processes import Child, Guard, Pipe
+from samebits.transport.signals import stop_signals_blocked
 
 __all__ = ["Interrupted", "Outcome", "run_hosts"]
 
@@ -52,7 +54,7 @@ def run_hosts(
     """Run an agent for each entry of `ranks_per_host`, until all have ended.
 
     `address` is where they listen, and None is this machine's address on its network. `on_event`
-    is called in the caller's thread. If it raises, the agents are killed, as in a crash.
+    is called in the caller's thread. If it raises, the job saves and stops, and the error goes on.
     """
     processes.require_ranks(sum(ranks_per_host))
     if min(ranks_per_host) < 1:
@@ -77,22 +79,26 @@ def run_hosts(
 
 def _run_agents(launch: Launch, on_event: Callable[[Event], None]) -> Outcome | Interrupted:
     agents: list[Child] = []
-    processes.raise_file_limit()
+    require_files(max(launch.ranks_per_host))
     with ExitStack() as stack:
         stack.callback(processes.end_all, agents)
-        stack.enter_context(processes.stop_signals_blocked())
+        stack.enter_context(stop_signals_blocked())
         for index in range(len(launch.ranks_per_host)):
             agents.append(processes.fork(f"sb-agent-{index}", partial(run_agent, launch, index)))
             stack.enter_context(agents[-1].sock)
         loop = stack.enter_context(closing(Loop()))
-        return _Launcher(loop, agents, News(on_event), launch.settings.cluster.timeout).run()
+        return _Launcher(loop, agents, on_event, launch.settings.cluster.timeout).run()
 
 
 class _Launcher:
     """An agent that dies is a host that is lost: the others go on without it."""
 
-    def __init__(self, loop: Loop, agents: list[Child], news: "News", timeout: float) -> None:
-        self._loop, self._agents, self._news, self._timeout = loop, agents, news, timeout
+    def __init__(
+        self, loop: Loop, agents: list[Child], on_event: Callable[[Event], None], timeout: float
+    ) -> None:
+        self._loop, self._agents, self._timeout = loop, agents, timeout
+        self._guard = Guard(on_event, partial(self._pass_on, signal.SIGTERM))
+        self._news = News(self._guard)
         self._results: dict[Child, Outcome | Failure] = {}
         self._over = False
         self._interrupted: float | None = None
@@ -102,11 +108,15 @@ class _Launcher:
     def run(self) -> Outcome | Interrupted:
         handlers: dict[signal.Signals, Callback] = {
             signal.SIGTERM: partial(self._pass_on, signal.SIGTERM),
+            signal.SIGHUP: partial(self._pass_on, signal.SIGTERM),
             signal.SIGINT: self._interrupt,
         }
-        with self._loop.signals(handlers):
+        # At once, so that the agents save even while a callback is stuck in a write.
+        with self._loop.signals(handlers, at_once=True):
             self._loop.run(lambda: self._over or len(self._results) == len(self._agents))
-        return self._outcome() if self._interrupted is None else Interrupted(self._outcome())
+        outcome = self._outcome()
+        self._guard.reraise()
+        return outcome if self._interrupted is None else Interrupted(outcome)
 
     def _outcome(self) -> Outcome:
         results = self._results.values()
@@ -146,9 +156,10 @@ class _Launcher:
         if self._interrupted is None:
             self._interrupted = time.monotonic()
             self._pass_on(signal.SIGINT)
-            self._news.add(Notice("Stopping with a checkpoint. Press Ctrl-C again to quit now."))
+            notice = Notice("Stopping with a checkpoint. Press Ctrl-C again to quit now.")
+            self._loop.soon(partial(self._news.add, notice))
         elif time.monotonic() > self._interrupted + ECHO_SECONDS:
-            self._end()
+            self._loop.soon(self._end)
 
     def _end(self) -> None:
         self._over = True

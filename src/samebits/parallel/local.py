@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from samebits.errors import SamebitsError
 from samebits.transport import machine, processes
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
+from samebits.transport.limits import require_files
 from samebits.transport.loop import Loop
 from samebits.transport.mesh import Mesh, PeerLost
 from samebits.transport.processes import Child, Pipe, Tell
@@ -49,7 +50,7 @@ def _run_ranks(
     threads: int,
     tell: Tell,
 ) -> list[Result]:
-    processes.raise_file_limit()
+    require_files(sum(ranks_per_host))
     hosts = [host for host, count in enumerate(ranks_per_host) for _ in range(count)]
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
     secret = os.urandom(32)

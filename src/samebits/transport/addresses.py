@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from samebits.errors import Refused
+from samebits.transport.limits import out_of_files
 
 LOOPBACK = "127.0.0.1"
 _GET_FLAGS, _GET_ADDRESS = 0x8913, 0x8915  # SIOCGIFFLAGS and SIOCGIFADDR in linux/sockios.h
@@ -75,6 +76,8 @@ def listen(address: Address) -> socket.socket:
     try:
         return socket.create_server(address, family=address.family, backlog=4096)
     except (OSError, OverflowError) as error:
+        if refusal := out_of_files(error):
+            raise refusal from None
         reason = str(error.args[-1]).partition(" (")[0].rstrip(".")
         raise Refused(
             f"Can't listen on {address}: {reason}. "

@@ -6,31 +6,19 @@ written to from the thread that computes.
 
 import heapq
 import itertools
-import os
 import select
 import signal
 import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from functools import partial
+
+from samebits.transport.signals import Handlers, handled
 
 Callback = Callable[[], None]
-
-_LAST_JOB = ContextVar[int | None]("the process that ends with its job", default=None)
-
-
-@contextmanager
-def last_job() -> Iterator[None]:
-    """For a job that this process ends with: signals that a loop has handled stay ignored after it.
-    Otherwise a late one would replace the exit code, which schedulers read."""
-    token = _LAST_JOB.set(os.getpid())
-    try:
-        yield
-    finally:
-        _LAST_JOB.reset(token)
 
 
 class Loop:
@@ -89,25 +77,19 @@ class Loop:
                 heapq.heappop(self._timers)[2]()
 
     @contextmanager
-    def signals(self, handlers: Mapping[signal.Signals, Callback]) -> Iterator[None]:
-        """Run each handler in the loop when its signal comes. Only the main thread gets signals."""
+    def signals(self, handlers: Handlers, *, at_once: bool = False) -> Iterator[None]:
+        """Run each handler in the loop when its signal comes, or `at_once`, even in a callback."""
         if threading.current_thread() is not threading.main_thread():
             yield
             return
-        before = {
-            number: signal.signal(number, lambda n, _: self.soon(handlers[signal.Signals(n)]))
-            for number in handlers
-        }
+        if not at_once:
+            handlers = {number: partial(self.soon, each) for number, each in handlers.items()}
         bell = signal.set_wakeup_fd(self._button.fileno(), warn_on_full_buffer=False)
-        mask = signal.pthread_sigmask(signal.SIG_UNBLOCK, handlers)
         try:
-            yield
+            with handled(handlers):
+                yield
         finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
             signal.set_wakeup_fd(bell)
-            for number, handler in before.items():
-                usual = signal.SIG_DFL if handler is None else handler
-                signal.signal(number, signal.SIG_IGN if _LAST_JOB.get() == os.getpid() else usual)
 
     def close(self) -> None:
         self._poll.close()

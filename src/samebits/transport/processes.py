@@ -9,15 +9,14 @@ import gc
 import io
 import os
 import pickle
-import resource
 import signal
 import socket
 import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import closing, nullcontext, suppress
 from functools import partial
 from typing import Any, NoReturn, TypeVar
 
@@ -26,14 +25,15 @@ import cloudpickle
 from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.transport import machine
 from samebits.transport.frames import Header, Tag
+from samebits.transport.limits import out_of_files, raise_file_limit
 from samebits.transport.link import Link, views
 from samebits.transport.loop import Callback, Loop
+from samebits.transport.signals import STOP_SIGNALS, stop_signals_blocked
 
 Result = TypeVar("Result")
 Tell = Callable[[Any], None]
 
 MAX_RANKS = 4096  # on one machine
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 _SET_DEATH_SIGNAL, _SET_NAME = 1, 15  # PR_SET_PDEATHSIG and PR_SET_NAME in linux/prctl.h
 _CLOSE_ON_EXEC = 1  # MFD_CLOEXEC in linux/memfd.h
@@ -151,6 +151,26 @@ class Minder:
             self._loop.later(self.TICK, partial(self._tick, stop, waited + self.TICK))
 
 
+class Guard:
+    """Calls a user's `callback`. If that raises, the job is asked to `stop`, and so to save."""
+
+    def __init__(self, callback: Tell, stop: Callback) -> None:
+        self._callback, self._stop = callback, stop
+        self._error: BaseException | None = None
+
+    def __call__(self, message: object) -> None:
+        if self._error is None:
+            try:
+                self._callback(message)
+            except BaseException as error:
+                self._error = error
+                self._stop()
+
+    def reraise(self) -> None:
+        if self._error is not None:
+            raise self._error
+
+
 def end_all(children: list[Child]) -> None:
     """Kill them all before waiting for any, so that they free their memory side by side."""
     for child in children:
@@ -162,7 +182,7 @@ def end_all(children: list[Child]) -> None:
 def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
     """Run `main` in a child, with its end of the pipe. `name` is what `ps` and `top` show.
 
-    The child starts with SIGINT and SIGTERM blocked. Terminals and schedulers send them to every
+    The child starts with the stop signals blocked. Terminals and schedulers send them to every
     process of a job, and they are meant for the one that knows how to stop it well.
     """
     parent = os.getpid()
@@ -220,14 +240,18 @@ def serve(name: str, parent: int, pipe: int, work: int) -> NoReturn:
 def run_clean(
     function: Callable[[Tell], Result], on_message: Tell, *, pass_signals: bool = False
 ) -> Result:
-    """Call `function(on_message)` in a process that may fork: this one, or a new interpreter."""
+    """Call `function(on_message)` in a process that may fork: this one, or a new interpreter.
+
+    With `pass_signals`, a new one gets our stop signals, and SIGTERM if `on_message` raises.
+    """
     if _may_fork():
         return function(on_message)
     ends: list[tuple[str, Any]] = []
+    guard = Guard(on_message, lambda: pass_on(signal.SIGTERM))
 
     def receive(message: tuple[str, Any]) -> None:
         if message[0] == "message":
-            on_message(message[1])
+            (guard if pass_signals else on_message)(message[1])
         else:
             ends.append(message)
 
@@ -236,11 +260,12 @@ def run_clean(
         child.signal(signal.SIGCONT)
 
     handlers = {number: partial(pass_on, number) for number in STOP_SIGNALS if pass_signals}
-    with closing(Loop()) as loop, loop.signals(handlers):
+    with closing(Loop()) as loop, stop_signals_blocked() if pass_signals else nullcontext():
         child = spawn("samebits", partial(_call_for_parent, function))
         try:
             Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
-            loop.run(lambda: ends)
+            with loop.signals(handlers, at_once=True):
+                loop.run(lambda: ends)
         finally:
             how = child.end()
             child.sock.close()
@@ -250,6 +275,7 @@ def run_clean(
         raise ended(f"The process that starts the ranks {how}.")
     if kind == "error":
         raise value
+    guard.reraise()
     result: Result = value
     return result
 
@@ -272,6 +298,8 @@ def portable(error: BaseException, where: str = "") -> SamebitsError:
     """Our own errors as they are. Any other becomes its traceback, which can cross a pipe."""
     if isinstance(error, SamebitsError):
         return error
+    if refusal := out_of_files(error):
+        return refusal
     text = "".join(traceback.format_exception(error)).rstrip()
     return SamebitsError(f"{where} raised an exception.\n{text}" if where else text)
 
@@ -286,12 +314,6 @@ def require_ranks(count: int) -> None:
     """Refuse at once a number of ranks that one machine can't start."""
     if not 1 <= count <= MAX_RANKS:
         raise Refused(f"Can't start {count} ranks: a machine takes from 1 to {MAX_RANKS}.")
-
-
-def raise_file_limit() -> None:
-    """The usual limit of 1,024 open files is too few for a rank with 256 peers."""
-    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
 
 def memory_file() -> int:
@@ -349,12 +371,3 @@ def _flush_output() -> None:
     for stream in (sys.stdout, sys.stderr):
         with suppress(OSError, ValueError, AttributeError):  # closed, or None
             stream.flush()
-
-
-@contextmanager
-def stop_signals_blocked() -> Iterator[None]:
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
-    try:
-        yield
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, mask)

@@ -1,0 +1,76 @@
+"""The signals that ask a job to stop."""
+
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import partial
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+Handlers = Mapping[signal.Signals, Callable[[], None]]
+
+_LAST_JOB = ContextVar[int | None]("the process that ends with its job", default=None)
+
+
+@contextmanager
+def last_job() -> Iterator[None]:
+    """For a job that this process ends with: signals that it has handled stay ignored after it.
+    Otherwise a late one would replace the exit code, which schedulers read."""
+    token = _LAST_JOB.set(os.getpid())
+    try:
+        yield
+    finally:
+        _LAST_JOB.reset(token)
+
+
+@contextmanager
+def handled(handlers: Handlers) -> Iterator[None]:
+    """Call each handler as soon as its signal comes. Only the main thread gets signals."""
+    if threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    nohup = signal.getsignal(signal.SIGHUP) == signal.SIG_IGN
+
+    def call(number: int, _: object) -> None:
+        handlers[signal.Signals(number)]()
+
+    before = {
+        number: signal.signal(number, call)
+        for number in handlers
+        if not (nohup and number == signal.SIGHUP)
+    }
+    mask = signal.pthread_sigmask(signal.SIG_UNBLOCK, handlers)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        for number, handler in before.items():
+            if signal.getsignal(number) is call:
+                usual = signal.SIG_DFL if handler is None else handler
+                signal.signal(number, signal.SIG_IGN if _LAST_JOB.get() == os.getpid() else usual)
+
+
+@contextmanager
+def fatal_by_default() -> Iterator[None]:
+    """Let SIGTERM and SIGHUP end process 1, as in a container, like any other process.
+
+    The kernel drops every signal that process 1 has no handler for.
+    """
+    dropped = [
+        number
+        for number in (signal.SIGTERM, signal.SIGHUP)
+        if os.getpid() == 1 and signal.getsignal(number) == signal.SIG_DFL
+    ]
+    with handled({number: partial(os._exit, 128 + number) for number in dropped}):
+        yield
+
+
+@contextmanager
+def stop_signals_blocked() -> Iterator[None]:
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
