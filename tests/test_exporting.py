@@ -62,7 +62,7 @@ def test_weights_that_were_not_moved_come_back_as_they_were_published(tmp_path, 
     first, second = loaded(source), loaded(tmp_path / "out")
     tokens = torch.arange(30)[None]
     assert torch.equal(first(tokens).logits, second(tokens).logits)
-    assert first.config.eos_token_id == second.config.eos_token_id
+    assert second.config.eos_token_id == 0  # the tokenizer's, which ended each document
     assert first.config.max_position_embeddings == second.config.max_position_embeddings
     assert contents(source)["tokenizer.json"] == contents(tmp_path / "out")["tokenizer.json"]
 

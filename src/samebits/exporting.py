@@ -1,23 +1,25 @@
 """Writes a checkpoint's weights as a folder that transformers loads, or as plain safetensors."""
 
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
 
 from samebits.config import Table
-from samebits.data import hub
-from samebits.data.tokenizer import BYTES, find_tokenizer
+from samebits.data import hub, tokenizer_of
+from samebits.data.tokenizer import BYTES, Named, find_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.models import LanguageModel
 from samebits.models.gpt2 import GPT2
-from samebits.models.hf import gpt2, llama, tensors
+from samebits.models.hf import folder, gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS, Place
 from samebits.models.hf.load import WEIGHTS, published_shape
 from samebits.trained import Trained
-from samebits.userfiles import expanded, opened, written
+from samebits.userfiles import expanded, written
 
 
 class Exported(msgspec.Struct, frozen=True):
@@ -49,7 +51,14 @@ def export(
         raise Refused(f"{out} is a file. Name a folder to export to.")
     if not overwrite and any(not path.name.startswith(".") for path in out.glob("*")):
         raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
+    for what, place in _inputs(trained) if out.exists() else ():
+        if place.exists() and place.samefile(out):
+            raise Refused(
+                f"{out} holds the run's {what}, which a resume or a replay needs unchanged. "
+                "Export to another folder."
+            )
     model = trained.model()
+    zeros: dict[str, tuple[int, ...]] = {}
     notes: list[str] = []
     extras: dict[str, bytes] = {}
     names = [info.name for info in trained.graph.parameters]
@@ -58,11 +67,19 @@ def export(
         notes.append("This is a user's own model, so its tensors keep their names and shapes.")
     else:
         places = {name: (gpt2 if isinstance(model, GPT2) else llama).place(name) for name in names}
-        extras, original = _tokenizer_files(trained, tokenizer, notes)
-        config = _config(model, trained.seq, original, dtype)
+        config, extras = _describe(model, trained, tokenizer, notes)
+        if config.get("attention_bias") and not isinstance(model, GPT2):
+            zeros = llama.zero_biases(model.config)
         # It goes last: transformers takes a folder without it for no model at all.
-        extras["config.json"] = msgspec.json.format(msgspec.json.encode(config, order="sorted"))
-    _write_weights(out / WEIGHTS, trained, places, dtype, on_progress)
+        extras[folder.CONFIG] = folder.encoded(config | {"dtype": dtype, "torch_dtype": dtype})
+    with written(out / WEIGHTS) as file:
+        _write_weights(file, trained, places, zeros, dtype, on_progress)
+        # Only now that the new weights are whole, but before they take the old ones' place.
+        old = folder.model_files(out)
+        for path in old:
+            path.unlink()
+    if gone := [name for path in old if (name := path.relative_to(out).as_posix()) not in extras]:
+        notes.append(f"Removed the earlier model's {', '.join(gone)}.")
     for name, content in extras.items():
         with written(out / name) as file:
             file.write(content)
@@ -70,10 +87,32 @@ def export(
     return Exported(trained.step or 0, files, tuple(notes))
 
 
+def _inputs(trained: Trained) -> Iterator[tuple[str, Path]]:
+    """The folders that the run reads its starting weights and its tokenizer from."""
+    with suppress(SamebitsError):  # What is out of reach is not in the way.
+        if source := _source_folder(trained):
+            paths = [*source.glob("*.safetensors"), *folder.model_files(source)]
+            yield "starting weights", source
+            yield from (("starting weights", path.resolve().parent) for path in paths)
+    with suppress(SamebitsError):
+        if (named := tokenizer_of(trained.sources)) and named.source != BYTES:
+            found = find_tokenizer(named.source, named.revision)
+            yield from (("tokenizer", path.parent) for path in (found, found.resolve()))
+
+
+def _source_folder(trained: Trained) -> Path | None:
+    table = trained.sources.get("model", {})
+    if not (name := table.get("pretrained")):
+        return None
+    revision = hub.pinned(name, table.get("revision"), table.get("commits", {}))
+    return hub.fetch(name, [folder.CONFIG], revision)
+
+
 def _write_weights(
-    path: Path,
+    file: BinaryIO,
     trained: Trained,
     places: Mapping[str, Place],
+    zeros: Mapping[str, tuple[int, ...]],
     dtype: tensors.FloatName,
     on_progress: Callable[[int, int], None],
 ) -> None:
@@ -84,65 +123,44 @@ def _write_weights(
         place, info = places[name], infos[name]
         parts.setdefault(place.tensor, []).append(name)
         shapes[place.tensor] = published_shape(place, info.real_shape)
-    with written(path) as file:
-        file.write(tensors.header(shapes, dtype))
-        for done, names in enumerate(parts.values(), 1):
-            rows = [trained.weights.read(name, 0, infos[name].rows) for name in names]
-            whole = np.concatenate(rows) if len(rows) > 1 else rows[0]
-            whole = tensors.transposed(whole) if places[names[0]].transposed else whole
-            file.write(tensors.narrowed(whole, dtype).data)
-            on_progress(done, len(parts))
+    file.write(tensors.header(shapes | dict(zeros), dtype))
+    for done, names in enumerate(parts.values(), 1):
+        rows = [trained.weights.read(name, 0, infos[name].rows) for name in names]
+        whole = np.concatenate(rows) if len(rows) > 1 else rows[0]
+        whole = tensors.transposed(whole) if places[names[0]].transposed else whole
+        file.write(tensors.narrowed(whole, dtype).data)
+        on_progress(done, len(parts))
+    for shape in zeros.values():
+        file.write(tensors.narrowed(np.zeros(shape, np.float32), dtype).data)
 
 
-def _config(model: LanguageModel, seq: int, theirs: Table, dtype: str) -> Table:
-    ours = gpt2.write(model.config) if isinstance(model, GPT2) else llama.write(model.config, seq)
-    # Left out, special tokens would get transformers' defaults, which belong to other tokenizers.
-    config = {key: theirs.get(key) for key in SPECIAL_TOKENS} | ours
-    if (key := "max_position_embeddings") in ours:
-        config[key] = max(ours[key], theirs.get(key) or 0)
-    return config | {"dtype": dtype, "torch_dtype": dtype}
-
-
-def _tokenizer_files(
-    trained: Trained, chosen: str | os.PathLike[str] | None, notes: list[str]
-) -> tuple[dict[str, bytes], Table]:
-    """The tokenizer's files by name, and the keys of the `config.json` beside them."""
-    source = (chosen, None) if chosen else trained.tokenizer
-    if source is None:
-        notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
-        return {}, {}
+def _describe(
+    model: LanguageModel, trained: Trained, chosen: str | os.PathLike[str] | None, notes: list[str]
+) -> tuple[Table, dict[str, bytes]]:
+    """The keys of `config.json`, and the tokenizer's files by name."""
+    original: Table = {}
     try:
-        if source[0] == BYTES:
-            return _byte_tokenizer(), {}
-        found = find_tokenizer(*source)
-        paths = {name: found.with_name(name) for name in hub.TOKENIZER_FILES}
-        paths["tokenizer.json"] = found
-        if not found.exists():
-            notes.append(f"{found.parent} has no tokenizer.json to include.")
-        files = {name: _content(path) for name, path in paths.items() if path.exists()}
-        config = found.with_name("config.json")
-        return files, hub.read_json(config) if config.exists() else {}
+        if source := _source_folder(trained):
+            original = hub.read_json(source / folder.CONFIG)
     except SamebitsError as error:
-        if chosen:
-            raise
-        notes.append(f"The tokenizer is left out. {error}")
-        return {}, {}
-
-
-def _content(path: Path) -> bytes:
-    with opened(path) as file:
-        return file.read()
-
-
-def _byte_tokenizer() -> dict[str, bytes]:
-    """A tokenizer with no words, so that every character falls back to its bytes."""
-    vocab = {f"<0x{byte:02X}>": byte for byte in range(256)}
-    tokenizer = {
-        "version": "1.0",
-        "added_tokens": [],
-        "model": {"type": "BPE", "vocab": vocab, "merges": [], "byte_fallback": True},
-        "decoder": {"type": "Sequence", "decoders": [{"type": "ByteFallback"}, {"type": "Fuse"}]},
-    }
-    config = {"tokenizer_class": "PreTrainedTokenizerFast"}
-    files = {"tokenizer.json": tokenizer, "tokenizer_config.json": config}
-    return {name: msgspec.json.encode(content) for name, content in files.items()}
+        notes.append(f"The published model's context length is left out. {error}")
+    kind = "gpt2" if isinstance(model, GPT2) else "qwen2" if model.config.qkv_bias else "llama"
+    bare = "llama" if kind == "qwen2" != original.get("model_type") else kind
+    beside = folder.Beside({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
+    if named := Named(chosen) if chosen else tokenizer_of(trained.sources):
+        try:
+            beside = folder.tokenizer_files(named, kind)
+        except SamebitsError as error:
+            if chosen:
+                raise
+            notes.append(f"The tokenizer is left out. {error}")
+    else:
+        notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
+    if isinstance(model, GPT2):
+        ours = gpt2.write(model.config)
+    else:
+        ours = llama.write(model.config, trained.seq, beside.model_type)
+        key = "max_position_embeddings"
+        ours[key] = max(ours[key], original.get(key) or 0)
+    # Left out, special tokens would get transformers' defaults, which belong to other tokenizers.
+    return dict.fromkeys(SPECIAL_TOKENS) | beside.ids | ours, beside.files

@@ -3,7 +3,7 @@
 from samebits.data.arrays import Arrays, Source, as_dataset, hold_out
 from samebits.data.chunks import Memo
 from samebits.data.dataset import Batch, Dataset, batch_rows, sample_order
-from samebits.data.table import from_table, resolve
+from samebits.data.table import from_table, pin, resolve, tokenizer_of
 from samebits.data.tokens import Tokens, Zipf, token_fields
 
 __all__ = [
@@ -18,7 +18,9 @@ __all__ = [
     "batch_rows",
     "from_table",
     "hold_out",
+    "pin",
     "resolve",
     "sample_order",
     "token_fields",
+    "tokenizer_of",
 ]

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.data.tokenizer import Bytes, Tokenizer
+from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
@@ -54,22 +54,25 @@ def pieces(
     paths: Iterable[Path], tokenizer: Tokenizer, field: str | None = None, prompt: str | None = None
 ) -> Iterator[Piece]:
     """The tokens of every document, in order. With a field named, every file is JSON Lines."""
-    start = np.array(tokenizer.start, np.uint32)
-    end = np.array([] if tokenizer.end is None else [tokenizer.end], np.uint32)
     for group in _groups(paths, field, prompt):
-        texts = [passage.text for passage in group]
-        if isinstance(tokenizer, Bytes):
-            # Bytes have no token to end a document with, so a line feed does it.
-            texts = [p.text + "\n" * (p.last and not p.text.endswith("\n")) for p in group]
-        bodies = tokenizer.encode(texts, [not p.first or bool(p.prompt) for p in group])
+        closings = [tokenizer.closing(p.text) if p.last else ("", ()) for p in group]
+        # A prompt and its answer are one text, since a token can depend on what is beside it.
+        texts = [p.prompt + p.text + more for p, (more, _) in zip(group, closings, strict=True)]
+        bodies = tokenizer.encode(texts, [not p.first for p in group])
         prompts = [p.prompt for p in group if p.prompt]
         heads = iter(tokenizer.encode(prompts, [False] * len(prompts)))
-        for passage, body in zip(group, bodies, strict=True):
-            before = [start] if passage.first and len(start) else []
-            before += [next(heads)] if passage.prompt else []
-            after = [end] if passage.last and len(end) else []
-            tokens = np.concatenate([*before, body, *after]) if before or after else body
-            yield Piece(tokens, sum(map(len, before)), passage.last, passage.bytes_read)
+        for passage, body, (_, end) in zip(group, bodies, closings, strict=True):
+            start = tokenizer.opening(body) if passage.first else ()
+            masked = len(start) + (_shared(next(heads), body) if passage.prompt else 0)
+            if start or end:
+                body = np.concatenate([np.array(start, np.uint32), body, np.array(end, np.uint32)])
+            yield Piece(body, masked, passage.last, passage.bytes_read)
+
+
+def _shared(prompt: NDArray[Any], whole: NDArray[Any]) -> int:
+    """How many tokens are the prompt's alone. One that reaches into the answer is a target."""
+    count = min(len(prompt), len(whole))
+    return int(np.argmax(np.append(prompt[:count] != whole[:count], True)))
 
 
 def _groups(

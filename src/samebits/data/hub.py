@@ -3,7 +3,7 @@
 import importlib
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +17,7 @@ MAX_JSON_MIB = 64
 TOKENIZER_FILES = (
     *("tokenizer.json", "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
     *("vocab.json", "merges.txt", "tokenizer.model", "chat_template.jinja"),
-    "generation_config.json",
+    *("chat_template.json", "additional_chat_templates/*.jinja", "generation_config.json"),
 )
 
 
@@ -25,6 +25,27 @@ def resolve(source: str, base: Path) -> str:
     """`source` as an absolute path if it is a path from `base`, or else the name that it is."""
     local = base / expanded(source)
     return str(local.absolute()) if local.exists() or source.startswith((".", "~")) else source
+
+
+def pinned(
+    source: str | os.PathLike[str], revision: str | None, commits: Mapping[str, str]
+) -> str | None:
+    """The commit that `commits` has for a name and revision, or else the revision itself."""
+    return commits.get(_key(source, revision), revision)
+
+
+def pin(
+    source: str | os.PathLike[str], revision: str | None, commits: Mapping[str, str]
+) -> dict[str, str]:
+    """`commits`, with the one that a name and revision stand for now if it isn't among them."""
+    if (key := _key(source, revision)) in commits or expanded(source).exists():
+        return dict(commits)
+    # The cache names each folder by its commit.
+    return {**commits, key: fetch(source, ["config.json", "tokenizer_config.json"], revision).name}
+
+
+def _key(source: str | os.PathLike[str], revision: str | None) -> str:
+    return f"{os.fspath(source)}@{revision or 'main'}"
 
 
 def fetch(
@@ -43,7 +64,7 @@ def fetch(
     try:
         with extra("huggingface_hub.utils").disable_progress_bars():
             found = client.snapshot_download(
-                source, revision=revision, allow_patterns=list(patterns), ignore_patterns="*/*"
+                source, revision=revision, allow_patterns=list(patterns), ignore_patterns="model*/*"
             )
     except errors.HFValidationError:
         raise Refused(f"There is no folder {path}, and it is not a model's name.") from None

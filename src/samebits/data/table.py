@@ -1,6 +1,7 @@
 """The `[data]` table of a config."""
 
 from collections.abc import Mapping
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -11,9 +12,9 @@ from samebits.data import hub
 from samebits.data.dataset import Dataset, split_off
 from samebits.data.documents import pieces
 from samebits.data.formats import find
-from samebits.data.tokenizer import BYTES, load_tokenizer
+from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
 from samebits.data.tokens import HeldTokens, Tokens, Zipf
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 
 MAX_TEXT = 64 << 20
 TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]
@@ -21,7 +22,19 @@ Patterns = str | tuple[str, ...]
 _PATH_KEYS = ("files", "mask", "held_out", "held_out_mask")
 
 
-class PydocTable(Section, frozen=True):
+class _Tokenized(Section, frozen=True, kw_only=True):
+    """`commits` has the hub's commit for each NAME@REVISION. A run records it at its start."""
+
+    tokenizer_revision: str | None = None
+    tokenizer_rules: Rules = RULES
+    commits: dict[str, str] = {}  # noqa: RUF012
+
+    def named(self, tokenizer: str) -> Named:
+        revision = hub.pinned(tokenizer, self.tokenizer_revision, self.commits)
+        return Named(tokenizer, revision, self.tokenizer_rules)
+
+
+class PydocTable(_Tokenized, frozen=True):
     kind: str
     seq: Count
     held_out: Whole = 0
@@ -35,7 +48,7 @@ class ZipfTable(Section, frozen=True):
     held_out: Whole = 0
 
 
-class TextTable(Section, frozen=True):
+class TextTable(_Tokenized, frozen=True):
     kind: str
     seq: Count
     files: Patterns
@@ -44,7 +57,7 @@ class TextTable(Section, frozen=True):
     tokenizer: str = BYTES
 
 
-class TokensTable(Section, frozen=True):
+class TokensTable(_Tokenized, frozen=True):
     kind: str
     seq: Count
     files: Patterns
@@ -103,6 +116,38 @@ def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
     return resolved
 
 
+def pin(table: Table, model: Table, recorded: Table) -> Table:
+    """A resolved `table` that gives the same tokens for good, whatever the hub or a release does.
+
+    `model` is the resolved `[model]` table, and `recorded` the data table of the run to go on with.
+    """
+    name = table.get("tokenizer", BYTES)
+    if name == BYTES:
+        return table
+    table = {"tokenizer_rules": recorded.get("tokenizer_rules", RULES)} | table
+    commits = recorded.get("commits", {}) | table.get("commits", {})
+    if name == model.get("pretrained") and table["tokenizer_rules"] > 1:
+        commits = model.get("commits", {}) | commits
+        if "revision" in model:
+            table = {"tokenizer_revision": model["revision"]} | table
+    # Training on token files doesn't need their tokenizer, so it may be out of reach.
+    with suppress(SamebitsError) if table["kind"] == "tokens" else nullcontext():
+        commits = hub.pin(name, table.get("tokenizer_revision"), commits)
+    return table | {"commits": commits} if commits else table
+
+
+def tokenizer_of(sources: Table) -> Named | None:
+    """The tokenizer of a run with these `[model]` and `[data]` tables, if they name one."""
+    data, model = sources.get("data", {}), sources.get("model", {})
+    default = BYTES if data.get("kind") in ("text", "pydoc") else model.get("pretrained")
+    if not (name := data.get("tokenizer", default)):
+        return None
+    inherited = model.get("revision") if name == model.get("pretrained") else None
+    commits = model.get("commits", {}) | data.get("commits", {})
+    revision = hub.pinned(name, data.get("tokenizer_revision", inherited), commits)
+    return Named(name, revision, data.get("tokenizer_rules", RULES))
+
+
 def _checked(table: Table) -> _Table:
     kind = table.get("kind", "tokens" if "files" in table else None)
     if not isinstance(kind, str) or kind not in _KINDS:
@@ -115,7 +160,7 @@ def _pydoc(data: PydocTable, vocab: int) -> Dataset:
     from pydoc_data.topics import topics
 
     text = "".join(topics[name] for name in sorted(topics))
-    (tokens,) = load_tokenizer(data.tokenizer).encode([text], [False])
+    (tokens,) = load_tokenizer(*data.named(data.tokenizer)).encode([text], [False])
     return HeldTokens(tokens, "Python's documentation", seq=data.seq, vocab=vocab)
 
 
@@ -129,7 +174,7 @@ def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
     if sum(path.stat().st_size for path in paths) > MAX_TEXT:
         raise too_large
     parts, count = [np.empty(0, np.uint8)], 0
-    for piece in pieces(paths, load_tokenizer(data.tokenizer), data.field):
+    for piece in pieces(paths, load_tokenizer(*data.named(data.tokenizer)), data.field):
         parts.append(piece.tokens)
         if (count := count + len(piece.tokens)) > MAX_TEXT:
             raise too_large

@@ -1,18 +1,28 @@
 """Text to tokens and back: as bytes, or with a Hugging Face tokenizer."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Literal, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.data import hub
+from samebits.config import Table
+from samebits.data import hub, vocabulary
 from samebits.errors import Refused
 from samebits.userfiles import expanded
 
 BYTES = "bytes"
+# 1 reads tokenizer.json alone, and wraps every document in a start and an end token. The runs that
+# began with it need it to get their tokens again. 2 gives transformers' tokens.
+Rules = Literal[1, 2]
+RULES: Rules = 2
+_SETTINGS = (
+    *("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
+    *("generation_config.json", "config.json"),
+)
+_USUAL_ENDS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>", "<EOS>", "[EOS]", "<|eos|>")
 
 
 class Tokenizer(Protocol):
@@ -26,10 +36,29 @@ class Tokenizer(Protocol):
 
     def decode(self, tokens: Sequence[int]) -> str: ...
 
+    def opening(self, tokens: NDArray[Any]) -> tuple[int, ...]:
+        """What goes before a document that starts with `tokens`: nothing, if it has its start."""
 
-def load_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Tokenizer:
+    def closing(self, text: str) -> tuple[str, tuple[int, ...]]:
+        """The text and the tokens that go after a document that ends with `text`."""
+
+
+class Named(NamedTuple):
+    """The arguments of `load_tokenizer`."""
+
+    source: str | os.PathLike[str]
+    revision: str | None = None
+    rules: Rules = RULES
+
+
+def load_tokenizer(
+    source: str | os.PathLike[str], revision: str | None = None, rules: Rules = RULES
+) -> Tokenizer:
     """The tokenizer "bytes", or that of a Hugging Face name, folder or `tokenizer.json`."""
-    return Bytes() if source == BYTES else Published(find_tokenizer(source, revision))
+    if source == BYTES:
+        return Bytes()
+    path = find_tokenizer(source, revision)
+    return Published(path, settings_beside(path), rules)
 
 
 def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
@@ -37,6 +66,17 @@ def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) 
     if (path := expanded(source)).is_file():
         return path
     return hub.fetch(source, [*hub.TOKENIZER_FILES, "config.json"], revision) / "tokenizer.json"
+
+
+def settings_beside(path: Path) -> dict[str, Table]:
+    """The JSON files that say how to use the `tokenizer.json` at `path`, by name."""
+    paths = map(path.with_name, _SETTINGS)
+    return {path.name: hub.read_json(path) for path in paths if path.exists()}
+
+
+def _line_feed(text: str) -> tuple[str, tuple[int, ...]]:
+    """With no token to end a document, a line feed keeps it apart from the next."""
+    return "" if text.endswith("\n") else "\n", ()
 
 
 class Bytes:
@@ -54,26 +94,39 @@ class Bytes:
         # A model's vocabulary may be larger than 256. Byte 255 is never valid UTF-8.
         return bytes(min(token, 255) for token in tokens).decode(errors="replace")
 
+    def opening(self, tokens: NDArray[Any]) -> tuple[int, ...]:
+        return ()
+
+    def closing(self, text: str) -> tuple[str, tuple[int, ...]]:
+        return _line_feed(text)
+
 
 class Published:
-    """A `tokenizer.json`, with the special tokens that the files beside it name."""
+    """A `tokenizer.json` and its `settings`. `keys` name special tokens, as in `eos_token`."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, settings: Mapping[str, Table], rules: Rules = RULES) -> None:
         if not path.exists():
             raise Refused(f"{path.parent} has no tokenizer.json. Name another tokenizer, or bytes.")
         library = hub.extra("tokenizers")
+        self._rules, self.keys = rules, settings.get("tokenizer_config.json", {})
         try:
-            self._tokenizer = library.Tokenizer.from_file(str(path))
+            self.backend = library.Tokenizer.from_file(str(path))
+            if rules > 1:
+                self.keys = vocabulary.complete(self.backend, settings)
         except Exception as error:  # the library raises nothing narrower
-            raise Refused(f"{path} is not a tokenizer: {error}.") from None
-        self._tokenizer.no_truncation()
-        self._tokenizer.no_padding()
-        self.vocab: int = max(self._tokenizer.get_vocab().values()) + 1
-        probe = self._tokenizer.encode("a")
+            raise Refused(
+                f"{path}, with the files beside it, is not a tokenizer: {error}."
+            ) from None
+        self.backend.no_truncation()
+        self.backend.no_padding()
+        self.vocab: int = max(self.backend.get_vocab().values()) + 1
+        probe = self.backend.encode("a")
         self.start = tuple(probe.ids[: [*probe.special_tokens_mask, 0].index(0)])
-        ends = self._end_tokens(path.parent)
+        ends = self._named_ends(settings) or (self._implied_ends(probe) if rules > 1 else [])
         self.end = ends[0] if ends else None
         self.stops = frozenset(ends)
+        added = self.backend.get_added_tokens_decoder()
+        self._end_texts = tuple(added[token].content for token in ends if token in added)
         # SentencePiece tokenizers put a space before every text, so a continued one loses its own.
         whole, left, right = self.encode(["a b", "a", " b"], [False] * 3)
         self._adds_space = whole.tolist() != [*left, *right]
@@ -83,19 +136,36 @@ class Published:
             text.removeprefix(" ") if rest and self._adds_space else text
             for text, rest in zip(texts, continued, strict=True)
         ]
-        encodings = self._tokenizer.encode_batch_fast(texts, add_special_tokens=False)
+        encodings = self.backend.encode_batch_fast(texts, add_special_tokens=False)
         return [np.array(encoding.ids, np.uint32) for encoding in encodings]
 
     def decode(self, tokens: Sequence[int]) -> str:
-        return str(self._tokenizer.decode(list(tokens), skip_special_tokens=False))
+        return str(self.backend.decode(list(tokens), skip_special_tokens=False))
 
-    def _end_tokens(self, folder: Path) -> list[int]:
+    def opening(self, tokens: NDArray[Any]) -> tuple[int, ...]:
+        written = self._rules > 1 and tuple(tokens[: len(self.start)].tolist()) == self.start
+        return () if written else self.start
+
+    def closing(self, text: str) -> tuple[str, tuple[int, ...]]:
+        if self.end is None:
+            return _line_feed(text) if self._rules > 1 else ("", ())
+        # Many chat templates put a line feed after the end token.
+        written = self._rules > 1 and text.rstrip().endswith(self._end_texts)
+        return "", () if written else (self.end,)
+
+    def _named_ends(self, settings: Mapping[str, Table]) -> list[int]:
         found: list[object] = []
-        for name in ("tokenizer_config.json", "generation_config.json", "config.json"):
-            keys = hub.read_json(folder / name) if (folder / name).exists() else {}
-            token = keys.get("eos_token")
-            if isinstance(token := token.get("content") if isinstance(token, dict) else token, str):
-                found.append(self._tokenizer.token_to_id(token))
+        others = (settings.get(name, {}) for name in ("generation_config.json", "config.json"))
+        for keys in (self.keys, *others):
+            if (text := vocabulary.content(keys.get("eos_token"))) is not None:
+                found.append(self.backend.token_to_id(text))
             ids = keys.get("eos_token_id")
             found += ids if isinstance(ids, list) else [ids]
         return [token for token in found if isinstance(token, int) and 0 <= token < self.vocab]
+
+    def _implied_ends(self, probe: Any) -> list[int]:
+        """A `tokenizer.json` alone names no end token, but it may add one, or have a usual one."""
+        if len(probe.ids) > len(self.start) and probe.special_tokens_mask[-1]:
+            return [probe.ids[-1]]
+        added = {token.content: id for id, token in self.backend.get_added_tokens_decoder().items()}
+        return [added[text] for text in _USUAL_ENDS if text in added][:1]

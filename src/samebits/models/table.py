@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from samebits import nn
-from samebits.config import Table, convert
+from samebits.config import Section, Table, convert
 from samebits.data import hub
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
@@ -15,6 +15,13 @@ from samebits.models.llama import Llama, LlamaConfig
 from samebits.models.weights import Weights
 
 LanguageModel = Llama | GPT2
+
+
+class _Found(Section, frozen=True):
+    """What a run records beside the user's keys, to find the same weights again."""
+
+    commits: dict[str, str] = {}  # noqa: RUF012
+    fresh: tuple[str, ...] = ()
 
 
 def from_table(table: Table, base: Path) -> tuple[LanguageModel, Weights | None]:
@@ -30,6 +37,7 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Language
 
     `keys` replace settings of the model, such as `dropout`. Two are special: `revision` picks a
     commit on the hub, and `ignore` lists keys of `config.json` that are known not to matter.
+    `weights.origin` adds `commits` and `fresh`, with which a run finds the same weights again.
     """
     from samebits.models.hf import load
 
@@ -39,7 +47,12 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Language
         raise Refused(f"model.revision must be a string, not {revision!r}.")
     if not isinstance(ignore, list | tuple):
         raise Refused(f"model.ignore must be a list of keys, not {ignore!r}.")
-    folder = load.Folder(source, revision)
+    found = convert(
+        {key: keys.pop(key) for key in ("commits", "fresh") if key in keys}, _Found, "model"
+    )
+    if commits := hub.pin(source, revision, found.commits):
+        origin["commits"] = commits
+    folder = load.Folder(source, hub.pinned(source, revision, commits))
     table = folder.table(ignore)
     if keys.get("kind", table["kind"]) != table["kind"]:
         raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")

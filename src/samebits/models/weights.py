@@ -22,6 +22,13 @@ class Weights(Protocol):
     def seal(self, memo: Memo | None = None) -> str:
         """Fixes the content and returns its fingerprint, as for a dataset."""
 
+    def meant_for(self, model: nn.Module) -> "Weights":
+        """The same weights, less those whose layers `model` has replaced."""
+
+    @property
+    def unused(self) -> list[str]:
+        """The published tensors that no parameter takes, once they are fitted."""
+
     def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Weights":
         """The same weights under a traced model's names for them. Refused if they don't fit it."""
 

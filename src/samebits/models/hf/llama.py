@@ -43,9 +43,10 @@ def read(settings: Settings, model_type: str) -> Table:
     settings.only("hidden_act", "silu", "swish")
     settings.only("attention_dropout", 0.0)
     settings.only("partial_rotary_factor", 1.0)
-    for switch in ("attention_bias", "mlp_bias", "rope_interleaved", "use_sliding_window"):
+    for switch in ("mlp_bias", "rope_interleaved", "use_sliding_window"):
         settings.only(switch, False)
     settings.only("use_mrope", False)
+    biased = settings.only("attention_bias", False, True)
     for layer_type in settings.take("layer_types", ()):
         if layer_type != "full_attention":
             raise settings.refusal("layer_types", layer_type, "Supported: 'full_attention'.")
@@ -62,7 +63,7 @@ def read(settings: Settings, model_type: str) -> Table:
         "ffn": settings.take("intermediate_size"),
         "vocab": settings.take("vocab_size"),
         "tied": settings.take("tie_word_embeddings", False),
-        "qkv_bias": model_type == "qwen2",
+        "qkv_bias": biased or model_type == "qwen2",
         "norm_eps": settings.take("rms_norm_eps", 1e-6),
         "init_std": settings.take("initializer_range", 0.02),
         **_read_rotary(settings),
@@ -81,7 +82,13 @@ def _read_rotary(settings: Settings) -> Table:
     return table
 
 
-def write(config: LlamaConfig, seq: int) -> Table:
+def zero_biases(config: LlamaConfig) -> dict[str, tuple[int, ...]]:
+    """The shapes of what a `llama` with `attention_bias` has, and ours lacks. They must be zero."""
+    layers = range(config.layers if config.qkv_bias else 0)
+    return {f"model.layers.{layer}.self_attn.o_proj.bias": (config.dim,) for layer in layers}
+
+
+def write(config: LlamaConfig, seq: int, model_type: str) -> Table:
     """The `config.json` for one of our models, in the form that transformers 4 and 5 both read."""
     scaling, positions = None, seq
     if config.rope_scaling:
@@ -89,8 +96,9 @@ def write(config: LlamaConfig, seq: int) -> Table:
         scaling["rope_type"] = "llama3"
         positions = max(seq, int(scaling["factor"] * config.rope_scaling.original_positions))
     return {
-        "architectures": ["Qwen2ForCausalLM" if config.qkv_bias else "LlamaForCausalLM"],
-        "model_type": "qwen2" if config.qkv_bias else "llama",
+        "architectures": ["Qwen2ForCausalLM" if model_type == "qwen2" else "LlamaForCausalLM"],
+        "model_type": model_type,
+        **({"attention_bias": True} if config.qkv_bias and model_type == "llama" else {}),
         "hidden_size": config.dim,
         "num_hidden_layers": config.layers,
         "num_attention_heads": config.heads,

@@ -3,7 +3,7 @@
 import copy
 import math
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -21,12 +21,13 @@ from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import Place, Settings
 from samebits.models.hf.tensors import TYPES, Entry, read_header, transposed, widened
 from samebits.models.llama import Llama
-from samebits.userfiles import opened
 
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
 _EMBEDDING = "embed.weight"
 _HEAD = "lm_head.weight"
+_COMPARED_ROWS = 1024
+_LINEAR = nn.Linear | nn.ColumnLinear | nn.RowLinear
 
 
 class Folder:
@@ -69,7 +70,10 @@ class Published:
                     self._tensors[prefix + name] = index, entry
         self._shapes = {name: tuple(value.shape) for name, value in model.named_parameters()}
         self._places = self._published = {name: family.place(name) for name in self._shapes}
-        self._check(paths[0].parent)
+        self._by_inputs = _stored_by_inputs(model)
+        self._check(
+            paths[0].parent, llama.zero_biases(model.config) if isinstance(model, Llama) else ()
+        )
         self._last: tuple[str, NDArray[Any]] | None = None
 
     def __getstate__(self) -> dict[str, Any]:
@@ -78,8 +82,34 @@ class Published:
     def __contains__(self, name: str) -> bool:
         return name in self._places
 
-    def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Published":
-        shapes = {info.name: info.real_shape for info in parameters}
+    def meant_for(self, model: nn.Module) -> "Published":
+        parameters = dict(model.named_parameters())
+        names = self._matches({name: tuple(value.shape) for name, value in parameters.items()})
+        if any(parameter.kept_name for parameter in parameters.values()):
+            fresh = [name for name in names if not parameters[name].kept_name]
+        else:  # It was built anew, so only a matrix that lies the other way shows a replacement.
+            ours, theirs = _stored_by_inputs(model), self._by_inputs
+            fresh = [
+                n for n, old in names.items() if n in ours and ours[n] != theirs.get(old, False)
+            ]
+        if not fresh:
+            return self
+        rest = copy.copy(self)
+        rest.origin = self.origin | {"fresh": sorted({*self._fresh, *fresh})}
+        return rest
+
+    @property
+    def _fresh(self) -> Sequence[str]:
+        """Parameters that have published names, but start from their initializers."""
+        return list(self.origin.get("fresh", ()))
+
+    @property
+    def unused(self) -> list[str]:
+        taken = set(self._places.values())
+        return sorted({place.tensor for place in self._published.values() if place not in taken})
+
+    def _matches(self, shapes: Mapping[str, tuple[int, ...]]) -> dict[str, str]:
+        """The published name of each of these parameters that has one."""
         # A model that holds the published one as `base` calls its embedding `base.embed.weight`.
         prefixes = [
             name.removesuffix(_EMBEDDING)
@@ -87,7 +117,11 @@ class Published:
             if f".{name}".endswith(f".{_EMBEDDING}") and shape == self._shapes[_EMBEDDING]
         ]
         names = {prefix + name: name for prefix in prefixes or [""] for name in self._shapes}
-        names = {new: old for new, old in names.items() if new in shapes}
+        return {new: old for new, old in names.items() if new in shapes}
+
+    def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Published":
+        shapes, fresh = {info.name: info.real_shape for info in parameters}, set(self._fresh)
+        names = {new: old for new, old in self._matches(shapes).items() if new not in fresh}
         if not names:
             raise Refused(
                 f"None of the model's parameters is in {self.origin['pretrained']}, whose names "
@@ -104,7 +138,7 @@ class Published:
         return fitted
 
     def seal(self, memo: Memo | None = None) -> str:
-        return fingerprint_of("safetensors", self._files.seal(memo))
+        return fingerprint_of("safetensors", self._files.seal(memo), *self._fresh)
 
     @cached_property
     def fingerprint(self) -> str:
@@ -130,7 +164,7 @@ class Published:
         data = self._files.peek(index, first + start * row, first + stop * row)
         return np.frombuffer(data, dtype).reshape(stop - start, *entry.shape[1:])
 
-    def _check(self, folder: Path) -> None:
+    def _check(self, folder: Path, zeros: Collection[str]) -> None:
         for name, place in self._places.items():
             if place.tensor not in self._tensors:
                 raise Refused(f"The weights in {folder} have no {place.tensor}.")
@@ -151,19 +185,38 @@ class Published:
                 f"{_HEAD} in {folder} differs from the embedding, but tie_word_embeddings says "
                 "that they are one. Set model.tied = false to keep both."
             )
-        if unused := unused - {_HEAD}:
+        for name in sorted(unused.intersection(zeros)):
+            if (
+                self._tensors[name][1].dtype not in TYPES
+                or widened(self._rows(name, 0, None)).any()
+            ):
+                raise Refused(
+                    f"{name} in {folder} is not zero. attention_bias = True is supported only for "
+                    "queries, keys and values."
+                )
+        if unused := unused - {_HEAD, *zeros}:
             raise Refused(
                 f"The weights in {folder} have {min(unused)}, which the model has no place for."
             )
 
-    def _is_copy(self, *tensors: str) -> bool:
-        """Whether the tensors start alike. Two that were trained apart differ in every row."""
-        starts = set()
-        for index, entry in map(self._tensors.__getitem__, tensors):
-            with opened(self._files.extents[index].path) as file:
-                file.seek(entry.data_offsets[0])
-                starts.add(file.read(min(1 << 16, entry.data_offsets[1] - entry.data_offsets[0])))
-        return len(starts) == 1
+    def _is_copy(self, copied: str, original: str) -> bool:
+        """Whether every value is equal. A few rows may be all that was trained apart."""
+        entry, shape = self._tensors[copied][1], self._tensors[original][1].shape
+        if entry.shape != shape or entry.dtype not in TYPES:
+            return False
+        for start in range(0, shape[0], _COMPARED_ROWS):
+            stop = min(start + _COMPARED_ROWS, shape[0])
+            a, b = (widened(self._rows(name, start, stop)) for name in (copied, original))
+            if not np.array_equal(a.view(np.uint32), b.view(np.uint32)):
+                return False
+        return True
+
+
+def _stored_by_inputs(model: nn.Module) -> dict[str, bool]:
+    """For the weight of each linear layer, whether it is `[inputs, outputs]`."""
+    layers = [part for _, part in model.named_parts() if isinstance(part, _LINEAR)]
+    by_inputs = {id(layer.weight): isinstance(layer, nn.RowLinear) for layer in layers}
+    return {name: by_inputs[id(p)] for name, p in model.named_parameters() if id(p) in by_inputs}
 
 
 def published_shape(place: Place, shape: tuple[int, ...]) -> tuple[int, ...]:

@@ -1,0 +1,130 @@
+"""The files that go beside exported weights, so that transformers runs them as trained."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from samebits.config import Table
+from samebits.data import hub, vocabulary
+from samebits.data.tokenizer import BYTES, Named, Published, find_tokenizer, settings_beside
+from samebits.models.hf.common import SPECIAL_TOKENS
+from samebits.userfiles import opened
+
+CONFIG = "config.json"
+_GENERATION = "generation_config.json"
+_TOKENIZER_CONFIG = "tokenizer_config.json"
+# What a folder can hold that transformers, or a server, would take for part of the model.
+_OF_A_MODEL = (
+    *(CONFIG, *hub.TOKENIZER_FILES, "tekken.json", "adapter_config.json"),
+    *("model.safetensors.index.json", "model-*-of-*.safetensors"),
+)
+
+
+class Beside(NamedTuple):
+    """A tokenizer's files by name, the ids for `config.json`, and the `model_type` they suit."""
+
+    files: dict[str, bytes]
+    ids: Table
+    model_type: str
+
+
+def model_files(folder: Path) -> list[Path]:
+    """The files in `folder` that describe a model, `config.json` first."""
+    return [path for pattern in _OF_A_MODEL for path in folder.glob(pattern) if not path.is_dir()]
+
+
+def encoded(keys: Table) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(keys, order="sorted"))
+
+
+def tokenizer_files(named: Named, model_type: str) -> Beside:
+    """Files from which `AutoTokenizer` gives the tokens of `named`, beside a `model_type`.
+
+    transformers gives every `qwen2` Qwen's way to split text, whatever its files say. So with any
+    other tokenizer, the model must be called a `llama`.
+    """
+    portable = "llama" if model_type == "qwen2" else model_type
+    if named.source == BYTES:
+        return Beside(_byte_tokenizer(), {}, portable)
+    found = find_tokenizer(named.source, named.revision)
+    settings = settings_beside(found)
+    ours = Published(found, settings, named.rules)
+    files = {
+        path.relative_to(found.parent).as_posix(): _content(path)
+        for pattern in hub.TOKENIZER_FILES
+        for path in sorted(found.parent.glob(pattern))
+    } | {"tokenizer.json": _content(found)}
+    wanted = vocabulary.behaviour(ours.backend)
+    for candidate in dict.fromkeys((model_type, portable)):
+        theirs = Published(found, settings | {CONFIG: {"model_type": candidate}})
+        if vocabulary.behaviour(theirs.backend) == wanted:
+            if ours.end is not None and _id(theirs, "eos_token") != ours.end:
+                keys = settings.get(_TOKENIZER_CONFIG, {}) | _end_key(ours)
+                files[_TOKENIZER_CONFIG] = encoded(keys)
+            break
+    else:
+        files = {name: data for name, data in files.items() if "chat_template" in name}
+        files |= _spelled_out(ours)
+    ids = {key: settings.get(CONFIG, {}).get(key) for key in SPECIAL_TOKENS}
+    if (start := _id(ours, "bos_token")) is not None:
+        ids["bos_token_id"] = start
+    generation = settings.get(_GENERATION)
+    if ours.end is not None:
+        ends = [ours.end, *sorted(ours.stops - {ours.end})]
+        if ours.end not in _listed(ids["eos_token_id"]):
+            ids["eos_token_id"] = ours.end
+        if generation is None:
+            generation = {key: id for key, id in ids.items() if id is not None}
+        if set(_listed(generation.get("eos_token_id"))) != ours.stops:
+            generation = generation | {"eos_token_id": ends if ends[1:] else ours.end}
+    if generation is not None:
+        files[_GENERATION] = encoded(generation)
+    return Beside(files, ids, candidate)
+
+
+def _listed(ids: object) -> list[object]:
+    return ids if isinstance(ids, list) else [ids]
+
+
+def _id(tokenizer: Published, key: str) -> int | None:
+    text = vocabulary.content(tokenizer.keys.get(key))
+    return None if text is None else tokenizer.backend.token_to_id(text)
+
+
+def _end_key(tokenizer: Published) -> Table:
+    """Naming a token makes it a special one, so only one that is special already can be named."""
+    token = tokenizer.backend.get_added_tokens_decoder().get(tokenizer.end)
+    return {} if token is None else {"eos_token": token.content}
+
+
+def _spelled_out(tokenizer: Published) -> dict[str, bytes]:
+    """A `tokenizer.json` that says everything, and settings that add nothing to it."""
+    added = {token.content for token in tokenizer.backend.get_added_tokens_decoder().values()}
+    kept = ("chat_template", "model_max_length", "padding_side", "split_special_tokens")
+    keys = {
+        key: value
+        for key, value in tokenizer.keys.items()
+        if key in kept or (key.endswith("_token") and vocabulary.content(value) in added)
+    }
+    keys |= _end_key(tokenizer) | {"tokenizer_class": vocabulary.GENERIC}
+    return {"tokenizer.json": tokenizer.backend.to_str().encode(), _TOKENIZER_CONFIG: encoded(keys)}
+
+
+def _content(path: Path) -> bytes:
+    with opened(path) as file:
+        return file.read()
+
+
+def _byte_tokenizer() -> dict[str, bytes]:
+    """A tokenizer with no words, so that every character falls back to its bytes."""
+    vocab = {f"<0x{byte:02X}>": byte for byte in range(256)}
+    tokenizer = {
+        "version": "1.0",
+        "added_tokens": [],
+        "model": {"type": "BPE", "vocab": vocab, "merges": [], "byte_fallback": True},
+        "decoder": {"type": "Sequence", "decoders": [{"type": "ByteFallback"}, {"type": "Fuse"}]},
+    }
+    config = {"tokenizer_class": vocabulary.GENERIC}
+    files = {"tokenizer.json": tokenizer, _TOKENIZER_CONFIG: config}
+    return {name: msgspec.json.encode(content) for name, content in files.items()}
