@@ -24,6 +24,8 @@ class Job:
     with `__len__` and `__getitem__`. `weights` come from `pretrained`.
     """
 
+    held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
+
     def __init__(
         self,
         model: nn.Module,
@@ -83,7 +85,7 @@ class Job:
         """Complete the spec with fingerprints. A `memo` spares reading large files twice."""
         if not self._sealed:
             if self.held_out is not None:
-                self.held_out.seal(memo)
+                self.held_out_fingerprint = self.held_out.seal(memo)
             weights = None if self.weights is None else self.weights.seal(memo)
             self._spec = msgspec.structs.replace(
                 self._spec, data=self.data.seal(memo), weights=weights

@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from samebits.cluster.clerk import LEASES, Clerk, Lease, ReadLease, WriteLease
+from samebits.cluster.clerk import Clerk, ReadLease, WriteLease
+from samebits.cluster.lease import LEASES, Lease
 from samebits.store import open_store
 
 
@@ -40,3 +41,19 @@ def test_a_damaged_lease_is_free(ask, tmp_path, rubbish):
     (file,) = (tmp_path / LEASES).iterdir()
     file.write_bytes(rubbish)
     assert ask(ReadLease()) == Lease(5, released=True)
+
+
+@pytest.mark.parametrize("name", ["1", "99", "0000000000099", "\u0669" * 12, "000000000005.bak"])
+def test_a_stray_file_is_no_lease(ask, tmp_path, name):
+    (tmp_path / LEASES).mkdir(parents=True)
+    (tmp_path / LEASES / name).touch()
+    assert ask(ReadLease()) == Lease(0, released=True)
+    assert ask(WriteLease(Lease(1, "a"))) == ask(ReadLease()) == Lease(1, "a")
+
+
+def test_a_lease_that_is_listed_but_cant_be_read_is_free(ask, tmp_path):
+    (tmp_path / LEASES / "000000000007").mkdir(parents=True)
+    (tmp_path / LEASES / "000000000008").symlink_to("nowhere")
+    assert ask(ReadLease()) == Lease(8, released=True)
+    for number in (9, 10, 11):
+        assert ask(WriteLease(Lease(number, "a"))) == Lease(number, "a")

@@ -4,7 +4,7 @@ import pytest
 
 from samebits.cluster import messages as m
 from samebits.cluster.books import RUN_AHEAD, Books
-from samebits.cluster.clerk import LEASES
+from samebits.cluster.lease import LEASES
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired, Rewound, RunLog, Saved

@@ -4,7 +4,8 @@ import uuid
 
 import pytest
 
-from samebits.cluster.clerk import LEASES, Clerk, Lease, ReadLease, WriteLease
+from samebits.cluster.clerk import Clerk, ReadLease, WriteLease
+from samebits.cluster.lease import LEASES, Lease
 from samebits.store import RunLog, open_store
 from samebits.store.checkpoints import ShardLost
 from samebits.store.entries import checkpoint_folder

@@ -7,6 +7,7 @@ from samebits.cluster.clerk import Reply
 from samebits.cluster.context import Action, Context, Event, Setup
 from samebits.cluster.election import Election
 from samebits.cluster.member import Member
+from samebits.config import Settings
 
 __all__ = ["Action", "Agent", "Event", "Setup"]
 
@@ -19,6 +20,11 @@ class Agent:
         self._member = Member(self._context)
         self._election = Election(self._context, self._member)
         self.tick = self._context.beat / 2
+
+    @property
+    def settings(self) -> Settings:
+        """This host's, together with those that the job's other hosts gave."""
+        return self._context.setup.settings
 
     def handle(self, clock: float, events: Iterable[Event] = ()) -> list[Action]:
         context = self._context
@@ -86,4 +92,7 @@ class Agent:
                 election.vacate(sender, body)
             case m.Bye():
                 election.vacate(sender, m.Resign(f"the leader {sender} died"))
-        self._member.on_leader(body)
+            case m.OtherStore(url):
+                election.on_other_store(sender, url)
+        if election.same_protocol or isinstance(body, m.Dismiss):
+            self._member.on_leader(body)

@@ -4,28 +4,18 @@ A request may be repeated after a failure, even if it took effect. Requests of o
 overlap. Those of different lanes do, so a slow log can't hold up the lease.
 """
 
-from contextlib import suppress
 from typing import Any, ClassVar
 
-import msgspec
 from msgspec import Struct
 
+from samebits.cluster.lease import Lease, read_lease, write_lease
 from samebits.cluster.messages import Failure
 from samebits.errors import SamebitsError
 from samebits.store import RunLog, Shard, Store, sweep, write_manifest
 from samebits.store.checkpoints import ShardLost
 from samebits.store.entries import Entry, RunState
 
-LEASES = "cluster/leases"
-
-
-class Lease(Struct, frozen=True):
-    """The lease is the file with the highest number. Taking or renewing it creates the next."""
-
-    number: int
-    holder: str = ""
-    address: str = ""
-    released: bool = False
+PROOFS = "cluster/proofs"
 
 
 class Request(Struct, frozen=True):
@@ -43,6 +33,19 @@ class WriteLease(Request, frozen=True):
 
     lane = "lease"
     lease: Lease
+
+
+class WriteProof(Request, frozen=True):
+    """Creates the file that a leader asked for, to show that this host shares its store."""
+
+    lane = "lease"
+    name: str
+
+
+class TakeProofs(Request, frozen=True):
+    """Answers with those of these files that exist, and deletes them."""
+
+    names: tuple[str, ...]
 
 
 class ReadLog(Request, frozen=True):
@@ -117,9 +120,14 @@ class Clerk:
     def _answer(self, request: Request) -> object:
         match request:
             case ReadLease():
-                return self._read_lease()
+                return read_lease(self._store)
             case WriteLease(lease):
-                return self._write_lease(lease)
+                return write_lease(self._store, lease)
+            case WriteProof(name):
+                self._store.create(f"{PROOFS}/{name}", [b"\n"])
+            case TakeProofs(names):
+                found = self._store.each(self._take_proof, names)
+                return tuple(name for name, there in zip(names, found, strict=True) if there)
             case ReadLog():
                 self._log = RunLog(self._store)
                 spec = self._log.spec() if self._log.state.start else self._spec
@@ -139,30 +147,7 @@ class Clerk:
                 sweep(self._store, state)
         return None
 
-    def _numbers(self) -> list[int]:
-        return sorted(int(name) for name in self._store.files(LEASES) if name.isdecimal())
-
-    def _read_lease(self) -> Lease:
-        while numbers := self._numbers():
-            data = self._store.read(_lease_name(numbers[-1]))
-            if data is None:  # Deleted since the listing, so there is a later one.
-                continue
-            with suppress(msgspec.DecodeError, UnicodeDecodeError):
-                if (lease := msgspec.json.decode(data, type=Lease)).number == numbers[-1]:
-                    return lease
-            return Lease(numbers[-1], released=True)  # A damaged one holds nothing of value.
-        return Lease(0, released=True)
-
-    def _write_lease(self, lease: Lease) -> Lease:
-        # Creating proves little: a host that slept may create a number that was deleted long ago.
-        created = self._store.create(_lease_name(lease.number), [msgspec.json.encode(lease)])
-        numbers = self._numbers() if created else []
-        if numbers[-1:] != [lease.number]:
-            return self._read_lease()
-        for number in numbers[:-2]:  # Two stay, so that a listing made meanwhile finds one.
-            self._store.delete(_lease_name(number))
-        return lease
-
-
-def _lease_name(number: int) -> str:
-    return f"{LEASES}/{number:012d}"
+    def _take_proof(self, name: str) -> bool:
+        if there := self._store.read(f"{PROOFS}/{name}") is not None:
+            self._store.delete(f"{PROOFS}/{name}")
+        return there

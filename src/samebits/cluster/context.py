@@ -5,9 +5,11 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.cluster import messages as m
 from samebits.cluster.clerk import Reply, Request
+from samebits.cluster.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.store.entries import RunState
@@ -25,7 +27,7 @@ class Setup(Struct, frozen=True):
     `expected` hosts were launched together with this one, itself included. `place(hosts, resizing)`
     gives a layout and the ranks that it uses on each host, or raises `Refused`. `differences`
     describes how two encoded specs differ. A host that is `joining` was started on its own, so
-    more may follow it.
+    more may follow it. `store` is where this host sees the run.
     """
 
     me: m.Peer
@@ -39,6 +41,8 @@ class Setup(Struct, frozen=True):
     differences: Callable[[bytes, bytes], list[str]]
     versions: dict[str, str] = {}
     joining: bool = False
+    terms: m.Terms = m.Terms(PROTOCOL)
+    store: str = ""
 
     @property
     def last_step(self) -> int:
@@ -77,7 +81,10 @@ class Context:
     """
 
     def __init__(self, setup: Setup) -> None:
-        self.setup = setup
+        self.setup = self._own_setup = setup
+        self.terms = setup.terms  # with the job's settings, once this host has been in it
+        self._adopted = setup.terms.given
+        self.entries = 0  # how long the log is known to have been
         self.name = setup.me.name
         self.timeout = setup.settings.cluster.timeout
         self.beat = min(0.5, self.timeout / 6)
@@ -101,12 +108,25 @@ class Context:
         else:
             self.actions.append(m.Send(address, envelope))
 
+    def adopt(self, given: dict[str, Any]) -> None:
+        """Work with the settings that the job's hosts gave, whichever of them gave each."""
+        if given != self._adopted:
+            self._adopted = given
+            self.setup = replace(self.setup, settings=with_given(self._own_setup.settings, given))
+
     def finish(self, result: m.Result) -> None:
         """End the agent. The first result stands."""
         self.result = self.result or result
 
     def failure_in(self, state: RunState, other_spec: bytes | None) -> m.Failure | None:
         """Why the log bars this host, if it does. An earlier failure doesn't bar a new attempt."""
+        if state.entries < self.entries:
+            return m.Failure(
+                f"The log in {self.setup.store} had {self.entries} entries, and now has"
+                f" {state.entries}. The run's folder was restored, deleted or unmounted while this"
+                " host was training. Run the same command again to go on from what it holds now.",
+                Unavailable.exit_code,
+            )
         if other_spec is not None:
             return self.setup.refusal(other_spec, self.setup.spec)
         ended = state.ended

@@ -6,10 +6,13 @@ because only the one that wins the log's next slot can commit.
 """
 
 from samebits.cluster import messages as m
-from samebits.cluster.clerk import Lease, ReadLease, ReadLog, WriteLease
+from samebits.cluster.clerk import ReadLease, ReadLog, WriteLease
 from samebits.cluster.context import Context
 from samebits.cluster.leader import Leader
+from samebits.cluster.lease import Lease
 from samebits.cluster.member import Member
+from samebits.cluster.terms import conflicts, refusal
+from samebits.errors import Refused
 from samebits.store.entries import RunState
 
 
@@ -33,6 +36,8 @@ class Election:
         self._yielded_in: int | None = None  # this host's last generation when it gave way
         self._wary = False
         self._callers: dict[str, m.Envelope] = {}
+        self._held_from = 0.0  # when this lease's holder was first seen
+        self.same_protocol = True  # whether the leader that this host follows speaks ours
 
     def on_message(self, envelope: m.Envelope) -> None:
         """Others can read this host's lease, and call, before it hears that its write has won."""
@@ -49,6 +54,24 @@ class Election:
         """
         if self._lease.address == address and not self.leader and not self._wary:
             self.vacate(self._lease.holder, m.Resign(f"the leader {self._lease.holder} died"))
+
+    def on_other_store(self, holder: str, url: str) -> None:
+        """The lease came with a copy of the store, and its holder leads the original."""
+        context = self._context
+        text = (
+            f"Host {context.name} and the leader {holder} don't share a store: a file written to"
+            f" {context.setup.store} here did not appear in {url} there. This one is a copy of the"
+            " run, or a mount that lags behind it."
+        )
+        if context.setup.joining:
+            advice = (
+                "To join that job, give every host the same store. To train the copy as a run of"
+                " its own, delete its cluster/leases folder."
+            )
+            context.finish(m.Failure(f"{text} {advice}", Refused.exit_code))
+        else:
+            context.actions.append(m.Show(m.Notice(f"{text} It is trained as a run of its own.")))
+            self.vacate(holder, m.Resign(f"the store is a copy of {url}"))
 
     def look_now(self) -> None:
         self._look_at = self._context.now
@@ -108,7 +131,7 @@ class Election:
         vacant = lease.released or lease.holder in (self._vacated, context.name)
         if not vacant and context.now < lapses_at:
             self._look_at = min(self._look_at, lapses_at)
-            self._member.follow(lease.holder, lease.address)
+            self._follow(lease)
         elif context.now < self._hold_until:
             return
         elif lease.released and lease.number != self._log_read_for:
@@ -116,10 +139,24 @@ class Election:
         else:
             self._write(lease)
 
+    def _follow(self, lease: Lease) -> None:
+        """A host leaves once a holder of another protocol has shown, by renewing, that it is alive.
+
+        One that was in the job waits longer, since a stray holder gives way to the job's hosts.
+        """
+        context = self._context
+        self.same_protocol = lease.protocol == context.terms.protocol
+        self._member.follow(lease.holder, lease.address)
+        patience = 2 * context.timeout if context.generation else 0.0
+        if not self.same_protocol and self._seen_at > self._held_from + patience:
+            lines = [*conflicts(m.Terms(lease.protocol), context.terms, True)]
+            context.finish(m.Failure(refusal(lease.holder, context.name, lines), Refused.exit_code))
+
     def _write(self, last: Lease) -> None:
         """Take the lease after `last`, or renew it."""
         context, renewing, began = self._context, self.leader, self._context.clock
-        mine = Lease(last.number + 1, context.name, context.setup.me.address)
+        address, protocol = context.setup.me.address, context.terms.protocol
+        mine = Lease(last.number + 1, context.name, address, protocol=protocol)
         self._callers.clear()
 
         def written(lease: Lease) -> None:
@@ -140,6 +177,7 @@ class Election:
         lapsed = deposed not in ("", self._vacated, context.name)
         cause = f"the leader {deposed} fell silent" if lapsed else self._cause
         self.leader = Leader(context, cause, deposed, self._yielded_in == context.generation)
+        self.same_protocol = True
         self._member.follow(context.name, context.setup.me.address)
         for hello in self._callers.values():
             self.leader.on_message(hello)
@@ -158,5 +196,7 @@ class Election:
         context.ask(ReadLease(), release)
 
     def _note(self, lease: Lease) -> None:
+        if lease.holder != self._lease.holder:
+            self._held_from = self._context.now
         if lease != self._lease:
             self._lease, self._seen_at = lease, self._context.now

@@ -20,6 +20,7 @@ import samebits
 from samebits.cluster import forkserver
 from samebits.cluster.agent import Agent, Setup
 from samebits.cluster.clerk import Clerk
+from samebits.cluster.facts import terms_of
 from samebits.cluster.messages import (
     Committed,
     Exit,
@@ -69,6 +70,7 @@ class Launch(msgspec.Struct, frozen=True):
     secret: bytes | None
     memory: int
     joining: bool
+    named: frozenset[str] = frozenset()  # the keys of the settings that the user gave
 
 
 class Broken(msgspec.Struct, frozen=True):
@@ -159,6 +161,8 @@ class Host:
             settings=launch.settings,
             expected=len(launch.ranks_per_host),
             joining=launch.joining,
+            terms=terms_of(job, launch.settings, launch.named),
+            store=launch.store.url,
             place=self._place,
             differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),
             versions={
@@ -176,7 +180,7 @@ class Host:
     def _place(
         self, hosts: Sequence[Peer], resizing: bool
     ) -> tuple[dict[str, Any], tuple[int, ...]]:
-        spec, wishes = self._launch.job.spec, self._launch.settings.layout
+        spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
         layout = choose_layout(spec, host_shapes(hosts), wishes, resizing=resizing)
         return msgspec.to_builtins(layout), layout.ranks
 

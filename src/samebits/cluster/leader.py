@@ -9,9 +9,10 @@ from collections.abc import Callable, Mapping
 
 from samebits.cluster import clerk
 from samebits.cluster import messages as m
+from samebits.cluster.admission import Admission
 from samebits.cluster.blame import Blame
 from samebits.cluster.books import Books
-from samebits.cluster.context import Context, Then
+from samebits.cluster.context import Context, Setup, Then
 from samebits.cluster.roster import Roster, some
 from samebits.cluster.watch import Watch
 from samebits.errors import Refused
@@ -30,8 +31,8 @@ class Leader:
 
     def __init__(self, context: Context, cause: str, deposed: str, yielded: bool) -> None:
         self._context = context
-        self._setup = context.setup
         self.roster = Roster(context)
+        self._admission = Admission(context, self.roster)
         self.resignation: m.Resign | None = None
         self.result: m.Result | None = None
         self._cause = cause
@@ -48,11 +49,15 @@ class Leader:
         self._waiting_for = ""
         self._ask(clerk.ReadLog(), lambda answer: self._open(answer, deposed))
 
+    @property
+    def _setup(self) -> Setup:
+        return self._context.setup
+
     def on_message(self, envelope: m.Envelope) -> None:
         name = envelope.sender
         match envelope.body:
-            case m.Hello():
-                self.roster.on_hello(name, envelope.address)
+            case m.Hello() as hello:
+                self._admission.on_hello(name, envelope.address, hello)
             case m.Pong() as pong:
                 self.roster.on_pong(name, pong)
                 if pong.spec and self._state.start and name in self.roster.seats:
@@ -75,6 +80,7 @@ class Leader:
             self._give_way(len(roster.seats))
         if self.resignation:
             return
+        self._admission.review()
         roster.beat(*(watch.heartbeat if watch else m.HALT))
         if watch and watch.running:
             watch.advance(self._state)
@@ -97,13 +103,17 @@ class Leader:
         if failure := self._context.failure_in(state, other_spec):
             self.result = failure
             self.resign(self._cause)
-        elif state.current and state.live:
-            hosts = state.current.hosts
+            return
+        if state.current and state.live:
+            hosts = [
+                host for host in state.current.hosts if host.address
+            ]  # The reference has none.
             self.roster.expect((host.name, host.address) for host in hosts if host.name != deposed)
             self._cause = self._cause or "resumed"
             self._unswept = True  # If the last step is saved, no generation will begin and sweep.
         else:
             self._cause = "resumed" if state.generation else "started"
+        self._admission.on_log(state)
 
     # Between generations.
 
@@ -123,8 +133,12 @@ class Leader:
     def _gather(self) -> None:
         """Start a generation, unless there is a reason to leave, to wait or to give way."""
         context, roster = self._context, self.roster
+        if refusal := self._admission.own_refusal:
+            self._leave({context.name: refusal})
+            return
         if self._release_hosts() or context.name not in roster.seats:
             return
+        context.adopt(self._admission.given())
         pongs = [seat.pong for _, seat in sorted(roster.seats.items())]
         able = [p for p in pongs if not self._blame.benched(p.host.name, context.now)] or pongs
         # Hosts come back one by one after all were lost, and the first must not refuse the job.
@@ -146,6 +160,8 @@ class Leader:
         if any(pong.spec for pong in pongs):
             if self._state.start is None:  # Otherwise each is refused alone, at its next pong.
                 self._end(self._mismatch(pongs))
+        elif failure := self._admission.disagreement():
+            self._end(failure)
         elif len(able) < needed or (outnumbered and not self._yielded):
             self._give_way(len(able))
         else:
@@ -195,18 +211,20 @@ class Leader:
             number, setup.me.name, named, checkpoint, layout, cause, setup.versions
         )
         self.roster.losses.clear()
+        begin = m.Begin(plan, self._admission.given())
         self._ask(
             clerk.ReadDigests(plan.step),
-            lambda logged: self._append(entry, lambda: self._begin(plan, logged)),
+            lambda logged: self._append(entry, lambda: self._begin(begin, logged)),
         )
 
-    def _begin(self, plan: m.Plan, logged: dict[int, str]) -> None:
+    def _begin(self, begin: m.Begin, logged: dict[int, str]) -> None:
+        plan = begin.plan
         books = Books(plan, logged, self._save_costs, self._context.now)
         self._watch = Watch(self._context, self.roster, self._blame, books)
         self._unswept, self._yielded, self._log_at, self._waiting_for = True, False, 0.0, ""
         self.roster.absent.clear()
         for host in plan.hosts:
-            self._context.send(host.name, host.address, m.Begin(plan))
+            self._context.send(host.name, host.address, begin)
         self.roster.ping(*self._watch.heartbeat)
 
     def _wait_for(self, reason: str) -> None:
@@ -319,7 +337,8 @@ class Leader:
 
     def _on_steps(self, books: Books, entry: log.Steps) -> None:
         books.committed = entry.records[-1].step
-        self.roster.tell_all(m.Committed(entry.generation, books.orders, entry.records))
+        news = m.Committed(entry.generation, books.orders, entry.records, None, self._state.entries)
+        self.roster.tell_all(news)
 
     def _on_manifest(
         self, watch: Watch, parts: list[m.Written], answer: log.Checkpoint | m.Failure
@@ -353,7 +372,7 @@ class Leader:
             if state is None:
                 self.resign(f"the leader {self._context.name} found that another wrote the log")
             else:
-                self._state = state
+                self._state, self._context.entries = state, state.entries
                 then()
 
         return written

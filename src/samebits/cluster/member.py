@@ -1,6 +1,9 @@
 """The part of every agent that follows a leader and minds this host's ranks."""
 
+from msgspec.structs import replace
+
 from samebits.cluster import messages as m
+from samebits.cluster.clerk import WriteProof
 from samebits.cluster.context import Context
 
 
@@ -11,6 +14,7 @@ class Member:
         self._context = context
         self.leader = ""
         self._address = ""
+        self._proving = ""
         self._warn_at = 0.0
         self._heard: float | None = None
         self._ping: m.Ping | None = None
@@ -33,7 +37,7 @@ class Member:
             self.unfollow()
             self.leader, self._address = leader, address
             self._warn_at = self._context.now + 2 * self._context.timeout
-        self.tell(m.Hello())
+        self.tell(m.Hello(self._context.terms))
 
     def unfollow(self) -> None:
         self.halt()
@@ -59,11 +63,16 @@ class Member:
                     self.halt()
                 self._obey(message.orders)
                 self._answer()
-            case m.Begin(plan):
+            case m.Challenge(proof) if proof != self._proving:
+                self._prove(proof)
+            case m.Begin(plan, given):
+                context.adopt(given)
+                context.terms = replace(context.terms, given=given)
                 self._begin(plan)
             case m.Committed():
                 self.step = max([self.step, *(record.step for record in message.records)])
                 self.saved = message.saved or self.saved
+                context.entries = max(context.entries, message.entries)
                 if message.generation == self._running:
                     self._obey(message.orders)
                 context.actions.append(m.Show(message))
@@ -100,6 +109,14 @@ class Member:
                 " other: check the network, or give --address. Still trying."
             )
             context.actions.append(m.Show(m.Notice(text)))
+
+    def _prove(self, proof: str) -> None:
+        def written(_: None) -> None:
+            self._proving = ""
+            self.tell(m.Hello(self._context.terms, proof))
+
+        self._proving = proof
+        self._context.ask(WriteProof(proof), written)
 
     def _begin(self, plan: m.Plan) -> None:
         self.halt()

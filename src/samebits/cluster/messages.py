@@ -157,8 +157,39 @@ class Trouble(Struct, frozen=True, tag=True):
 # Between agents.
 
 
+class Terms(Struct, frozen=True):
+    """What a host must share with the others, besides the spec.
+
+    `facts` must be equal on every host. `given` has the settings that its user gave, by dotted key.
+    The first release sent no terms, so the defaults stand for it.
+    """
+
+    protocol: str = "1"
+    facts: dict[str, str | None] = {}
+    given: dict[str, Any] = {}
+
+
 class Hello(Struct, frozen=True, tag=True):
-    """To the holder of the lease: take me in."""
+    """To the holder of the lease: take me in. `proof` is the file that answers its `Challenge`.
+
+    A host of any release must be able to say this, and to understand the `Dismiss` that refuses it.
+    So the fields of these two and of `Envelope` are only ever added to, with defaults.
+    """
+
+    terms: Terms = Terms()
+    proof: str = ""
+
+
+class Challenge(Struct, frozen=True, tag=True):
+    """From the leader: show that you can write to my store, by creating this file in yours."""
+
+    proof: str
+
+
+class OtherStore(Struct, frozen=True, tag=True):
+    """From the leader: what you wrote is not in my store, which is at `url`."""
+
+    url: str
 
 
 class Ping(Struct, frozen=True, tag=True):
@@ -189,16 +220,23 @@ class Pong(Struct, frozen=True, tag=True):
 
 
 class Begin(Struct, frozen=True, tag=True):
+    """`given` has the job's settings, which a host keeps for when it leads."""
+
     plan: Plan
+    given: dict[str, Any] = {}
 
 
 class Committed(Struct, frozen=True, tag=True):
-    """Steps are in the log, and the checkpoint of step `saved`, if there is one."""
+    """Steps are in the log, and the checkpoint of step `saved`, if there is one.
+
+    The log then had `entries` entries.
+    """
 
     generation: int
     orders: Orders
     records: tuple[StepRecord, ...] = ()
     saved: int | None = None
+    entries: int = 0
 
 
 class Notice(Struct, frozen=True, tag=True):
@@ -235,7 +273,7 @@ class Bye(Struct, frozen=True, tag=True):
 
 Message = (
     Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
-    | Ready | Stepped | Written
+    | Challenge | OtherStore | Ready | Stepped | Written
 )  # fmt: skip
 
 

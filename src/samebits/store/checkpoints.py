@@ -51,12 +51,21 @@ def write_manifest(
     checkpoint = Checkpoint(step, generation, digest, hash)
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
-    if store.backend.remote:  # It may have lost power, and its last shard, since it took them.
-        folder = checkpoint_folder(step, generation)
-        there = {f"{folder}/{name}" for name in store.files(folder)}
-        if lost := [shard.name for shard in ordered if shard.name not in there]:
-            raise ShardLost(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
+    if lost := _missing(store, manifest):
+        raise ShardLost(f"The store has lost {store.path(lost[0].name)}, so it wasn't saved.")
     return checkpoint
+
+
+def _missing(store: Store, manifest: Manifest) -> list[Shard]:
+    """A store may have lost power since it took a shard, or its writer may see another store."""
+    folder = checkpoint_folder(manifest.step, manifest.generation)
+    listed = {f"{folder}/{name}" for name in store.files(folder)}
+    # NFS can show an old listing, but looks up a name that it was never asked for.
+    return [
+        shard
+        for shard in manifest.shards
+        if shard.name not in listed and (store.backend.remote or store.size(shard.name) is None)
+    ]
 
 
 def read_manifest(store: Store, checkpoint: Checkpoint) -> Manifest:

@@ -77,7 +77,7 @@ class RunLog:
 
         If this raises `Unavailable`, the entry may be stored. Appending it again is safe.
         """
-        if self.head != self._written and not _stands(self.store, self.state, self.head):
+        if not _stands(self.store, self.state, self.head, durable=self.head == self._written):
             self._read_tail()
             return False
         record = _claim(self.store, self.state, self.head, self._writer, entry)
@@ -242,15 +242,16 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
     return flaws
 
 
-def _stands(store: Store, state: RunState, head: str) -> bool:
-    """Makes the last entry durable, which its writer may not have lived to do.
+def _stands(store: Store, state: RunState, head: str, durable: bool = False) -> bool:
+    """Whether the last entry is still there. Unless it is known to be `durable`, this makes it so.
 
-    False means that the store has forgotten it since it was read. To go on would leave a gap.
+    A store may forget an entry whose writer died, and a folder may be restored or deleted under its
+    writer. To go on would then leave a gap.
     """
     if not head:
         return True
     index = state.entries - 1
-    data = store.settled(entry_name(index))
+    data = (store.read if durable else store.settled)(entry_name(index))
     with _way_past(store):
         return data is not None and parse(store, index, data).hash == head
 
@@ -264,7 +265,9 @@ def _claim(store: Store, state: RunState, head: str, writer: str, entry: Entry) 
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Refused(f"A log entry would have {len(data):,} bytes, and the limit is 64 MiB.")
     ours = parse(store, index, data)  # Never store what can't be read back.
-    found = store.claim(entry_name(index), data)
+    # What a directory has just created is durable, and needs no reading back.
+    created = not store.backend.remote and store.create(entry_name(index), [data])
+    found = data if created else store.claim(entry_name(index), data)
     if found == data:
         return ours
     with _way_past(store):

@@ -1,0 +1,87 @@
+"""The lease's files: the one with the highest number says which host leads."""
+
+import socket
+import time
+from contextlib import suppress
+
+import msgspec
+from msgspec import Struct
+
+from samebits.errors import Refused
+from samebits.store import Store
+from samebits.transport.addresses import Address
+
+LEASES = "cluster/leases"
+
+
+class Lease(Struct, frozen=True):
+    """The lease is the file with the highest number. Taking or renewing it creates the next.
+
+    Every release must be able to read it, so fields are only ever added, with defaults.
+    """
+
+    number: int
+    holder: str = ""
+    address: str = ""
+    released: bool = False
+    protocol: str = "1"
+
+
+def read_lease(store: Store) -> Lease:
+    missing = None
+    while numbers := _numbers(store):
+        data = store.read(_name(numbers[-1]))
+        if data is None and numbers[-1] != missing:  # Deleted since the listing: look again.
+            missing = numbers[-1]
+            continue
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            if (lease := msgspec.json.decode(data or b"", type=Lease)).number == numbers[-1]:
+                return lease
+        return Lease(numbers[-1], released=True)  # A damaged one holds nothing of value.
+    return Lease(0, released=True)
+
+
+def write_lease(store: Store, lease: Lease) -> Lease:
+    """Returns the lease afterwards, which is this one unless someone else was first."""
+    # Creating proves little: a host that slept may create a number that was deleted long ago.
+    created = store.create(_name(lease.number), [msgspec.json.encode(lease)])
+    numbers = _numbers(store) if created else []
+    if numbers[-1:] != [lease.number]:
+        return read_lease(store)
+    for number in numbers[:-2]:  # Two stay, so that a listing made meanwhile finds one.
+        store.delete(_name(number))
+    return lease
+
+
+def require_idle(store: Store, timeout: float) -> None:
+    """Refuses a run whose lease is being renewed. It waits out a holder that is silent."""
+    first, deadline = read_lease(store), time.monotonic() + timeout
+    if first.released or _refuses(first.address):
+        return
+    while time.monotonic() < deadline:
+        time.sleep(timeout / 60)
+        if (lease := read_lease(store)).released:
+            return
+        if lease != first:
+            raise Refused(
+                f"The run in {store.url} is being trained, led by host {lease.holder}. Stop that "
+                "job first, or use another --run. To check its steps, use `samebits replay`."
+            )
+
+
+def _refuses(address: str) -> bool:
+    try:
+        socket.create_connection(Address.parse(address), 1.0).close()
+    except (OSError, ValueError) as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
+
+
+def _numbers(store: Store) -> list[int]:
+    """A file under any other name than a lease's is a stray, and is ignored."""
+    names = [name for name in store.files(LEASES) if name.isdecimal()]
+    return sorted(int(name) for name in names if _name(int(name)) == f"{LEASES}/{name}")
+
+
+def _name(number: int) -> str:
+    return f"{LEASES}/{number:012d}"
