@@ -41,7 +41,7 @@ def costs(folder: str, worker: Worker) -> list[tuple[float, float]]:
     """A rank's time for a step's hashing, and for one checkpoint, each straight after a step."""
 
     def hash_all() -> None:
-        worker.owned.check()  # stands for the checksums that an update renews
+        worker.owned.check_all()  # stands for the checksums that an update renews
         for bucket in range(len(worker.owned._buckets)):
             worker.owned.update(bucket, None)
 

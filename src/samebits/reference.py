@@ -11,6 +11,7 @@ from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
+from samebits.errors import Diverged
 from samebits.job import Job
 from samebits.nn.group import Writer
 from samebits.nn.scoring import Scorer
@@ -30,6 +31,7 @@ class Reference:
         self.blocks = blocks_of(self.graph)
         self.steps = 0
         self.arrays: dict[str, list[Floats]] = {}
+        self._last: StepRecord | None = None
         self._working: dict[str, NDArray[Any]] = {}
         self._programs: dict[int, nn.Program] = {}
         for info in self.graph.parameters:
@@ -50,15 +52,25 @@ class Reference:
             for name, gradient in gradients.items()
             for block in self.blocks[name]
         )
+        self.check()
         decision = optimizer.decide(self.spec, step, loss, count, squares)
         for info in self.graph.parameters:
             if decision.finite and info.trainable:
                 state, gradient = self.arrays[info.name], gradients[info.name]
                 optimizer.update(self.spec, info, decision, state, gradient, None)
         self.steps, digest, seconds = step, self.digest(), time.perf_counter() - started
-        return StepRecord(
+        self._last = StepRecord(
             step, decision.loss, decision.grad_norm, count, seconds, digest, not decision.finite
         )
+        return self._last
+
+    def check(self) -> None:
+        """Raises Diverged unless the state still has the digest that the last step took."""
+        if self._last and self._last.digest != self.digest():
+            raise Diverged(
+                f"The master weights or moments changed in memory after step {self._last.step}. No "
+                "committed step or checkpoint holds the change. Test this machine's memory."
+            )
 
     def gradients(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
         """A step's summed loss, its count of targets, and the summed loss's gradients."""

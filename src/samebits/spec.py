@@ -7,12 +7,14 @@ it is not at its default, so a new key changes no hash. Its default must keep th
 import re
 from collections.abc import Iterator
 from functools import cached_property
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import asdict, replace
 
-from samebits.config import Optimizer, Schedule, Section, Table, Train
+from samebits.arithmetic.tree import Span
+from samebits.config import Optimizer, Schedule, Section, Table, Train, Whole
 from samebits.errors import Damaged, Refused
 from samebits.models import to_table
 from samebits.nn import Graph, Module
@@ -36,8 +38,18 @@ class _Versioned(msgspec.Struct):
     arithmetic: int
 
 
+class Place(Section, frozen=True):
+    """The steps up to `step` have taken `rows` rows of the sample order."""
+
+    step: Whole = 0
+    rows: Annotated[int, msgspec.Meta(ge=0, lt=2**62)] = 0
+
+
 class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
-    """`data` and `weights` are content fingerprints; `model` describes a built-in model."""
+    """`data` and `weights` are content fingerprints; `model` describes a built-in model.
+
+    `start` is where a fork took over from steps that had another batch size.
+    """
 
     arithmetic: int
     train: Train
@@ -47,6 +59,17 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     data: str
     weights: str | None = None
     model: dict[str, Any] | None = None
+    start: Place = Place()
+
+    def rows(self, step: int) -> Span:
+        """The positions in the sample order that make up a step's batch. Steps count from 1."""
+        first = self.start.rows + (step - 1 - self.start.step) * self.train.batch
+        return Span(first, first + self.train.batch)
+
+    def after(self, parent: "Spec", step: int) -> "Spec":
+        """This spec for a fork, whose first batch follows the `parent`'s batch of `step`."""
+        plain, rows = replace(self, start=Place()), parent.rows(step + 1).lo
+        return plain if plain.rows(step + 1).lo == rows else replace(self, start=Place(step, rows))
 
     def encode(self) -> bytes:
         return msgspec.json.encode(_written(self, ""), order="sorted")
@@ -87,7 +110,7 @@ def _written(value: Any, table: str) -> Any:
         return [_written(item, table) for item in value]
     if not isinstance(value, msgspec.Struct) or value.__struct_config__.omit_defaults:
         return value
-    keys = msgspec.structs.asdict(value)
+    keys = asdict(value)
     always = _ALWAYS_WRITTEN.get(table, "").split()
     defaults = zip(reversed(list(keys)), reversed(value.__struct_defaults__), strict=False)
     for key, default in defaults:
@@ -108,7 +131,11 @@ def _implied(struct: msgspec.Struct, key: str, default: object, rest: Table) -> 
     return bool(getattr(struct, key) == (factory() if factory else default))
 
 
-_FINGERPRINTS = {"data": "data (fingerprint)", "weights": "starting weights (fingerprint)"}
+_LABELS = {
+    "data": "data (fingerprint)",
+    "weights": "starting weights (fingerprint)",
+    "start": "the fork's place in the data",
+}
 
 
 def differences(a: Spec, b: Spec) -> list[str]:
@@ -134,7 +161,7 @@ def _differing(path: str, a: Any, b: Any) -> Iterator[str]:
         if len(a) != len(b):
             yield f"{path}: {len(a)} items against {len(b)}"
     elif repr(a) != repr(b):  # by repr, since 0.0 == -0.0
-        yield f"{_FINGERPRINTS.get(path, path)}: {_brief(a)} against {_brief(b)}"
+        yield f"{_LABELS.get(path, path)}: {_brief(a)} against {_brief(b)}"
 
 
 def _brief(value: Any) -> str:

@@ -138,6 +138,7 @@ class _Writer:
         blocks = [(block.id, arrays) for block, arrays in self.reference.state()]
         name = record.step, self._generation
         shards = store.write_shards(self._store, *name, 0, blocks)
+        self.reference.check()
         spec = self.reference.spec.hash
         self._append(
             store.Saved(store.write_manifest(self._store, spec, *name, record.digest, shards))
@@ -160,7 +161,10 @@ class _Writer:
 
     def _load(self, checkpoint: store.Checkpoint) -> None:
         wanted = {block.id: arrays for block, arrays in self.reference.state()}
-        store.read_blocks(self._store, store.read_manifest(self._store, checkpoint), wanted)
+        manifest = store.read_manifest(self._store, checkpoint)
+        if manifest.spec != self.reference.spec.hash:
+            raise Damaged(f"{self._store.path(checkpoint.folder)} belongs to another spec.")
+        store.read_blocks(self._store, manifest, wanted)
         if self.reference.digest() != checkpoint.digest:
             raise Damaged(f"{self._store.path(checkpoint.folder)} doesn't match its step digest.")
         self.reference.steps = checkpoint.step

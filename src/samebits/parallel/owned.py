@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
@@ -26,6 +27,25 @@ class _Stretch(NamedTuple):
     arrays: list[Array]
     gradient: Array
     blocks: list[tuple[Block, list[Array]]]
+    checksums: dict[int, int]  # by place in `arrays`, of those that are not the working copy
+
+    def renew(self) -> None:
+        self.seal.renew()
+        for slot in range(not self.seal.stretch.info.rounded, len(self.arrays)):
+            self.checksums[slot] = xxh3_64_intdigest(self.arrays[slot].data)
+
+    def check(self, rank: int) -> None:
+        """Raises unless every byte is as `renew` saw it."""
+        self.seal.check()
+        for slot, checksum in self.checksums.items():
+            if xxh3_64_intdigest(self.arrays[slot].data) != checksum:
+                piece, what = self.seal.stretch, "moments" if slot else "master weights"
+                raise Diverged(
+                    f"Rank {rank}'s {what} of {piece.info.name} changed in memory after they were "
+                    f"written, somewhere in rows {piece.rows.start} to {piece.rows.stop - 1}. No "
+                    "committed step or checkpoint holds the change. Test that host's memory, then "
+                    "resume."
+                )
 
 
 class Owned:
@@ -64,7 +84,7 @@ class Owned:
                 for block in seal.stretch.blocks
             ]
             gradient = self.gradients.get(piece.info.name, arrays[0])[rows]
-            return _Stretch(seal, [array[rows] for array in arrays], gradient, blocks)
+            return _Stretch(seal, [array[rows] for array in arrays], gradient, blocks, {})
 
         self._buckets = [[stretch(seal) for seal in parcel.seals] for parcel in parcels]
         self._gradient_blocks = [
@@ -97,7 +117,7 @@ class Owned:
         for each in self._stretches():
             if each.seal.stretch.info.rounded:
                 kernels.convert(each.seal.values, each.arrays[0])
-            each.seal.renew()
+            each.renew()
         lanes = [self.update(bucket, None) for bucket in range(len(self._buckets))]
         self.frozen_lanes = lanes[-1]
         return digest.add(lanes)
@@ -109,33 +129,24 @@ class Owned:
     def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Lanes:
         """Apply the step to one bucket's blocks, and return their lanes. None only checks them."""
         lanes = []
-        for seal, arrays, gradient, blocks in self._buckets[bucket]:
-            seal.check()
+        for each in self._buckets[bucket]:
+            each.check(self._rank)
             if decision:
-                info = seal.stretch.info
-                copy = seal.values if info.rounded else None
-                optimizer.update(self._spec, info, decision, arrays, gradient, copy)
-                seal.renew()
-            lanes += [digest.block_lanes(*block) for block in blocks]
+                info = each.seal.stretch.info
+                copy = each.seal.values if info.rounded else None
+                optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
+                each.renew()
+            lanes += [digest.block_lanes(*block) for block in each.blocks]
         return digest.add(lanes)
 
-    def check(self) -> None:
-        for each in self._stretches():
-            each.seal.check()
-
     def check_frozen(self) -> None:
+        """The blocks that no update reads."""
         for each in self._buckets[-1]:
-            each.seal.check()
+            each.check(self._rank)
 
     def check_all(self) -> None:
-        """Before a checkpoint: the working copy, and the master weights that no step digests."""
-        self.check()
-        if not np.array_equal(self.update(-1, None), self.frozen_lanes):
-            names = ", ".join(sorted({each.seal.stretch.info.name for each in self._buckets[-1]}))
-            raise Diverged(
-                f"Rank {self._rank}'s master weights of a frozen parameter ({names}) changed in "
-                "memory. No checkpoint holds the change. Test that host's memory, then resume."
-            )
+        for each in self._stretches():
+            each.check(self._rank)
 
 
 def _carve(shapes: Sequence[tuple[int, ...]]) -> list[Array]:

@@ -78,6 +78,10 @@ class Worker:
 
     def load(self, store: Store, manifest: Manifest) -> str:
         """Start from a checkpoint of any layout. Returns its digest."""
+        if manifest.spec != self._memory.spec_hash:
+            raise Damaged(
+                f"The checkpoint of step {manifest.step} is of another spec than the run's."
+            )
         return self._start(manifest.step, self.owned.load(store, manifest), manifest.digest)
 
     def _start(self, step: int, lanes: digest.Lanes, expected: str | None) -> str:

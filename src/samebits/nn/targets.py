@@ -1,0 +1,47 @@
+"""Counting the targets in rows of data, without running the model."""
+
+import math
+from collections.abc import Callable, Mapping
+
+from msgspec.structs import replace
+
+from samebits.nn.graph import Graph, degrees_of, needed_nodes
+from samebits.nn.group import Alone, Array
+from samebits.nn.nodes import Node
+from samebits.nn.program import Program
+
+
+def target_counter(graph: Graph) -> Callable[[Mapping[str, Array]], int] | None:
+    """A function that says how many elements of the mask hold in one leaf's rows.
+
+    None if the data alone doesn't decide that. A broadcast mask is counted before its broadcast.
+    """
+    mask = _before_broadcast(graph, graph.mask)
+    kept = needed_nodes(graph.nodes, [mask])
+    ops = {graph.nodes[i].op for i in kept}
+    if not graph.types[mask].batch or ops & {"parameter", "dropout"}:
+        return None
+    number = {old: new for new, old in enumerate(kept)}
+    nodes = [graph.nodes[i] for i in kept]
+    nodes = [replace(node, inputs=tuple(number[i] for i in node.inputs)) for node in nodes]
+    alone = replace(
+        graph,
+        grain=math.lcm(*degrees_of(nodes, [graph.types[i] for i in kept], graph.max_tp)),
+        parameters=(),
+        nodes=(*nodes, Node("detach", (number[mask],))),  # the mask as floats stands for the loss
+        loss=len(nodes),
+        mask=number[mask],
+        output=None,
+    )
+    program = Program(alone, graph.leaf_rows, Alone(), {}, training=False)
+    return lambda rows: program.run(rows, 0, 0)[1]
+
+
+def _before_broadcast(graph: Graph, index: int) -> int:
+    """Sees through `expand_as`, which reads the losses only for their shape."""
+    node = graph.nodes[index]
+    if node.op == "where" and (shape := graph.nodes[node.inputs[0]]).op == "where":
+        either = [graph.nodes[i] for i in shape.inputs[1:]]
+        if all(n.op == "constant" and graph.constants[n.ints[0]].array().all() for n in either):
+            return node.inputs[1]
+    return index
