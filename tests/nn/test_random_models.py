@@ -1,5 +1,6 @@
 """Random models that mix split, whole and shared tensors: no layout or fusion may move a bit."""
 
+import copy
 import random
 
 import numpy as np
@@ -75,13 +76,13 @@ class Random(nn.Module):
             parameter.requires_grad = rng.random() < 0.9
 
     def forward(self, batch):
-        tensors = [self.embed(batch["inputs"])]
+        tensors, rng = [self.embed(batch["inputs"])], copy.copy(self.rng)
         for block in self.blocks:
-            block(tensors, self.rng)
-        logits = self.head(tensors[-1] + self.rng.choice(tensors))
-        mask = self.rng.choice([batch["mask"], None])
+            block(tensors, rng)
+        logits = self.head(tensors[-1] + rng.choice(tensors))
+        mask = rng.choice([batch["mask"], None])
         loss = nn.cross_entropy(logits, batch["targets"], mask)
-        return self.rng.choice([loss, loss, loss + nn.Loss(logits.amax(-1), mask)])
+        return rng.choice([loss, loss, loss + nn.Loss(logits.amax(-1), mask)])
 
 
 @pytest.mark.parametrize("seed", range(80))

@@ -8,12 +8,23 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from samebits.arithmetic import elementary
-from samebits.nn import tape
+from samebits.nn import editions, tape
 from samebits.nn.group import Array
 from samebits.nn.loss import Loss
+from samebits.nn.ops import OPS
 from samebits.nn.ops.base import require
+from samebits.nn.ops.elementwise import Elementwise
 from samebits.nn.parameter import Parameter
-from samebits.nn.tensor import Fixed, Operand, Tensor, as_tensor, record, where
+from samebits.nn.tensor import (
+    Fixed,
+    Operand,
+    Tensor,
+    as_tensor,
+    chosen_by,
+    record,
+    shifted_logits,
+    where,
+)
 
 
 def constant(value: ArrayLike) -> Tensor:
@@ -32,42 +43,73 @@ def positions(x: Tensor) -> Tensor:
 
 
 def one_hot(ids: Tensor, classes: int) -> Tensor:
-    return (ids.unsqueeze(-1) == np.arange(classes)).float()
+    return chosen_by("one_hot", ids, classes).float()
 
 
 def zeros_like(x: Tensor) -> Tensor:
-    return constant(0.0).expand_as(x)
+    dtype = "float32" if x.dtype == "float32" or editions.before(2) else x.dtype
+    return constant(np.zeros((), dtype)).expand_as(x)
 
 
 def cat(tensors: Sequence[Operand], dim: int = 0) -> Tensor:
     require(tensors, "cat needs at least one tensor.")
-    return record("concatenate", *tensors, ints=(as_tensor(tensors[0]).axis(dim),))
+    parts = [as_tensor(x) for x in tensors]
+    if len(dtypes := {x.dtype for x in parts}) > 1:
+        parts = [x.float() if "float32" in dtypes else x * 1 for x in parts]
+    return record("concatenate", *parts, ints=(parts[0].axis(dim),))
 
 
 def stack(tensors: Sequence[Operand], dim: int = 0) -> Tensor:
     return cat([as_tensor(x).unsqueeze(dim) for x in tensors], dim)
 
 
+def _chosen(x: Tensor, y: Operand, takes_y: Tensor) -> Tensor:
+    """Equal numbers share the gradient, and a NaN on either side is the result."""
+    other = as_tensor(y)
+    if "float32" not in (x.dtype, other.dtype) or editions.before(2):
+        return where(takes_y, y, x)
+    share = where(x == y, 0.5, 1.0)
+    return where((x < y) | (x > y), where(takes_y, y, x), x * share + other * share)
+
+
 def maximum(x: Tensor, y: Operand) -> Tensor:
-    return where(x < y, y, x)
+    return _chosen(x, y, x < y)
 
 
 def minimum(x: Tensor, y: Operand) -> Tensor:
-    return where(x > y, y, x)
+    return _chosen(x, y, x > y)
+
+
+def _softmax_axis(x: Tensor, dim: int | None) -> int:
+    require(
+        dim is not None or x.ndim <= 2,
+        f"Give the softmax of shape {x.shape} its dim, such as -1. PyTorch's default isn't that.",
+    )
+    return -1 if dim is None else dim
+
+
+def softmax(x: Tensor, dim: int | None = None) -> Tensor:
+    return x.softmax(_softmax_axis(x, dim))
+
+
+def log_softmax(x: Tensor, dim: int | None = None) -> Tensor:
+    return x.log_softmax(_softmax_axis(x, dim))
 
 
 def gelu(x: Tensor, approximate: Literal["none", "tanh"] = "none") -> Tensor:
-    return record("activation", x, name="gelu" if approximate == "none" else f"gelu_{approximate}")
+    name = "gelu" if approximate == "none" else f"gelu_{approximate}"
+    return record("activation", as_tensor(x).float(), name=name)
 
 
 def silu(x: Tensor) -> Tensor:
-    return record("activation", x, name="silu")
+    return record("activation", as_tensor(x).float(), name="silu")
 
 
 def softplus(x: Tensor) -> Tensor:
     """log(1 + exp(x)), without overflow."""
     positive = x > 0
-    return where(positive, x, 0.0) + (1 + where(positive, -x, x).exp()).log()
+    large, small = where(positive, x, 0.0), where(positive, -x, x).exp()
+    return large + ((1 + small).log() if editions.before(2) else small.log1p())
 
 
 def logsigmoid(x: Tensor) -> Tensor:
@@ -81,14 +123,16 @@ def swiglu(gate: Tensor, up: Tensor) -> Tensor:
 
 def dropout(x: Tensor, p: float = 0.5) -> Tensor:
     """Zeroes a share `p` of the elements while training, and scales up the rest."""
-    return record("dropout", x, floats=(p,), name=tape.current().stream()) if p else x
+    if not p:
+        return x
+    return record("dropout", as_tensor(x).float(), floats=(p,), name=tape.current().stream())
 
 
 def linear(x: Operand, weight: Tensor, bias: Tensor | None = None) -> Tensor:
     """`x @ weight.T + bias`, for a weight of shape [outputs, inputs]."""
     x = as_tensor(x).float()
     if not isinstance(weight, Parameter):
-        y = x @ weight.T
+        y = x @ weight.mT
     elif isinstance(bias, Parameter) and bias.type.split == weight.type.split:
         return record("linear", x, weight, bias)
     else:
@@ -160,13 +204,33 @@ def output(x: Tensor) -> Tensor:
     """Marks `x` as what `predict` returns and `generate` samples from. The loss must use it."""
     require(x.type.batch, f"An output needs the batch on axis 0, but shape {x.shape} lacks it.")
     on = tape.current()
-    on.output = x.node(on)
+    on.output = x.clone().node(on)
     return x
 
 
 def _note_output(x: Tensor) -> None:
     if tape.current().output is None and x.type.batch:
         output(x)
+
+
+def _ends_in_classes(logits: Tensor) -> bool:
+    """Whether the last axis is a layer's outputs, which nothing has moved since."""
+    on = tape.current()
+    node = on.nodes[logits.node(on)]
+    while node.op in ("gather", "slice", "reshape") or isinstance(OPS.get(node.op), Elementwise):
+        source = max(node.inputs, key=lambda i: (on.types[i].learns, on.types[i].size))
+        if node.op == "reshape" and on.types[source].shape[-1:] != logits.shape[-1:]:
+            return False
+        node = on.nodes[source]
+    by_weight = node.op == "matmul" and not on.types[node.inputs[1]].batch
+    return by_weight or node.op in ("linear", "row_linear", "embedding")
+
+
+def _require_mask(loss: str, mask: object) -> None:
+    require(
+        mask is None or not isinstance(mask, int | str),
+        f"The third argument of {loss} is a mask, not {mask!r}. For a sum, use the loss's values.",
+    )
 
 
 def cross_entropy(
@@ -178,6 +242,12 @@ def cross_entropy(
     label_smoothing: float = 0.0,
 ) -> Loss:
     """Classes are on the last axis of the logits. Targets outside the mask may be anything."""
+    _require_mask("cross_entropy", mask)
+    require(
+        logits.ndim <= 2 or len(set(logits.shape[1:])) > 1 or _ends_in_classes(logits),
+        f"In logits of shape {logits.shape}, the classes could be on axis 1, as in PyTorch, or on "
+        "the last, as here. Put them last, and pass logits.flatten(0, -2) and targets.flatten().",
+    )
     _note_output(logits)
     if ignore_index is not None:
         mask = targets != ignore_index if mask is None else (targets != ignore_index) & mask
@@ -185,12 +255,17 @@ def cross_entropy(
     losses = record("cross_entropy", logits, targets)
     if label_smoothing:
         require(0 < label_smoothing <= 1, f"label_smoothing is 0 to 1, not {label_smoothing}.")
-        uniform = logits.logsumexp(-1) - logits.mean(-1)
+        if editions.before(2):
+            uniform = logits.logsumexp(-1) - logits.mean(-1)
+        else:
+            shifted, total = shifted_logits(logits, -1)
+            uniform = total.squeeze(-1) - shifted.mean(-1)
         losses = (1 - label_smoothing) * losses + label_smoothing * uniform
     return Loss(losses, mask)
 
 
-def _note_prediction(loss: str, prediction: Tensor, target: Tensor) -> None:
+def _note_prediction(loss: str, prediction: Tensor, target: Tensor, mask: Tensor | None) -> None:
+    _require_mask(loss, mask)
     shape = as_tensor(target).shape
     require(
         prediction.shape == shape,
@@ -202,17 +277,18 @@ def _note_prediction(loss: str, prediction: Tensor, target: Tensor) -> None:
 def binary_cross_entropy_with_logits(
     logits: Tensor, target: Tensor, mask: Tensor | None = None
 ) -> Loss:
-    _note_prediction("binary_cross_entropy_with_logits", logits, target)
+    _note_prediction("binary_cross_entropy_with_logits", logits, target, mask)
     target = target if mask is None else where(mask, target, 0.0)
-    return Loss(softplus(logits) - logits * target, mask)
+    if editions.before(2):
+        return Loss(softplus(logits) - logits * target, mask)
+    return Loss((1.0 - target) * logits + softplus(-logits), mask)
 
 
 def mse_loss(prediction: Tensor, target: Tensor, mask: Tensor | None = None) -> Loss:
-    _note_prediction("mse_loss", prediction, target)
+    _note_prediction("mse_loss", prediction, target, mask)
     error = prediction - target
     return Loss((error if mask is None else where(mask, error, 0.0)).square(), mask)
 
 
 exp, log, sqrt, sin, cos = Tensor.exp, Tensor.log, Tensor.sqrt, Tensor.sin, Tensor.cos
 relu, tanh, sigmoid = Tensor.relu, Tensor.tanh, Tensor.sigmoid
-softmax, log_softmax = Tensor.softmax, Tensor.log_softmax

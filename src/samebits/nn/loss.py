@@ -1,8 +1,8 @@
 """A loss: a mean over the global batch, and the little arithmetic that such a mean allows."""
 
-from samebits.nn import tape
+from samebits.nn import editions, tape
 from samebits.nn.ops.base import require
-from samebits.nn.tensor import Operand, Tensor, as_tensor
+from samebits.nn.tensor import Operand, Tensor, as_tensor, where
 from samebits.nn.traced import MEAN_USED, BatchMean
 
 
@@ -17,26 +17,42 @@ class Loss(BatchMean):
             isinstance(values, Tensor) and values.type.batch,
             f"A Loss takes a tensor that has the batch on axis 0, not {values!r}.",
         )
-        self.values, self.mask = values.float(), None if mask is None else as_tensor(mask)
+        self._values = values.float().clone()
+        self.mask = None if mask is None else as_tensor(mask).clone()
+
+    @property
+    def unmasked(self) -> Tensor:
+        """The values, with whatever they hold outside the mask."""
+        self._require_fresh()
+        return self._values
+
+    @property
+    def values(self) -> Tensor:
+        """Each element's loss, and 0 outside the mask, as with PyTorch's reduction="none"."""
+        if self.mask is None or editions.before(2):
+            return self.unmasked.clone()
+        return where(self.mask, self.unmasked, 0.0)
 
     def __add__(self, other: "Loss | Operand") -> "Loss":
         if not isinstance(other, Loss):
-            return Loss(self.values + _scalar(other), self.mask)
-        if _same(self.mask, other.mask) and self.values.shape == other.values.shape:
-            return Loss(self.values + other.values, self.mask)
+            return Loss(self.unmasked + _scalar(other), self.mask)
+        if _same(self.mask, other.mask) and self.unmasked.shape == other.unmasked.shape:
+            return Loss(self.unmasked + other.unmasked, self.mask)
         require(
             self.mask is None and other.mask is None,
             "Losses with different masks are means over different counts, and a step divides "
             "only once. Add their values, and make one nn.Loss(values, mask).",
         )
-        rows = [each.values.reshape(each.values.type.batch, -1).mean(1) for each in (self, other)]
+        rows = [
+            each.unmasked.reshape(each.unmasked.type.batch, -1).mean(1) for each in (self, other)
+        ]
         return Loss(rows[0] + rows[1])
 
     def __mul__(self, factor: Operand) -> "Loss":
-        return Loss(self.values * _scalar(factor), self.mask)
+        return Loss(self.unmasked * _scalar(factor), self.mask)
 
     def __truediv__(self, divisor: Operand) -> "Loss":
-        return Loss(self.values / _scalar(divisor), self.mask)
+        return Loss(self.unmasked / _scalar(divisor), self.mask)
 
     def __neg__(self) -> "Loss":
         return self * -1
@@ -46,6 +62,22 @@ class Loss(BatchMean):
 
     def __rsub__(self, other: Operand) -> "Loss":
         return -self + other
+
+    def _replaced_by(self, result: "Loss") -> "Loss":
+        self._overwrite()
+        return result
+
+    def __iadd__(self, other: "Loss | Operand") -> "Loss":
+        return self._replaced_by(self + other)
+
+    def __isub__(self, other: "Loss | Operand") -> "Loss":
+        return self._replaced_by(self - other)
+
+    def __imul__(self, factor: Operand) -> "Loss":
+        return self._replaced_by(self * factor)
+
+    def __itruediv__(self, divisor: Operand) -> "Loss":
+        return self._replaced_by(self / divisor)
 
     __radd__ = __add__
     __rmul__ = __mul__

@@ -196,7 +196,7 @@ class RMSNorm(Module):
 
 
 class LayerNorm(Module):
-    def __init__(self, dim: int, eps: float = 1e-5, bias: bool = True) -> None:
+    def __init__(self, dim: int, eps: float = 1e-5, *, bias: bool = True) -> None:
         self.weight, self.eps = _gain(dim), eps
         self.bias = Parameter(dim) if bias else None
 

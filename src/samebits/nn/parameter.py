@@ -7,7 +7,6 @@ from numbers import Real
 import numpy as np
 
 from samebits.arithmetic import random
-from samebits.nn import hints
 from samebits.nn.graph import parameter_type
 from samebits.nn.group import Array
 from samebits.nn.nodes import Init, Node, ParameterInfo, Type
@@ -48,11 +47,6 @@ class Parameter(Tensor):
         self.init = init if isinstance(init, Init) else Init("constant", float(init))
         self._split, self._padded = split or padded, padded
         self.requires_grad = requires_grad
-
-    def __setattr__(self, name: str, value: object) -> None:
-        if name == "data":  # PyTorch's way to set values would otherwise do nothing, in silence.
-            raise hints.missing(self, name)
-        super().__setattr__(name, value)
 
     def _info(self, name: str) -> ParameterInfo:
         flags = self._split, False, self.requires_grad

@@ -19,6 +19,7 @@ class Tape:
         self.constants: dict[Constant, int] = {}
         self.layer = ""
         self.output: int | None = None
+        self.overwritten: dict[int, object] = {}  # what `+=` and its like changed, by id()
         self._streams = 0
 
     def append(self, node: Node, kind: Type) -> int:
@@ -67,6 +68,10 @@ class Tape:
 
 
 _CURRENT: ContextVar[Tape] = ContextVar("tape")
+
+
+def is_recording() -> bool:
+    return _CURRENT.get(None) is not None
 
 
 def current() -> Tape:

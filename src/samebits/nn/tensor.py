@@ -1,32 +1,55 @@
 """Tensors and their operations, each of which records nodes on the tape."""
 
+import copy
 import math
-from collections.abc import Iterator, Sequence
-from itertools import accumulate
-from types import EllipsisType
-from typing import Any, Self, overload
+from collections.abc import Callable, Sequence
+from typing import Any, Self, TypeGuard, overload
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from samebits.nn import ops, tape
+from samebits.nn import ambient, editions, ops, tape
 from samebits.nn.nodes import DTYPES, Constant, Node, Type
 from samebits.nn.ops.base import require
+from samebits.nn.shaping import Shaped, whole
 from samebits.nn.tape import Tape
-from samebits.nn.traced import MEAN_USED, BatchMean, Traced
+from samebits.nn.traced import MEAN_USED, BatchMean
 
 Flag = bool  # Inside Tensor, `bool` is a method.
 Axes = int | Sequence[int] | None
-Index = int | slice | EllipsisType | None
+_Operator = Callable[["Tensor", "Operand"], "Tensor"]
+# Up to this size, adding the largest logit back costs a log-probability under 1e-6.
+_SMALL_LOGIT = 16.0
 
 
-class Tensor(Traced):
+def _in_place(operator: _Operator) -> _Operator:
+    def assign(x: "Tensor", other: "Operand") -> "Tensor":
+        require(
+            ambient.gradients_on() or not x.type.learns,
+            "Under torch.no_grad(), PyTorch hides `+=`, `*=` and the like from the gradient. "
+            "Write `x = x + (y - x).detach()` to change x to y in that way.",
+        )
+        result = operator(x, other)
+        result = result.clone() if isinstance(result, Tensor) else result
+        x._overwrite()
+        return result
+
+    return assign
+
+
+class Tensor(Shaped):
     """The result of a traced operation. If it comes from the batch, axis 0 runs over its rows."""
 
     __hash__ = object.__hash__
 
-    def __iter__(self) -> Iterator["Tensor"]:
-        return (self[i] for i in range(self.size(0)))
+    def _view(self, op: str | None = None, ints: Sequence[int] = ()) -> "Tensor":
+        if op is None:
+            return self if ambient.gradients_on() or editions.before(2) else self.detach()
+        return self._viewed_by(record(op, self, ints=ints))
+
+    def _viewed_by(self, view: "Tensor") -> "Tensor":
+        view._base = self._memory()
+        return view
 
     def __add__(self, other: "Operand") -> "Tensor":
         return NotImplemented if isinstance(other, BatchMean) else _binary("add", self, other)
@@ -55,25 +78,33 @@ class Tensor(Traced):
     def __neg__(self) -> "Tensor":
         return self * -1
 
-    def __pow__(self, exponent: "Number") -> "Tensor":
-        if exponent == 0:
-            return Fixed(1.0).expand_as(self)
-        if exponent < 0:
-            return 1 / self**-exponent
-        if exponent == 0.5:
-            return self.sqrt()
-        if exponent % 1:
-            zero = self == 0  # kept from the logarithm, whose gradient there would make a NaN
-            return where(zero, 0.0, (where(zero, 1.0, self).log() * exponent).exp())
-        if exponent > 16:
-            return self.square() ** (exponent // 2) * self ** (exponent % 2)
-        result = self
-        for _ in range(int(exponent) - 1):
-            result = result * self
+    def __pow__(self, exponent: "Operand") -> "Tensor":
+        if not isinstance(exponent, int | float | np.number):
+            return _power(self, exponent)
+        x, count = self, float(exponent)
+        if x.dtype != "float32" and not editions.before(2):
+            x = x * 1 if isinstance(exponent, int | np.integer) else x.float()
+        if count == 0:
+            exact = x.dtype == "int32" and not editions.before(2)
+            return Fixed(1 if exact else 1.0).expand_as(x).clone()
+        if count == 0.5:
+            return x.sqrt()
+        if count in (-0.5, -1) or (count < 0 and editions.before(2)):
+            return 1 / x**-exponent
+        if count % 1 and editions.before(2):
+            zero = x == 0
+            return where(zero, 0.0, (where(zero, 1.0, x).log() * exponent).exp())
+        if count % 1 or count < 0:
+            return _power(x.float(), count)
+        if count > 16:
+            return x.square() ** int(count // 2) * x ** int(count % 2)
+        result = x._view()
+        for _ in range(int(count) - 1):
+            result = result * x
         return result
 
     def __rpow__(self, base: "Operand") -> "Tensor":
-        return (as_tensor(base).log() * self).exp()
+        return (as_tensor(base).log() * self).exp() if editions.before(2) else _power(base, self)
 
     def __matmul__(self, other: "Operand") -> "Tensor":
         left, right = as_tensor(self).float(), as_tensor(other).float()
@@ -106,98 +137,25 @@ class Tensor(Traced):
         return where(self, False, True)
 
     def __and__(self, other: "Operand") -> "Tensor":
-        return where(self, other, False)
+        return where(self, _mask("&", other), False)
 
     def __or__(self, other: "Operand") -> "Tensor":
-        return where(self, True, other)
+        return where(self, True, _mask("|", other))
 
-    def __getitem__(self, key: Index | tuple[Index, ...]) -> "Tensor":
-        items = list(key) if isinstance(key, tuple) else [key]
-        require(
-            all(item is None or isinstance(item, _INDEXES) for item in items),
-            "Index with numbers, slices, None and `...`. To pick by a tensor, use an Embedding, "
-            "or multiply by nn.one_hot.",
-        )
-        x, axis = self, 0
-        for item in items:
-            if item is ...:
-                axis += self.ndim - sum(each is not None for each in items) + 1
-            elif item is None:
-                x, axis = x.unsqueeze(axis), axis + 1
-            elif isinstance(item, slice):
-                bounds = item.indices(x.size(axis))
-                if bounds != (0, x.shape[axis], 1):
-                    x = record("slice", x, ints=(axis, *bounds))
-                axis += 1
-            else:
-                start = item + x.size(axis) if item < 0 else item
-                x = record("slice", x, ints=(axis, start, start + 1, 1)).squeeze(axis)
-        return x
-
-    def reshape(self, *shape: int | Sequence[int]) -> "Tensor":
-        sizes = _whole(shape)
-        if sizes.count(-1) == 1 and 0 not in sizes:
-            sizes[sizes.index(-1)] = self.type.size // -math.prod(sizes)
-        return self if tuple(sizes) == self.shape else record("reshape", self, ints=sizes)
-
-    view = reshape
-
-    def flatten(self, start_dim: int = 0, end_dim: int = -1) -> "Tensor":
-        before, after = self.shape[: self.axis(start_dim)], self.shape[self.axis(end_dim) + 1 :]
-        return self.reshape(*before, -1, *after)
-
-    def unsqueeze(self, dim: int) -> "Tensor":
-        axis = dim + self.ndim + 1 if dim < 0 else dim
-        require(axis or not self.type.batch, "A new axis 0 would mix rows of the batch.")
-        return self.reshape(*self.shape[:axis], 1, *self.shape[axis:])
-
-    def squeeze(self, dim: int) -> "Tensor":
-        axis = self.axis(dim)
-        if self.shape[axis] != 1:
-            return self
-        return self.reshape(*self.shape[:axis], *self.shape[axis + 1 :])
-
-    def transpose(self, dim0: int, dim1: int) -> "Tensor":
-        axes = self.axis(dim0), self.axis(dim1)
-        return self if axes[0] == axes[1] else record("transpose", self, ints=axes)
-
-    @property
-    def T(self) -> "Tensor":
-        """With the last two axes swapped."""
-        return self.transpose(-2, -1)
-
-    def permute(self, *dims: int | Sequence[int]) -> "Tensor":
-        x, order, wanted = self, list(range(self.ndim)), [self.axis(dim) for dim in _whole(dims)]
-        require(sorted(wanted) == order, f"{dims} is no order of the axes of shape {self.shape}.")
-        for axis, source in enumerate(wanted):
-            at = order.index(source)
-            x, order[axis], order[at] = x.transpose(axis, at), source, order[axis]
-        return x
-
-    def split(self, sizes: int | Sequence[int], dim: int = 0) -> tuple["Tensor", ...]:
-        axis = self.axis(dim)
-        parts, length = _whole(sizes), self.shape[axis]
-        require(min(parts, default=0) > 0, f"Can't split into parts of size {sizes}.")
-        edges = [0, *accumulate(parts)] if np.ndim(sizes) else [*range(0, length, parts[0]), length]
-        require(edges[-1] == self.shape[axis], f"{sizes} don't add up to {self.shape[axis]}.")
-        before = (slice(None),) * axis
-        return tuple(self[(*before, slice(*edges[i : i + 2]))] for i in range(len(edges) - 1))
-
-    def chunk(self, chunks: int, dim: int = 0) -> tuple["Tensor", ...]:
-        return self.split(-(-self.size(dim) // chunks), dim)
-
-    def unbind(self, dim: int = 0) -> tuple["Tensor", ...]:
-        return tuple(part.squeeze(dim) for part in self.split(1, dim))
+    __rand__, __ror__ = __and__, __or__
+    __iadd__, __isub__, __imul__ = _in_place(__add__), _in_place(__sub__), _in_place(__mul__)
+    __itruediv__, __ipow__ = _in_place(__truediv__), _in_place(__pow__)
+    __iand__, __ior__ = _in_place(__and__), _in_place(__or__)
 
     def gather(self, dim: int, index: "Tensor") -> "Tensor":
-        """As in PyTorch, at the cost of a pass over the axis for each index. A bad one gives 0."""
+        """As in PyTorch, at the cost of a pass over the axis for each index."""
         x, index = self.transpose(dim, -1), index.transpose(dim, -1)
         require(
             index.dtype == "int32" and index.shape[:-1] == x.shape[:-1],
             f"gather needs integers of shape {self.shape}, but for any size on axis {dim}.",
         )
-        chosen = index.unsqueeze(-1) == np.arange(x.size(-1))
-        return where(chosen, x.unsqueeze(-2), 0.0).sum(-1).transpose(dim, -1)
+        chosen = chosen_by("gather", index, x.size(-1))
+        return self._keeping_bool(where(chosen, x.unsqueeze(-2), 0.0).sum(-1).transpose(dim, -1))
 
     def contiguous(self) -> Self:
         return self
@@ -205,37 +163,50 @@ class Tensor(Traced):
     def expand_as(self, other: "Tensor") -> "Tensor":
         """Broadcast against `other`. This is how a parameter gets the batch's rows."""
         never = np.array(self.dtype == "bool", self.dtype)
-        return where(where(other == other, True, True), self, never)
+        return self._viewed_by(where(where(other == other, True, True), self, never))
 
     def expand(self, *shape: int | Sequence[int]) -> "Tensor":
-        sizes = _whole(shape)
+        sizes = whole(shape)
         require(
             len(sizes) == self.ndim and sizes[0] in (-1, self.size(0)),
             f"expand can't take shape {self.shape} to {tuple(sizes)}, as it keeps axis 0. To give "
             "a parameter the batch's rows, use expand_as, as in token.expand_as(x[:, :1]).",
         )
         grown = [1 if new in (-1, old) else new for new, old in zip(sizes, self.shape, strict=True)]
+        require(
+            all(old == 1 or new in (-1, old) for new, old in zip(sizes, self.shape, strict=True)),
+            f"expand can't take shape {self.shape} to {tuple(sizes)}. Only axes of size 1 grow.",
+        )
         return self.expand_as(Fixed(np.ones(grown, bool)))
 
     def repeat_interleave(self, repeats: int, dim: int) -> "Tensor":
         axis = self.axis(dim)
+        require(repeats > 0, f"Can't repeat each element {repeats} times.")
         sizes = [*self.shape[: axis + 1], repeats, *self.shape[axis + 1 :]]
-        return self.unsqueeze(axis + 1).expand(sizes).flatten(axis, axis + 1)
+        return self.unsqueeze(axis + 1).expand(sizes).flatten(axis, axis + 1).clone()
+
+    def _axes(self, dim: Axes) -> list[int]:
+        """The axes to reduce, last first. None or an empty list means all of them."""
+        dims = [] if dim is None else whole(dim)
+        return sorted({self.axis(each) for each in dims or range(self.ndim)}, reverse=True)
+
+    def _without(self, axes: Sequence[int]) -> "Tensor":
+        return self.reshape(*(size for axis, size in enumerate(self.shape) if axis not in axes))
 
     def _reduce(self, op: str, dim: Axes, keepdim: Flag) -> "Tensor":
-        dims = range(self.ndim) if dim is None else _whole(dim)
-        axes = sorted({self.axis(each) for each in dims}, reverse=True)
-        x = self.float()
+        x, axes = self.float(), self._axes(dim)
         for axis in axes:
             x = record(op, x, ints=(axis,))
-        kept = [size for axis, size in enumerate(x.shape) if keepdim or axis not in axes]
-        return x.reshape(*kept)
+        return x if keepdim else x._without(axes)
+
+    def _keeping_bool(self, result: "Tensor") -> "Tensor":
+        return result.bool() if self.dtype == "bool" and not editions.before(2) else result
 
     def sum(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
         return self._reduce("sum", dim, keepdim)
 
     def amax(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
-        return self._reduce("max", dim, keepdim)
+        return self._keeping_bool(self._reduce("max", dim, keepdim))
 
     @overload
     def mean(self) -> Any: ...
@@ -252,12 +223,39 @@ class Tensor(Traced):
         total = self.sum(dim, keepdim)
         return total / (self.type.size // total.type.size)
 
-    def var(self, dim: int, keepdim: Flag = False, correction: int = 1) -> "Tensor":
-        squares = (self - self.mean(dim, keepdim=True)).square()
-        return squares.sum(dim, keepdim) / (self.size(dim) - correction)
+    def var(
+        self,
+        dim: Axes,
+        unbiased: Flag | None = None,
+        keepdim: Flag = False,
+        *,
+        correction: int | None = None,
+    ) -> "Tensor":
+        if unbiased is not None and editions.before(2):  # The order was dim, keepdim, correction.
+            return self.var(
+                dim, keepdim=unbiased, correction=correction if keepdim is False else keepdim
+            )
+        axes = self._axes(dim)
+        squares = (self - self.mean(axes, keepdim=True)).square().sum(axes, keepdim)
+        lost = int(unbiased is None or unbiased) if correction is None else correction
+        return squares / max(self.numel() // squares.numel() - lost, 0)
 
-    def std(self, dim: int, keepdim: Flag = False, correction: int = 1) -> "Tensor":
-        return self.var(dim, keepdim, correction).sqrt()
+    def std(
+        self,
+        dim: Axes,
+        unbiased: Flag | None = None,
+        keepdim: Flag = False,
+        *,
+        correction: int | None = None,
+    ) -> "Tensor":
+        """Where all elements are equal it is 0, and so is its gradient."""
+        variance = self.var(dim, unbiased, keepdim, correction=correction)
+        if editions.before(2):
+            return variance.sqrt()
+        x = self.detach()  # A rounded mean leaves equal elements a tiny variance.
+        equal = (x.amax(dim, keepdim) + (-x).amax(dim, keepdim) == 0) & (variance < np.inf)
+        zero = equal | (variance == 0)
+        return where(zero, 0.0, where(zero, 1.0, variance).sqrt())
 
     def norm(self, *, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
         """The Euclidean length. Its gradient at 0 is 0."""
@@ -265,15 +263,20 @@ class Tensor(Traced):
         return where(squares == 0, 0.0, where(squares == 0, 1.0, squares).sqrt())
 
     def softmax(self, dim: int = -1) -> "Tensor":
-        return record("softmax", self.transpose(dim, -1)).transpose(dim, -1)
+        return record("softmax", self.float().transpose(dim, -1)).transpose(dim, -1)
 
-    def logsumexp(self, dim: int = -1, keepdim: Flag = False) -> "Tensor":
+    def logsumexp(self, dim: Axes = -1, keepdim: Flag = False) -> "Tensor":
         top = self.detach().amax(dim, keepdim=True)
+        if not editions.before(2):
+            top = where(top.abs() == np.inf, 0.0, top)
         total = (self - top).exp().sum(dim, keepdim=True).log() + top
-        return total if keepdim else total.squeeze(dim)
+        return total if keepdim else total._without(self._axes(dim))
 
     def log_softmax(self, dim: int = -1) -> "Tensor":
-        return self - self.logsumexp(dim, keepdim=True)
+        if editions.before(2):
+            return self - self.logsumexp(dim, keepdim=True)
+        shifted, total = shifted_logits(self, dim)
+        return shifted - total
 
     def exp(self) -> "Tensor":
         return record("activation", self.float(), name="exp")
@@ -285,10 +288,15 @@ class Tensor(Traced):
         return record("activation", self.float(), name="sigmoid")
 
     def relu(self) -> "Tensor":
+        if self.dtype == "int32" and not editions.before(2):
+            return self.clamp(0)
         return record("activation", self.float(), name="relu")
 
     def log(self) -> "Tensor":
         return record("function", self.float(), name="log")
+
+    def log1p(self) -> "Tensor":
+        return record("function", self.float(), name="log1p")
 
     def sqrt(self) -> "Tensor":
         return record("function", self.float(), name="sqrt")
@@ -303,24 +311,46 @@ class Tensor(Traced):
         return 1 / self.sqrt()
 
     def square(self) -> "Tensor":
-        return self * self
+        return self**2
 
     pow = __pow__
 
     def abs(self) -> "Tensor":
-        return self * ((self > 0).float() - (self < 0).float())
+        if self.dtype == "int32" and not editions.before(2):
+            return where(self < 0, -self, self)
+        size = self * ((self > 0).float() - (self < 0).float())
+        return size if editions.before(2) else size + 0.0  # which turns -0 into 0
 
     __abs__ = abs
 
-    def clamp(self, min: "Number | None" = None, max: "Number | None" = None) -> "Tensor":
-        x = self if min is None else where(self < min, min, self)
-        return x if max is None else where(x > max, max, x)
+    def clamp(self, min: "Operand | None" = None, max: "Operand | None" = None) -> "Tensor":
+        x = self._view() if min is None else where(self < min, min, self)
+        x = x if max is None else where(x > max, max, x)
+        for bound in (min, max):
+            if _may_be_nan(bound) and not editions.before(2):
+                x = where(as_tensor(bound) == bound, x, np.nan)
+        return x
 
     def masked_fill(self, mask: "Operand", value: "Operand") -> "Tensor":
+        """A number is converted to this tensor's dtype, as in PyTorch."""
+        if isinstance(value, int | float) and self.dtype != "float32":
+            possible = self.dtype == "bool" or -(2**31) <= value < 2**31
+            if possible and not editions.before(2):
+                value = np.array(value).astype(self.dtype)
         return where(mask, value, self)
 
     def detach(self) -> "Tensor":
-        return record("detach", self) if self.dtype == "float32" else self
+        return self._view("detach") if self.dtype == "float32" else self
+
+    def clone(self) -> "Tensor":
+        """A tensor that `+=` on this one leaves readable."""
+        source = self._view()
+        source._require_fresh()
+        if source.type.parameter:
+            return source * 1
+        twin = copy.copy(source)
+        twin._base, twin._lasting = None, False
+        return twin
 
     def float(self) -> "Tensor":
         return self if self.dtype == "float32" else record("detach", self)
@@ -329,16 +359,7 @@ class Tensor(Traced):
         return self if self.dtype == "bool" else self != 0
 
 
-Number = int | float
 Operand = Tensor | ArrayLike
-_INDEXES = (int, np.integer, slice, EllipsisType)
-
-
-def _whole(numbers: object) -> list[int]:
-    """Sizes or axes, given as a number, a sequence, or a sequence that holds one sequence."""
-    flat = np.ravel(np.asarray(numbers))
-    require(not flat.size or flat.dtype.kind in "iu", f"{numbers} must be whole numbers.")
-    return [int(number) for number in flat]
 
 
 class Fixed(Tensor):
@@ -351,6 +372,7 @@ class Fixed(Tensor):
         stored = array.astype(dtype)
         require(dtype != "int32" or (stored == array).all(), "Whole numbers must fit in 32 bits.")
         self.constant = Constant(array.shape, dtype, stored.tobytes())
+        self._lasting = not tape.is_recording()
 
     @property
     def type(self) -> Type:
@@ -361,6 +383,10 @@ class Fixed(Tensor):
         return on.append(node, self.type)
 
     def float(self) -> Tensor:
+        if self.dtype == "float32":
+            return self
+        if tape.is_recording():
+            self._require_fresh()
         return Fixed(self.constant.array().astype(np.float32))
 
 
@@ -371,14 +397,61 @@ def as_tensor(value: Operand) -> Tensor:
 
 def _alike(x: Operand, y: Operand) -> tuple[Tensor, Tensor]:
     left, right = as_tensor(x), as_tensor(y)
+    dtypes = {left.dtype, right.dtype}
+    if dtypes == {"bool", "int32"} and not editions.before(2):
+        left, right = (where(x, 1, 0) if x.dtype == "bool" else x for x in (left, right))
     return (left, right) if left.dtype == right.dtype else (left.float(), right.float())
 
 
 def _binary(op: str, x: Operand, y: Operand) -> Tensor:
     left, right = _alike(x, y)
-    if left.dtype == "bool" and op in ("add", "subtract", "multiply"):
-        left, right = left.float(), right.float()
-    return record(op, left, right)
+    if left.dtype == "float32" or op not in ("add", "subtract", "multiply"):
+        return record(op, left, right)
+    if left.dtype == "int32":
+        return (
+            record(op, left, right)
+            if editions.before(2)
+            else record("integer", left, right, name=op)
+        )
+    if op == "subtract" or editions.before(2):
+        return record(op, left.float(), right.float())
+    return left | right if op == "add" else left & right
+
+
+def _mask(operator: str, value: Operand) -> Tensor:
+    mask = as_tensor(value)
+    require(
+        mask.dtype == "bool", f"For {operator}, a mask must be bool, not {mask.dtype}. Use .bool()."
+    )
+    return mask
+
+
+def _may_be_nan(value: Operand | None) -> TypeGuard[Operand]:
+    if isinstance(value, Tensor):
+        return value.dtype == "float32"
+    return value is not None and bool(np.isnan(value).any())
+
+
+def _power(x: Operand, y: Operand) -> Tensor:
+    base, exponent = as_tensor(x), as_tensor(y)
+    result = record("power", base.float(), exponent.float())
+    if "float32" in (base.dtype, exponent.dtype):
+        return result
+    return where((exponent < 0) & (base.float().abs() != 1), 0.0, result)  # as PyTorch truncates
+
+
+def chosen_by(what: str, index: Tensor, count: int) -> Tensor:
+    """A mask with a new last axis of length `count`, which is true at `index` alone."""
+    index = index if editions.before(2) else record("index", index, ints=(count,), name=what)
+    return index.unsqueeze(-1) == np.arange(count)
+
+
+def shifted_logits(x: Tensor, dim: int) -> tuple[Tensor, Tensor]:
+    """`x` and its logsumexp, both less the largest logit if that would drown their difference."""
+    top = x.detach().amax(dim, keepdim=True)
+    shift = where(top.abs() > _SMALL_LOGIT, top, 0.0)
+    total = (x - top).exp().sum(dim, keepdim=True).log() + (top - shift)
+    return x - shift, total
 
 
 def where(condition: Operand, x: Operand, y: Operand) -> Tensor:
@@ -396,6 +469,8 @@ def record(
     """Put one operation on the tape, after whatever gathers and splits its inputs need."""
     on, tensors = tape.current(), [as_tensor(each) for each in inputs]
     require(all(map(math.isfinite, floats)), f"The settings of {op} must be finite: {floats}.")
+    for x in tensors:
+        x._require_fresh()
     settings = tuple(map(int, ints)), tuple(map(float, floats)), name, on.layer
     splits = ops.OPS[op].place(Node(op, (), *settings), [x.type for x in tensors])
     for index, (x, split) in enumerate(zip(tensors, splits, strict=True)):
@@ -403,4 +478,6 @@ def record(
             x = x if x.type.split is None else record("gather", x)
             tensors[index] = x if split is None else record("split", x, ints=(split,))
     node = Node(op, tuple(x.node(on) for x in tensors), *settings)
-    return Tensor(on, on.append(node, ops.infer(node, [on.types[i] for i in node.inputs])))
+    result = Tensor(on, on.append(node, ops.infer(node, [on.types[i] for i in node.inputs])))
+    detached = result.type.learns and op not in ("gather", "split") and not ambient.gradients_on()
+    return record("detach", result) if detached and not editions.before(2) else result

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from samebits.config import Train
 from samebits.errors import Refused
+from samebits.nn import ambient
 from samebits.nn.functional import constant, gather
 from samebits.nn.graph import Graph, degrees_of, input_type, needed_nodes, stored_parameters
 from samebits.nn.loss import Loss
@@ -42,12 +43,15 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
             "they are moved or copied, so put new layers under an attribute of their own.",
         )
     tape = Tape({id(part): name for name, part in model.named_parts()})
-    with tape.recording():
+    modules = [model, *(part for _, part in model.named_parts() if isinstance(part, Module))]
+    with tape.recording(), ambient.as_in_training():
         batch = _Batch()
         for name in sorted(fields):
             index = tape.append(Node("input", name=name), input_type(fields[name], train.batch))
             batch[name] = Tensor(tape, index)
-        loss, mask = (x.node(tape) for x in _masked(model(batch)))
+        with ambient.without_draws(modules):
+            result = model(batch)
+        loss, mask = (x.node(tape) for x in _masked(result))
     kept = needed_nodes(tape.nodes, [loss, mask])
     number = {old: new for new, old in enumerate(kept)}
     types = [tape.types[i] for i in kept]
@@ -78,7 +82,7 @@ def _masked(loss: object) -> tuple[Tensor, Tensor]:
             f"The model's forward must return a loss, such as nn.cross_entropy(...), "
             f"nn.mse_loss(...) or values.mean(), but it returned {loss!r}."
         )
-    values = gather(loss.values)
+    values = gather(loss.unmasked)
     if loss.mask is None:
         return values, constant(True).expand_as(values)
     mask = gather(loss.mask)

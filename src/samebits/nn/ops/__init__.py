@@ -4,13 +4,16 @@ from collections.abc import Mapping, Sequence
 from types import MappingProxyType
 
 from samebits.nn.nodes import MAX_AXES, MAX_ELEMENTS, Node, Type
-from samebits.nn.ops import attention, elementwise, entropy, products, reductions, shapes
+from samebits.nn.ops import attention, elementwise, entropy, numbers, products, reductions, shapes
 from samebits.nn.ops.base import Op, require
 
 OPS: Mapping[str, Op] = MappingProxyType(
     {
         **dict.fromkeys(("add", "subtract", "multiply", "divide"), elementwise.Arithmetic()),
         **dict.fromkeys(("less", "less_equal", "equal"), elementwise.Compare()),
+        "power": numbers.Power(),
+        "integer": numbers.Integer(),
+        "index": numbers.Index(),
         "where": elementwise.Where(),
         "detach": elementwise.Detach(),
         "function": elementwise.Function(),

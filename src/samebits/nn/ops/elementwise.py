@@ -171,11 +171,24 @@ def _evaluate(function: Callable[[Array], Array], x: Array, out: Array) -> None:
     out[...] = function(x)
 
 
+@np.errstate(all="ignore")
+def _log1p(x: Array) -> Array:
+    """log(1 + x). The factor makes up for what 1 + x rounds away."""
+    u = x.astype(np.float64) + 1
+    return np.where((u == 1) | (u == np.inf), x, elementary.log(u) * (x / (u - 1)))
+
+
 class Function(Elementwise):
     """Functions that have no kernel. They are taken in float64, and rounded once."""
 
     FUNCTIONS = MappingProxyType(
-        {"sqrt": np.sqrt, "log": elementary.log, "sin": elementary.sin, "cos": elementary.cos}
+        {
+            "sqrt": np.sqrt,
+            "log": elementary.log,
+            "log1p": _log1p,
+            "sin": elementary.sin,
+            "cos": elementary.cos,
+        }
     )
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
@@ -199,6 +212,8 @@ class Function(Elementwise):
                 return [b.map(np.divide, dy, b.map(np.add, out, out))]
             if name == "log":
                 return [b.map(np.divide, dy, x)]
+            if name == "log1p":
+                return [b.map(np.divide, dy, b.map(np.add, x, 1.0))]
             slope = evaluate("cos") if name == "sin" else b.map(np.negative, evaluate("sin"))
             return [b.map(np.multiply, dy, slope)]
 
