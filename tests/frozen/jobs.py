@@ -61,8 +61,28 @@ def everything(precision):
     return Job(Everything(), data, train, Optimizer(lr=2e-3, clip=0), Schedule("constant"))
 
 
+class Numbers(nn.Module):
+    """The operations that came with the second edition of tracing."""
+
+    def __init__(self):
+        self.up, self.down = nn.ColumnLinear(7, 24), nn.RowLinear(24, 8)
+        self.exponent = nn.Parameter(24, 0.7)
+
+    def forward(self, batch):
+        h = nn.softplus(self.up(batch["x"]))
+        y = self.down(h**self.exponent + (1 + h) ** -2.5)
+        target = nn.one_hot(batch["label"] * 3 + 2 - (batch["label"] + 1), 8)
+        return nn.binary_cross_entropy_with_logits(y, target)
+
+
+def numbers(precision):
+    x = random.normal(4, "x", 0, 0, 100 * 7).reshape(100, 7)
+    train = Train(STEPS, 8, seed=4, precision=precision, leaf_rows=2)
+    return Job(Numbers(), {"x": x, "label": x[:, :3].argmax(-1)}, train, Optimizer(lr=5e-3))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
-    for job in (llama, gpt2, everything)
+    for job in (llama, gpt2, everything, numbers)
     for precision in ("fp32", "bf16")
 }

@@ -176,3 +176,12 @@ def test_the_grain_is_the_least_multiple_of_the_degrees_up_to_max_tp():
     assert [info.name for info in graph.parameters] == ["0.weight", "0.bias", "2.weight", "2.bias"]
     with pytest.raises(Refused, match=r"from 1 to train\.max_tp, not 6"):
         graph.check_degree(6)
+
+
+def test_a_parameters_init_can_be_set_to_a_number():
+    model = Model(lambda x, _: x)
+    weight = model.steps[0].layer.weight
+    weight.init = 0
+    assert harness.trace(model, BATCH).parameters[0].init == nn.Init("constant", 0.0)
+    with pytest.raises(Refused, match="init is a number"):
+        weight.init = np.ones(4)

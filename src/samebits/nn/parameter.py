@@ -44,9 +44,21 @@ class Parameter(Tensor):
             f"A Parameter takes a shape of one or more positive sizes, not {shape!r}.",
         )
         self._shape = tuple(sizes.tolist())
-        self.init = init if isinstance(init, Init) else Init("constant", float(init))
+        self.init = init
         self._split, self._padded = split or padded, padded
         self.requires_grad = requires_grad
+
+    @property
+    def init(self) -> Init:
+        return self._init
+
+    @init.setter
+    def init(self, init: Init | float) -> None:
+        require(
+            isinstance(init, Init | Real),
+            f"A Parameter's init is a number, nn.normal(std) or nn.uniform(bound), not {init!r}.",
+        )
+        self._init = init if isinstance(init, Init) else Init("constant", float(init))
 
     def _info(self, name: str) -> ParameterInfo:
         flags = self._split, False, self.requires_grad
