@@ -12,7 +12,7 @@ _HOMES = {
     "api.reference": ["train_reference"],
     "api.template": ["init"],
     "api.training": ["join", "train"],
-    "audit.branch": ["fork", "rewind", "skip_damaged"],
+    "audit.branch": ["fork", "prune", "rewind", "skip_damaged"],
     "audit.diff": ["diff"],
     "audit.replay": ["replay"],
     "audit.report": ["report"],

@@ -1,14 +1,12 @@
 """A model to run or export: a checkpoint of a run, or published weights."""
 
 import os
-from bisect import bisect_left, bisect_right
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
 import msgspec
-import numpy as np
 
 from samebits import models, nn
 from samebits.config import Precision, Table, Train, convert
@@ -16,11 +14,11 @@ from samebits.data import Memo, token_fields
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.spec import Spec
-from samebits.state.blocks import blocks_of
 from samebits.state.optimizer import Floats
 from samebits.store import RunLog
-from samebits.store.contents import Contents
+from samebits.store.masters import open_masters
 from samebits.store.memo import StoreMemo
+from samebits.store.reading import read_whole
 from samebits.store.records import entry_name
 from samebits.userfiles import expanded
 
@@ -64,8 +62,10 @@ class Trained:
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
         """The kept checkpoint of `step`, or the last one."""
         log = RunLog.open(run)
-        spec, checkpoint = Spec.decode(log.spec()), log.checkpoint(step)
-        weights = _Masters(Contents(log.store, spec, checkpoint), spec.graph)
+        spec = Spec.decode(log.spec())
+        checkpoint, weights = read_whole(
+            log, step, lambda log, found: (found, open_masters(log, spec, found))
+        )
         sources = log.sources()
         known = checkpoint.step, spec.train, spec.graph, _built_in(spec), sources
         return Trained(os.fspath(run), *known, weights, StoreMemo(log.store, read_only=True))
@@ -146,18 +146,3 @@ def _built_in(spec: Spec) -> Table | None:
     same = (plain.nodes, plain.constants) == (spec.graph.nodes, spec.graph.constants)
     shapes = [[info.shape for info in graph.parameters] for graph in (plain, spec.graph)]
     return spec.model if same and shapes[0] == shapes[1] else None
-
-
-class _Masters:
-    """The master weights in a checkpoint."""
-
-    def __init__(self, contents: Contents, graph: nn.Graph) -> None:
-        self._contents = contents
-        self._blocks = blocks_of(graph)
-
-    def read(self, name: str, start: int, stop: int) -> Floats:
-        blocks = self._blocks[name]
-        first = bisect_right(blocks, start, key=lambda block: block.stop)
-        blocks = blocks[first : bisect_left(blocks, stop, key=lambda block: block.start)]
-        rows = np.concatenate([arrays[0] for arrays in self._contents.read(blocks)])
-        return rows[start - blocks[0].start : stop - blocks[0].start]

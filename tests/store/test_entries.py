@@ -10,6 +10,7 @@ from samebits.store import (
     Ended,
     Generation,
     Illegal,
+    Retention,
     Retired,
     Rewound,
     RunState,
@@ -31,8 +32,8 @@ def saved(step, generation=1):
     return Checkpoint(step, generation, "", "")
 
 
-def begin(number, checkpoint=None):
-    return Generation(number, "a", (), checkpoint)
+def begin(number, checkpoint=None, keep=2, keep_every=0):
+    return Generation(number, "a", (), checkpoint, retention=Retention(keep, keep_every))
 
 
 def steps(generation, first, last):
@@ -105,10 +106,9 @@ def test_logged_steps_leaves_out_voided_ones_and_stops_early():
 
 def test_retention_goes_by_log_order_across_9_10_and_100():
     state = folded(START, begin(1), steps(1, 1, 100), *(Saved(saved(n)) for n in (9, 10, 99, 100)))
-    policy = Checkpoints(keep=2, keep_every=0)
-    assert to_retire(state, policy) == (saved(9), saved(10))
+    assert to_retire(state) == (saved(9), saved(10))
     state = reduce(fold, (begin(2, saved(10)), steps(2, 11, 11), Saved(saved(11, 2))), state)
-    assert to_retire(state, policy) == (saved(9), saved(10), saved(99))
+    assert to_retire(state) == (saved(9), saved(10), saved(99))
 
 
 @given(
@@ -120,7 +120,7 @@ def test_retention_goes_by_log_order_across_9_10_and_100():
 def test_retention_keeps_a_checkpoint_near_every_step_and_garbage_stays_garbage(
     keep, period, script, random
 ):
-    policy, state = Checkpoints(keep=keep, keep_every=period), folded(START, begin(1))
+    policy, state = Checkpoints(keep_every=period), folded(START, begin(1, None, keep, period))
     seen, garbage = set(), set()
     for action in script:
         if action in "sc":
@@ -129,13 +129,13 @@ def test_retention_keeps_a_checkpoint_near_every_step_and_garbage_stays_garbage(
             seen.add((step, state.generation))
             if action == "c" or save_due(step, policy):
                 state = fold(state, Saved(saved(step, state.generation)))
-                if old := to_retire(state, policy):
+                if old := to_retire(state):
                     state = fold(state, Retired(old))
                 assert state.latest.step == step
         else:
             if action == "w":
                 state = fold(state, Rewound(random.randint(0, state.step)))
-            state = fold(state, begin(state.generation + 1, state.latest))
+            state = fold(state, begin(state.generation + 1, state.latest, keep, period))
         now = {name for name in seen if is_garbage(state, *name)}
         assert garbage <= now
         garbage = now

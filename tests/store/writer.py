@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from samebits.config import Checkpoints
 from samebits.state.record import StepRecord
 from samebits.store import (
     Generation,
     Host,
+    Retention,
     Retired,
     RunLog,
     Saved,
@@ -49,11 +49,12 @@ class Writer:
 
     def __init__(self, store, ranks=2, keep=2, keep_every=0):
         self.store, self.ranks = store, ranks
-        self.policy = Checkpoints(keep=keep, keep_every=keep_every)
         self.log = RunLog(store)
         self.log.start(b"{}")
         self.generation = self.log.state.generation + 1
-        self.append(Generation(self.generation, "a", (Host("a", ranks),), self.log.state.latest))
+        hosts, latest = (Host("a", ranks),), self.log.state.latest
+        retention = Retention(keep, keep_every)
+        self.append(Generation(self.generation, "a", hosts, latest, retention=retention))
         sweep(store, self.log.state)
 
     def append(self, entry):
@@ -84,7 +85,7 @@ class Writer:
     def save(self, *steps):
         for step in steps:
             self.train(step).append(Saved(self.manifest(step, self.shards(step))))
-            if old := to_retire(self.log.state, self.policy):
+            if old := to_retire(self.log.state):
                 self.append(Retired(old))
             sweep(self.store, self.log.state)
         return self

@@ -1,9 +1,10 @@
-"""The two ways to leave a run's history: rewind it, or fork it into a new run."""
+"""What a user can do to a run's history: rewind it, prune it, or fork it into a new run."""
 
 import operator
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from os import PathLike
+from typing import TypeVar
 
 from samebits import config
 from samebits import job as jobs
@@ -13,9 +14,12 @@ from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats, slots
 from samebits.store import (
     Checkpoint,
+    Entry,
     Parent,
+    Retired,
     Rewound,
     RunLog,
+    RunState,
     Shard,
     Store,
     log,
@@ -25,7 +29,10 @@ from samebits.store import (
     write_shards,
 )
 from samebits.store.contents import Contents
+from samebits.store.reading import read_whole
 from samebits.text import printable
+
+Written = TypeVar("Written", bound=Entry)
 
 
 def rewind(run: Run, step: int, reason: str = "") -> int:
@@ -33,8 +40,9 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
 
     Returns the step that training will resume from: that of the last checkpoint left, or 0.
     """
-    run_log, step = RunLog.open(run), operator.index(step)
-    while True:
+    step = operator.index(step)
+
+    def entry(run_log: RunLog) -> Rewound:
         state = run_log.state
         if not state.first_step <= step <= state.step:
             raise Refused(
@@ -42,9 +50,37 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
             )
         if state.origin and all(checkpoint.step > step for checkpoint in state.checkpoints):
             raise Refused(f"This fork has no checkpoint left at or before step {step}.")
-        if run_log.append(Rewound(step, printable(reason))):
-            return run_log.state.latest.step if run_log.state.latest else 0
-        run_log.refresh()
+        return Rewound(step, printable(reason))
+
+    latest = _append(open_store(run), entry)[0].latest
+    return latest.step if latest else 0
+
+
+def prune(run: Run, steps: Iterable[int]) -> int:
+    """Deletes the kept checkpoints of `steps`, whatever kept them. Returns how many there were."""
+    store, wanted = open_store(run), set(map(operator.index, steps))
+
+    def entry(run_log: RunLog) -> Retired:
+        state = run_log.state
+        for step in sorted(wanted):
+            if (checkpoint := run_log.checkpoint(step)) in (state.latest, state.origin):
+                role = "resumes from" if checkpoint == state.latest else "was forked from"
+                raise Refused(f"Can't prune step {step}: the run {role} that checkpoint.")
+        return Retired(tuple(c for c in state.checkpoints if c.step in wanted))
+
+    if not wanted:
+        raise Refused("Name the steps whose checkpoints are to be deleted.")
+    gone = _append(store, entry)[1].checkpoints
+    store.each(store.delete, [checkpoint.folder for checkpoint in gone])
+    return len(gone)
+
+
+def _append(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[RunState, Written]:
+    """Appends to the log of a run that may be training. Returns the new state, and the entry."""
+    while True:
+        run_log = RunLog.open(store.url)
+        if run_log.append(entry := entry_for(run_log)):
+            return run_log.state, entry
 
 
 def skip_damaged(run: Run) -> list[str]:
@@ -66,33 +102,46 @@ def fork(
     fields of the spec that changed.
     """
     source = RunLog.open(parent)
-    (checkpoint, head), old = _branch_point(source, step), Spec.decode(source.spec())
+    voided, old = _voided(source, step), Spec.decode(source.spec())
+    checkpoint = voided[0] if voided else source.checkpoint(step)
     job, _ = jobs.resolve(job, overrides)
     new = job.spec
     if misfit := next(_misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
-    if new.train.steps <= checkpoint.step:
-        raise Refused(
-            f"train.steps is {new.train.steps}, but the fork's steps go on from "
-            f"{checkpoint.step + 1}. Give the total, as in --set train.steps={2 * checkpoint.step}."
-        )
+    _require_steps_after(checkpoint, new)
     target = RunLog(open_store(run))
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:
         raise taken
     probe(target.store)
-    origin = _copy(Contents(source.store, old, checkpoint), target.store, new.hash)
-    parentage = Parent(source.store.url, head, old.hash, checkpoint.step)
+
+    def copy(checkpoint: Checkpoint, head: str) -> tuple[Checkpoint, str]:
+        _require_steps_after(checkpoint, new)
+        return _copy(Contents(source.store, old, checkpoint), target.store, new.hash), head
+
+    if voided:
+        origin, head = copy(*voided)
+    else:
+        origin, head = read_whole(source, step, lambda now, found: copy(found, now.head))
+    parentage = Parent(source.store.url, head, old.hash, origin.step)
     if not target.start(new.encode(), job.sources, parentage, origin):
         raise taken
     return parentage, differences(old, new)
 
 
-def _branch_point(source: RunLog, step: int | None) -> tuple[Checkpoint, str]:
-    """The checkpoint, and a head under which it was valid. Forking a voided one undoes a rewind."""
+def _require_steps_after(checkpoint: Checkpoint, new: Spec) -> None:
+    if new.train.steps <= checkpoint.step:
+        raise Refused(
+            f"train.steps is {new.train.steps}, but the fork's steps go on from "
+            f"{checkpoint.step + 1}. Give the total, as in --set train.steps={2 * checkpoint.step}."
+        )
+
+
+def _voided(source: RunLog, step: int | None) -> tuple[Checkpoint, str] | None:
+    """A checkpoint of `step` that only a rewind left, and a head under which it was valid."""
     voided = [checkpoint for checkpoint in source.state.voided if checkpoint.step == step]
     if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
-        return source.checkpoint(step), source.head
+        return None
     heads = (r.hash for r in source.history() if r.state and voided[-1] in r.state.checkpoints)
     return voided[-1], next(heads, source.head)
 
@@ -126,7 +175,11 @@ def _copy(contents: Contents, store: Store, spec: str) -> Checkpoint:
         with _remains(store):
             shards.extend(write_shards(store, step, 0, number, blocks))
 
-    contents.check(write)
+    try:
+        contents.check(write)
+    except Damaged:  # Shards left in a place with no log would block every later start there.
+        store.each(store.delete, [shard.name for shard in shards])
+        raise
     with _remains(store):
         return write_manifest(store, spec, step, 0, digest, shards)
 

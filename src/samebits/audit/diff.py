@@ -4,12 +4,14 @@ import numpy as np
 from msgspec import Struct
 
 from samebits.audit.status import Run
+from samebits.errors import Damaged
 from samebits.nn import ParameterInfo
 from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats
 from samebits.state.record import StepRecord
 from samebits.store import RunLog
 from samebits.store.contents import Contents
+from samebits.store.reading import was_retired
 
 
 class TensorDifference(Struct, frozen=True):
@@ -51,17 +53,27 @@ def diff(a: Run, b: Run) -> Diff:
     right = {record.step: record for record in logs[1].steps()}
     pairs = [(record, right[record.step]) for record in logs[0].steps() if record.step in right]
     first = next((pair for pair in pairs if _bits(pair[0]) != _bits(pair[1])), None)
-    kept = set.intersection(*({c.step for c in log.state.checkpoints} for log in logs))
-    step = min((step for step in kept if first and step >= first[0].step), default=None)
-    tensors = []
-    if step is not None:
-        sides = [
-            (Contents(log.store, spec, log.checkpoint(step)), spec)
-            for log, spec in zip(logs, specs, strict=True)
-        ]
-        tensors = _tensors(*sides)
+    step, tensors = _first_kept(logs, specs, first[0].step) if first else (None, [])
     lengths = logs[0].state.step, logs[1].state.step
     return Diff(tuple(differences(*specs)), lengths, len(pairs), first, step, tuple(tensors))
+
+
+def _first_kept(
+    logs: tuple[RunLog, RunLog], specs: list[Spec], first: int
+) -> tuple[int | None, list[TensorDifference]]:
+    """Compares the earliest checkpoints, from step `first` on, that both runs keep long enough."""
+    kept = set.intersection(*({c.step for c in log.state.checkpoints} for log in logs))
+    for step in sorted(step for step in kept if step >= first):
+        try:
+            sides = [
+                (Contents(log.store, spec, log.checkpoint(step)), spec)
+                for log, spec in zip(logs, specs, strict=True)
+            ]
+            return step, _tensors(*sides)
+        except Damaged:
+            if not any(was_retired(log.store, log.checkpoint(step)) for log in logs):
+                raise
+    return None, []
 
 
 def _bits(record: StepRecord) -> tuple[object, ...]:

@@ -19,6 +19,7 @@ from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import Parent, Record, RunLog, read_manifest
 from samebits.store.log import committed
+from samebits.store.reading import was_retired
 from samebits.transport import machine, processes
 
 
@@ -182,7 +183,12 @@ def _recompute(
         start = (log.store.url, read_manifest(log.store, checkpoint)) if checkpoint else None
         run_steps(job, layout, last, start, compare)
     except Damaged as error:
-        raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None
+        if not (checkpoint and was_retired(log.store, checkpoint)):
+            raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None
+        # The run is live. No step was computed, so begin again from a checkpoint that it still has.
+        _recompute(
+            stretch._replace(log=RunLog(log.store)), inputs, ancestor, ranks, wishes, matched
+        )
 
 
 def _digest(steps: dict[int, StepRecord], step: int) -> str | None:

@@ -24,6 +24,7 @@ from samebits.store import (
 from samebits.store.contents import Contents
 from samebits.store.description import read_sources, read_spec
 from samebits.store.log import last_good_state, survey
+from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
 
 
@@ -68,24 +69,17 @@ def check_run(
     problems = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]
     problems += _contradictions(records)
     problems += _broken_pins(records, state, head)
-    sound, spec = [], None
+    spec = None
     if state.start:
         with _noted(problems):
             spec = Spec.decode(read_spec(store, state.start))
         with _noted(problems):
             read_sources(store, state.start)
-    for checkpoint in state.checkpoints:
-        try:
-            if spec is None:
-                break
-            Contents(store, spec, checkpoint).check()
-        except Damaged as error:
-            if not _just_retired(store, checkpoint):
-                problems += str(error).splitlines()
-        else:
-            sound.append(checkpoint.step)
-            if on_checkpoint:
-                on_checkpoint(checkpoint.step)
+    sound = []
+    for step in _sound_steps(store, spec, state, problems) if spec else ():
+        sound.append(step)
+        if on_checkpoint:
+            on_checkpoint(step)
     last = found[-1].hash if isinstance(found[-1], Record) else ""
     notes = _notes(records, state)
     return Verification(tuple(problems), notes, last, found[-1].index + 1, state.step, tuple(sound))
@@ -99,12 +93,25 @@ def _noted(problems: list[str]) -> Iterator[None]:
         problems.append(str(error))
 
 
-def _just_retired(store: Store, checkpoint: Checkpoint) -> bool:
-    """Whether a job that is still training retired the checkpoint while it was being read."""
-    try:
-        return checkpoint not in RunLog(store).state.checkpoints
-    except Damaged:
-        return False
+def _sound_steps(store: Store, spec: Spec, state: RunState, problems: list[str]) -> Iterator[int]:
+    """Checks each kept checkpoint. If a live run retires them all first, it checks a newer one."""
+
+    def check(checkpoint: Checkpoint) -> int:
+        Contents(store, spec, checkpoint).check()
+        return checkpoint.step
+
+    missed = 0
+    for checkpoint in state.checkpoints:
+        try:
+            yield check(checkpoint)
+        except Damaged as error:
+            if was_retired(store, checkpoint):
+                missed += 1
+            else:
+                problems += str(error).splitlines()
+    if 0 < missed == len(state.checkpoints):
+        with _noted(problems):
+            yield read_whole(RunLog(store), None, lambda _, newest: check(newest))
 
 
 def _contradictions(records: Sequence[Record]) -> list[str]:

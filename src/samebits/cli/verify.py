@@ -20,7 +20,9 @@ def command(run: str, head: str | None) -> None:
         found = count(len(result.problems), "problem")
         raise Damaged(printable("\n  ".join((f"Found {found} in {run}:", *result.problems))))
     entries = count(result.entries, "log entry", "log entries")
-    click.echo(
-        f"ok: {entries} up to step {result.step}, {count(len(result.checkpoints), 'checkpoint')}"
-    )
+    checked = f"{entries} up to step {result.step}"
+    if result.checkpoints:
+        click.echo(f"ok: {checked}, {count(len(result.checkpoints), 'checkpoint')}")
+    else:
+        click.echo(f"The run has no checkpoint to check. Its log is sound: {checked}")
     click.echo(f"head {result.head}")

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from xxhash import xxh3_64_intdigest
 
 from samebits import nn
-from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of
+from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.errors import Refused
@@ -77,7 +77,7 @@ class Arrays(Dataset):
     def seal(self, memo: Memo | None = None) -> str:
         columns = self._columns.items()
         return fingerprint_of(
-            "arrays", *(fingerprint_of(n, *c.shape, c.seal(memo)) for n, c in columns)
+            "arrays", *(fingerprint_of(n, *c.shape, c.seal(memo_for(memo, n))) for n, c in columns)
         )
 
 

@@ -37,6 +37,29 @@ class Memo(Protocol):
     def put(self, key: str, value: bytes) -> None: ...
 
 
+class MemoPart:
+    """The part of a memo for one of a job's inputs, such as a column or the mask.
+
+    Files are looked up by their sizes and ends, and two inputs can have those in common.
+    """
+
+    def __init__(self, memo: Memo, name: str) -> None:
+        self._memo, self._name = memo, name
+
+    def get(self, key: str) -> bytes | None:
+        return self._memo.get(self._key(key))
+
+    def put(self, key: str, value: bytes) -> None:
+        self._memo.put(self._key(key), value)
+
+    def _key(self, key: str) -> str:
+        return fingerprint_of(key, self._name)[: len(key)]
+
+
+def memo_for(memo: Memo | None, name: str) -> Memo | None:
+    return None if memo is None else MemoPart(memo, name)
+
+
 class Extent(NamedTuple):
     """The part of a file that holds content, without its header."""
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from samebits import nn
 from samebits.arithmetic import random
-from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of
+from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices
 from samebits.data.formats import ArrayFile, Paths, find, mask_beside, open_tokens
 from samebits.errors import Refused
@@ -60,7 +60,9 @@ class Tokens(Dataset):
         return _shifted(self._tokens.rows(starts, width), mask)
 
     def seal(self, memo: Memo | None = None) -> str:
-        streams = [stream.seal(memo) for stream in (self._tokens, self._mask) if stream]
+        streams = [self._tokens.seal(memo)]
+        if self._mask:
+            streams.append(self._mask.seal(memo_for(memo, "mask")))
         return fingerprint_of("tokens", self._seq, self._stride, *streams)
 
 

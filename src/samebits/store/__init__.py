@@ -9,6 +9,7 @@ from samebits.store.entries import (
     Host,
     Illegal,
     Parent,
+    Retention,
     Retired,
     Rewound,
     RunState,
@@ -21,7 +22,7 @@ from samebits.store.entries import (
 from samebits.store.files import Store, open_store, probe
 from samebits.store.log import RunLog
 from samebits.store.records import Record
-from samebits.store.retention import is_garbage, save_due, to_retire
+from samebits.store.retention import in_force, is_garbage, retention_for, save_due, to_retire
 from samebits.store.shards import Shard, write_shards
 
 __all__ = [
@@ -34,6 +35,7 @@ __all__ = [
     "Manifest",
     "Parent",
     "Record",
+    "Retention",
     "Retired",
     "Rewound",
     "RunLog",
@@ -44,12 +46,14 @@ __all__ = [
     "Steps",
     "Store",
     "fold",
+    "in_force",
     "is_garbage",
     "logged_steps",
     "open_store",
     "probe",
     "read_blocks",
     "read_manifest",
+    "retention_for",
     "save_due",
     "sweep",
     "to_retire",

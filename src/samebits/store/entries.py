@@ -74,6 +74,14 @@ class Start(Struct, frozen=True, tag="start"):
     origin: Checkpoint | None = None
 
 
+class Retention(Struct, frozen=True):
+    """Which checkpoints the run keeps. Those of the `pinned` steps stay, however old they get."""
+
+    keep: Annotated[int, Meta(ge=2, lt=2**31)]
+    keep_every: Number
+    pinned: tuple[Number, ...] = ()
+
+
 class Generation(Struct, frozen=True, tag="generation"):
     """An election and a fence: from here on, no earlier generation can commit anything."""
 
@@ -84,6 +92,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     layout: dict[str, Any] = {}
     cause: str = ""
     versions: dict[str, str] = {}
+    retention: Retention | None = None
 
 
 class Steps(Struct, frozen=True, tag="steps"):
@@ -105,7 +114,7 @@ class Saved(Struct, frozen=True, tag="saved"):
 
 
 class Retired(Struct, frozen=True, tag="retired"):
-    """Allows checkpoints to be deleted: they are old, or `damage` says what is wrong with them."""
+    """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay."""
 
     checkpoints: tuple[Checkpoint, ...]
     damage: str = ""
@@ -151,6 +160,16 @@ class RunState(Struct, frozen=True):
     voided: tuple[Checkpoint, ...] = ()
     lost: tuple[Lost, ...] = ()
     elections: tuple[Number, ...] = ()
+    damaged: tuple[Checkpoint, ...] = ()
+
+    @property
+    def retention(self) -> Retention | None:
+        return self.current.retention if self.current else None
+
+    @property
+    def stored(self) -> tuple[Checkpoint, ...]:
+        """The checkpoints whose files samebits doesn't delete."""
+        return self.checkpoints + self.voided + self.damaged
 
     @property
     def latest(self) -> Checkpoint | None:
@@ -183,7 +202,8 @@ def fold(state: RunState, entry: Entry) -> RunState:
         case Saved():
             return _save(state, entry.checkpoint)
         case Retired():
-            return _retire(state, entry.checkpoints)
+            damaged = state.damaged + (entry.checkpoints if entry.damage else ())
+            return replace(_retire(state, entry.checkpoints), damaged=damaged)
         case Ended():
             _require_live(state, entry.generation)
             return replace(state, live=False, ended=entry)

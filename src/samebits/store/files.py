@@ -2,6 +2,7 @@
 
 import errno
 import os
+import random
 import re
 import time
 from collections.abc import Callable, Sequence
@@ -13,7 +14,7 @@ from typing import Any, TypeAlias, TypeVar
 from numpy.typing import NDArray
 
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store.backend import Backend
+from samebits.store.backend import Backend, Rejected
 from samebits.store.directory import Directory
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
@@ -21,6 +22,7 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 PATIENCE = 30.0
+_FIRST_PATIENCE = 3.0  # with a rejection, until the store has accepted a request of that kind
 MAX_DOCUMENT_BYTES = 64 << 20
 THREADS = 8
 _PERMANENT = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP)
@@ -32,11 +34,12 @@ class Store:
     def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
         self.url = url
         self.patience = patience
+        self._accepted: set[str] = set()  # the kinds of request that have worked, such as "write"
         if backend is not None:
             self.backend = backend
 
-    def __reduce__(self) -> tuple[type["Store"], tuple[str, float]]:
-        return Store, (self.url, self.patience)
+    def __reduce__(self) -> tuple[type["Store"], tuple[str, float], dict[str, set[str]]]:
+        return Store, (self.url, self.patience), {"_accepted": set(self._accepted)}
 
     @cached_property
     def backend(self) -> Backend:
@@ -120,21 +123,31 @@ class Store:
         return f"{self.url}/{name}"
 
     def retry(self, what: str, attempt: Callable[[], Result]) -> Result:
-        deadline = time.monotonic() + self.patience
+        """`attempt`, until it works. A rejection is final only if no such request ever worked."""
+        began, kind = time.monotonic(), what.partition(" ")[0]
+        deadline = began + self.patience
         pause = 0.01
         while True:
             try:
-                return attempt()
+                result = attempt()
             except OSError as error:
                 problem = f"Can't {what} in the store {self.url}: {error.strerror or error}."
                 if error.errno in _PERMANENT:
                     raise Refused(f"{problem} It must be a directory that you can use.") from None
+                never_worked = isinstance(error, Rejected) and kind not in self._accepted
+                if never_worked and time.monotonic() >= min(deadline, began + _FIRST_PATIENCE):
+                    raise Refused(problem) from None
                 if time.monotonic() >= deadline:
                     raise Unavailable(
                         f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
                         "once the store works and has space, run the same command again."
                     ) from None
-            time.sleep(min(pause, max(deadline - time.monotonic(), 0)))
+            else:
+                self._accepted.add(kind)
+                return result
+            # Ranks that failed together must not come back together. Forks share `random`'s state.
+            jittered = pause * random.SystemRandom().uniform(0.5, 1.5)
+            time.sleep(min(jittered, max(deadline - time.monotonic(), 0)))
             pause = min(2 * pause, 2.0)
 
     def _settled(self, name: str) -> bytes | None:

@@ -1,7 +1,29 @@
 """Which checkpoints to keep, and which files may be deleted. Pure functions of the log's state."""
 
+from msgspec.structs import replace
+
 from samebits.config import Checkpoints
-from samebits.store.entries import Checkpoint, RunState
+from samebits.store.entries import Checkpoint, Retention, RunState
+
+_FOR_A_NEW_RUN = Retention(keep=3, keep_every=1000)
+
+
+def retention_for(state: RunState, wishes: Checkpoints, until: int) -> Retention:
+    """What the next generation records: the run's own retention, but for what `wishes` set.
+
+    A new `keep_every` is for new checkpoints. What the old one kept is pinned, and so is `until`.
+    """
+    old = state.retention or _FOR_A_NEW_RUN
+    every = old.keep_every if wishes.keep_every is None else wishes.keep_every
+    kept = {checkpoint.step for checkpoint in kept_for_good(state)}
+    if state.retention and every == old.keep_every:
+        kept &= set(old.pinned)
+    return Retention(wishes.keep or old.keep, every, tuple(sorted({*kept, until})))
+
+
+def in_force(wishes: Checkpoints, retention: Retention) -> Checkpoints:
+    """`wishes`, with nothing about retention left open."""
+    return replace(wishes, keep=retention.keep, keep_every=retention.keep_every)
 
 
 def save_due(step: int, policy: Checkpoints) -> bool:
@@ -9,20 +31,32 @@ def save_due(step: int, policy: Checkpoints) -> bool:
     return any(step % every == 0 for every in (policy.every, policy.keep_every) if every)
 
 
-def to_retire(state: RunState, policy: Checkpoints) -> tuple[Checkpoint, ...]:
-    """The kept checkpoints that `policy` no longer needs.
+def kept_for_good(state: RunState) -> set[Checkpoint]:
+    """The checkpoints that no later save retires.
 
-    These stay: the last `keep` in log order, a fork's origin, and the earliest of each later
-    period of `keep_every` steps. The first period needs none, as it replays from the start.
+    They are a fork's origin, the pinned ones, and the earliest of each later period of `keep_every`
+    steps. The first period needs none, as it replays from the start. If the log records no
+    retention, any checkpoint may have been kept on purpose.
     """
+    if (retention := state.retention) is None:
+        return set(state.checkpoints)
+    # Of two with one step the later wins, since the earlier was passed over at a resume.
+    by_step = {checkpoint.step: checkpoint for checkpoint in state.checkpoints}
     earliest: dict[int, Checkpoint] = {}
-    if policy.keep_every:
-        # Of two with one step the later wins, since the earlier was passed over at a resume.
-        for checkpoint in sorted(state.checkpoints, key=lambda c: -c.step):
-            earliest[checkpoint.step // policy.keep_every] = checkpoint
-        earliest.pop(state.first_step // policy.keep_every, None)
-    needed = {*state.checkpoints[-policy.keep :], *earliest.values(), state.origin}
-    return tuple(c for c in state.checkpoints if c not in needed)
+    if every := retention.keep_every:
+        earliest = {step // every: by_step[step] for step in sorted(by_step, reverse=True)}
+        earliest.pop(state.first_step // every, None)
+    pinned = (by_step[step] for step in retention.pinned if step in by_step)
+    return {*earliest.values(), *pinned, *(c for c in state.checkpoints if c == state.origin)}
+
+
+def to_retire(state: RunState, policy: Checkpoints | None = None) -> tuple[Checkpoint, ...]:
+    """The checkpoints that are neither kept for good, nor among the last `keep` in log order."""
+    if policy and state.current and not state.retention:
+        retention = Retention(policy.keep, policy.keep_every)
+        state = replace(state, current=replace(state.current, retention=retention))
+    lasting, keep = kept_for_good(state), (state.retention or _FOR_A_NEW_RUN).keep
+    return tuple(c for c in state.checkpoints[:-keep] if c not in lasting)
 
 
 def is_garbage(state: RunState, step: int, generation: int) -> bool:
@@ -30,7 +64,7 @@ def is_garbage(state: RunState, step: int, generation: int) -> bool:
 
     Once true, this stays true, so a writer with a stale `state` can do no harm.
     """
-    if any((c.step, c.generation) == (step, generation) for c in state.checkpoints + state.voided):
+    if any((c.step, c.generation) == (step, generation) for c in state.stored):
         return False
     overtaken = any(c.generation == generation and c.step > step for c in state.checkpoints)
     return generation < state.generation or overtaken

@@ -13,12 +13,30 @@ from obstore import exceptions
 from obstore.store import S3Store
 
 from samebits.errors import Refused
+from samebits.store.backend import Rejected
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
     from obstore.store import BackoffConfig
 
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
+_SILENCE = 60.0  # seconds that a server may take to answer
+_SLOWEST_UPLOAD = 16 << 10  # bytes a second, for each of a host's uploads
+_REJECTIONS = {
+    "<Code>(ExpiredToken|InvalidToken|InvalidTokenId|TokenRefreshRequired)<": (
+        "The session token has expired or is not valid ({}). Renew AWS_SESSION_TOKEN and its keys"
+    ),
+    "<Code>(AuthorizationHeaderMalformed|PermanentRedirect|IllegalLocationConstraintException|"
+    "InvalidRegion)<|redirect without LOCATION": (
+        "The region is wrong ({}). Set AWS_REGION to the bucket's"
+    ),
+    "<Code>InvalidBucketName<": "The bucket's name is not valid ({})",
+    # The answer to a HEAD has no body, so its 400 can't say that a token or region is the cause.
+    r"403 Forbidden|401 Unauthorized|(?s:HEAD .*400 Bad Request)": (
+        "It denied access: {}. Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, "
+        "AWS_REGION and AWS_ENDPOINT_URL"
+    ),
+}
 _AT_ONCE: "BackoffConfig" = {
     "init_backoff": timedelta(milliseconds=1),
     "max_backoff": timedelta(milliseconds=5),
@@ -38,27 +56,20 @@ class Bucket:
     def __init__(self, url: str) -> None:
         self._url = url
         self._process = os.getpid()
-        bucket, _, prefix = url.removeprefix("s3://").partition("/")
-        with self._translated():
-            self._client = S3Store(
-                bucket,
-                prefix=prefix or None,
-                # Plain HTTP is used only if the user's own endpoint asks for it.
-                client_options={
-                    "allow_http": True,
-                    "connect_timeout": timedelta(seconds=5),
-                    "read_timeout": timedelta(seconds=60),
-                    "timeout": timedelta(seconds=600),
-                },
-                # Only for a kept connection that the server has closed. `Store` waits out the rest.
-                retry_config={"max_retries": 2, "backoff": _AT_ONCE},
-            )
+        self._client = self._connect(_SILENCE)
+        self._uploaders: dict[int, S3Store] = {}
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
-        with self._translated(), suppress(exceptions.AlreadyExistsError):
-            obstore.put(self._client, name, b"".join(parts), mode="create", use_multipart=False)
-            return True
-        return False
+        data = b"".join(parts)
+        client = self._uploader(len(data))
+        with self._translated():
+            try:
+                obstore.put(client, name, data, mode="create", use_multipart=False)
+            except exceptions.AlreadyExistsError as error:
+                if "409 Conflict" in str(error):  # Only 412 says that the object exists.
+                    raise OSError("Another request for the same object was under way") from None
+                return False
+        return True
 
     def settle(self, name: str) -> None:
         """MinIO acknowledges an object before the rename that shows it has reached the disk, and
@@ -122,6 +133,35 @@ class Bucket:
             with suppress(FileNotFoundError):
                 obstore.delete(self._client, name)
 
+    def _uploader(self, size: int) -> S3Store:
+        """The client's wait for an answer includes the upload, so it must grow with the size.
+
+        Sizes are rounded up to a power of four, so that few clients are made.
+        """
+        if size <= _SLOWEST_UPLOAD:
+            return self._client
+        most = 1 << ((size - 1).bit_length() + 1) // 2 * 2
+        if most not in self._uploaders:
+            self._uploaders[most] = self._connect(_SILENCE + most / _SLOWEST_UPLOAD)
+        return self._uploaders[most]
+
+    def _connect(self, wait: float) -> S3Store:
+        bucket, _, prefix = self._url.removeprefix("s3://").partition("/")
+        with self._translated():
+            return S3Store(
+                bucket,
+                prefix=prefix or None,
+                # Plain HTTP is used only if the user's own endpoint asks for it.
+                client_options={
+                    "allow_http": True,
+                    "connect_timeout": timedelta(seconds=5),
+                    "read_timeout": timedelta(seconds=wait),
+                    "timeout": timedelta(days=1),  # A download that is moving is never cut off.
+                },
+                # Only for a kept connection that the server has closed. `Store` waits out the rest.
+                retry_config={"max_retries": 2, "backoff": _AT_ONCE},
+            )
+
     def _head(self, name: str) -> "ObjectMeta | None":
         with self._translated(), suppress(FileNotFoundError):
             return obstore.head(self._client, name)
@@ -144,11 +184,11 @@ class Bucket:
                 ) from None
             if "501 Not Implemented" in text:
                 raise Refused(f"The store {self._url} lacks a needed feature: {problem}.") from None
-            if "403 Forbidden" in text or "401 Unauthorized" in text:
-                raise Refused(
-                    f"The store {self._url} denied access: {problem}. Check AWS_ACCESS_KEY_ID, "
-                    "AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL."
-                ) from None
+            if "RequestTimeTooSkewed" in text:
+                raise OSError(f"{problem}. Set this host's clock") from None
+            for signs, advice in _REJECTIONS.items():
+                if re.search(signs, text):
+                    raise Rejected(advice.format(problem)) from None
             if isinstance(error, ValueError | exceptions.InvalidPathError):
                 raise Refused(f"{self._url} is not a usable S3 address: {problem}.") from None
             raise OSError(problem) from None

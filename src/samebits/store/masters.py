@@ -1,0 +1,86 @@
+"""The master weights in a checkpoint, by rows, for as long as a reader needs them."""
+
+import math
+import os
+import tempfile
+import weakref
+from bisect import bisect_left, bisect_right
+from itertools import accumulate
+
+import numpy as np
+
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.spec import Spec
+from samebits.state.blocks import Block, blocks_of
+from samebits.state.optimizer import Floats
+from samebits.store.contents import Contents
+from samebits.store.entries import Checkpoint
+from samebits.store.files import in_threads
+from samebits.store.log import RunLog
+from samebits.store.reading import was_retired
+from samebits.store.retention import kept_for_good
+
+
+def open_masters(log: RunLog, spec: Spec, checkpoint: Checkpoint) -> "StoredMasters | MastersCopy":
+    """Read in place, unless the run may delete the checkpoint before the reader is done."""
+    contents = Contents(log.store, spec, checkpoint)
+    state = log.state
+    if state.live and not (state.retention and checkpoint in kept_for_good(state)):
+        return MastersCopy(contents, spec)
+    return StoredMasters(contents, spec, checkpoint)
+
+
+class StoredMasters:
+    def __init__(self, contents: Contents, spec: Spec, checkpoint: Checkpoint) -> None:
+        self._contents, self._checkpoint = contents, checkpoint
+        self._blocks = blocks_of(spec.graph)
+
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        blocks = self._blocks[name]
+        first = bisect_right(blocks, start, key=lambda block: block.stop)
+        blocks = blocks[first : bisect_left(blocks, stop, key=lambda block: block.start)]
+        try:
+            rows = np.concatenate([arrays[0] for arrays in self._contents.read(blocks)])
+        except Damaged:
+            if not was_retired(store := self._contents.store, self._checkpoint):
+                raise
+            raise Unavailable(
+                f"The run in {store.url} was resumed or pruned, and deleted the checkpoint of step "
+                f"{self._checkpoint.step} while it was being read. Nothing is damaged. Try again."
+            ) from None
+        return rows[start - blocks[0].start : stop - blocks[0].start]
+
+
+class MastersCopy:
+    """A copy in a temporary file with no name, so that a killed reader leaves nothing behind."""
+
+    def __init__(self, contents: Contents, spec: Spec) -> None:
+        self._shapes = {info.name: info.shape for info in spec.graph.parameters}
+        ends = list(accumulate(4 * math.prod(shape) for shape in self._shapes.values()))
+        self._starts = dict(zip(self._shapes, [0, *ends], strict=False))
+        try:
+            with tempfile.TemporaryFile(prefix="samebits-") as file:
+                descriptor = os.dup(file.fileno())
+            weakref.finalize(self, os.close, descriptor)
+            self._path = f"/proc/{os.getpid()}/fd/{descriptor}"  # Ranks can open it by this name.
+            by_shard = [[contents.blocks[b.id] for b in s.blocks] for s in contents.manifest.shards]
+            in_threads(lambda blocks: self._write(blocks, contents.read(blocks)), by_shard)
+        except OSError as error:
+            raise Refused(
+                f"Can't copy the weights of a live run, {ends[-1]:,} bytes, to "
+                f"{tempfile.gettempdir()}: {error.strerror}. Set TMPDIR to a folder with room."
+            ) from None
+
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        shape = stop - start, *self._shapes[name][1:]
+        offset = self._offset(name, start)
+        return np.fromfile(self._path, np.float32, math.prod(shape), offset=offset).reshape(shape)
+
+    def _write(self, blocks: list[Block], arrays: list[Floats]) -> None:
+        with open(self._path, "r+b") as file:
+            for block, array in zip(blocks, arrays, strict=True):
+                file.seek(self._offset(block.parameter, block.start))
+                file.write(array[0].data)
+
+    def _offset(self, name: str, row: int) -> int:
+        return self._starts[name] + 4 * row * math.prod(self._shapes[name][1:])

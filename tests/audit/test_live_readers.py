@@ -1,0 +1,118 @@
+"""Readers of a run that trains on, and deletes its old checkpoints, at the worst moment."""
+
+import shutil
+from contextlib import suppress
+
+import pytest
+
+import samebits
+from samebits.audit import replay
+from samebits.store import RunLog, contents
+from tests.audit.runs import CONFIG, command
+from tests.audit.runs import contents as files_of
+
+
+class Crash(Exception):
+    pass
+
+
+class Live:
+    """A run that saves every fourth step, and is never seen to end."""
+
+    def __init__(self, url, config):
+        self.url, self.config = url, config
+        self.train(12)
+
+    def train(self, step):
+        def crash(record):
+            if record.step == step:
+                raise Crash
+
+        with suppress(Crash):
+            samebits.train_reference(self.config, self.url, on_step=crash)
+
+    def overtake(self, monkeypatch, module, function, call=1):
+        """Replaces every checkpoint just before the reader's `call`th call of `function`."""
+        real, calls = getattr(module, function), iter(range(1, 10**6))
+
+        def late(*arguments):
+            if next(calls) == call:
+                self.train(24)
+            return real(*arguments)
+
+        monkeypatch.setattr(module, function, late)
+
+
+@pytest.fixture(params=["directory", "s3"])
+def live(request, config, tmp_path):
+    shutil.copy(config.parent / "tokens.npy", tmp_path)
+    (tmp_path / "job.toml").write_text(CONFIG.replace("steps = 20", "steps = 40"))
+    url = request.getfixturevalue("s3_url") if request.param == "s3" else tmp_path / "run"
+    return Live(url, tmp_path / "job.toml")
+
+
+@pytest.mark.parametrize("moment", ["read_manifest", "read_shard"])
+def test_export_moves_on_to_the_next_checkpoint(live, monkeypatch, tmp_path, moment):
+    live.overtake(monkeypatch, contents, moment)
+    assert samebits.export(live.url, tmp_path / "a").step == 24
+    samebits.train_reference(live.config, tmp_path / "calm", until=24)
+    samebits.export(tmp_path / "calm", tmp_path / "b")
+    a, b = (tmp_path / name / "model.safetensors" for name in "ab")
+    assert a.read_bytes() == b.read_bytes()
+
+
+def test_a_step_that_was_asked_for_and_has_gone_is_no_damage(live, monkeypatch, tmp_path):
+    live.overtake(monkeypatch, contents, "read_shard")
+    with pytest.raises(samebits.Refused, match=r"no checkpoint of step 12.*16, 20, 24"):
+        samebits.export(live.url, tmp_path / "a", step=12)
+
+
+def test_eval_keeps_the_weights_that_it_opened_while_it_reads_its_data(live, monkeypatch):
+    before = samebits.evaluate(live.url, ranks=1)
+    live.overtake(monkeypatch, samebits.Tokens, "seal")
+    assert samebits.evaluate(live.url, ranks=1) == before
+    assert (before.step, samebits.status(live.url).checkpoints) == (12, (16, 20, 24))
+
+
+def test_a_fork_moves_on_and_names_the_step_that_it_took(live, monkeypatch, tmp_path):
+    live.overtake(monkeypatch, contents, "read_shard")
+    parent, _ = samebits.fork(live.url, live.config, tmp_path / "fork")
+    assert (parent.step, parent.head) == (24, RunLog.open(live.url).head)
+    assert samebits.verify(tmp_path / "fork").checkpoints == (24,)
+
+
+def test_a_replay_goes_back_to_what_is_still_there(live, monkeypatch):
+    live.overtake(monkeypatch, replay, "read_manifest")
+    found = samebits.replay(live.url, 10, 12, ranks=1)
+    assert found.ok and found.equal == 12
+
+
+def test_verify_checks_a_newer_checkpoint_if_all_that_it_saw_have_gone(live, monkeypatch):
+    live.overtake(monkeypatch, contents, "read_manifest")
+    found = samebits.verify(live.url)
+    assert found.ok and found.checkpoints == (24,)
+
+
+def test_diff_passes_over_a_checkpoint_that_has_gone(live, monkeypatch, tmp_path):
+    other = tmp_path / "other"
+    samebits.train_reference(live.config, other, until=12, overrides={"train.seed": 1})
+    live.overtake(monkeypatch, contents, "read_manifest")
+    found = samebits.diff(live.url, other)
+    assert (found.first[0].step, found.checkpoint) == (1, None)
+
+
+def test_real_damage_in_a_live_run_is_still_damage(live, tmp_path):
+    log = RunLog.open(live.url)
+    log.store.delete(f"{log.state.latest.folder}/rank-00000-000.shard")
+    assert not samebits.verify(live.url).ok
+    with pytest.raises(samebits.Damaged, match="is missing"):
+        samebits.export(live.url, tmp_path / "a")
+    with pytest.raises(samebits.Damaged, match="is missing"):
+        samebits.fork(live.url, live.config, tmp_path / "fork")
+    assert not files_of(tmp_path / "fork" / "checkpoints")
+
+
+def test_verify_does_not_say_ok_of_a_run_with_no_checkpoint(run):
+    samebits.rewind(run, 2)
+    done = command("verify", run)
+    assert done.returncode == 0 and done.stdout.startswith("The run has no checkpoint to check")

@@ -1,0 +1,102 @@
+"""What a bucket answers on a bad day, from a server of the test's own."""
+
+import pickle
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from samebits.errors import Refused, Unavailable
+from samebits.store import open_store
+from tests import needs
+from tests.store.servers import environment_for
+
+
+class Handler(BaseHTTPRequestHandler):
+    """Gives the server's scripted errors first, and then takes every upload."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_PUT(self):
+        left = int(self.headers.get("Content-Length", 0))
+        while left and (piece := self.rfile.read(min(left, 1 << 16))):
+            left -= len(piece)
+            time.sleep(self.server.pause)
+        status, code = self.server.errors.pop(0) if self.server.errors else (200, "")
+        body = f"<Error><Code>{code}</Code><Message>No.</Message></Error>".encode() * bool(code)
+        self.server.taken += status == 200 and not left
+        self.send_response(status)
+        self.send_header("ETag", '"1"')
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body * (self.command != "HEAD"))
+
+    do_GET = do_HEAD = do_PUT
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def server(monkeypatch):
+    needs.module("obstore")
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.errors, server.taken, server.pause = [], 0, 0
+        for name, value in environment_for(server.server_port).items():
+            monkeypatch.setenv(name, value)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize(
+    "error",
+    [(409, "ConditionalRequestConflict"), (403, "AccessDenied"), (403, "RequestTimeTooSkewed")],
+)
+def test_a_passing_error_is_waited_out(server, error):
+    server.errors = [error] * 4
+    assert open_store("s3://runs/a").create("shard", [b"1"])
+    assert (server.errors, server.taken) == ([], 1)
+
+
+def test_only_a_failed_condition_means_that_the_object_exists(server):
+    server.errors = [(412, "PreconditionFailed")]
+    assert not open_store("s3://runs/a").create("shard", [b"1"])
+
+
+@pytest.mark.parametrize(
+    ("error", "named"),
+    [
+        ((400, "ExpiredToken"), "token has expired"),
+        ((400, "AuthorizationHeaderMalformed"), "region is wrong"),
+        ((301, "PermanentRedirect"), "region is wrong"),
+        ((403, "AccessDenied"), "denied access"),
+    ],
+)
+def test_a_lasting_error_is_refused_at_the_start_and_worth_a_retry_later(server, error, named):
+    store = open_store("s3://runs/a", patience=0.05)
+    server.errors = [error] * 1000
+    for call in lambda: store.create("a", [b"1"]), lambda: store.read("a"), lambda: store.list("a"):
+        with pytest.raises(Refused, match=named):
+            call()
+    with pytest.raises(Refused, match=r"AWS_REGION"):
+        store.size("a")
+    server.errors = []
+    store.create("a", [b"1"])
+    server.errors = [error] * 1000
+    with pytest.raises(Unavailable, match=named):
+        pickle.loads(pickle.dumps(store)).create("b", [b"1"])
+
+
+def test_a_wrong_clock_is_named_and_worth_a_retry(server):
+    server.errors = [(403, "RequestTimeTooSkewed")] * 1000
+    with pytest.raises(Unavailable, match="this host's clock"):
+        open_store("s3://runs/a", patience=0.05).create("a", [b"1"])
+
+
+def test_an_upload_may_outlast_the_wait_for_an_answer(server, monkeypatch):
+    monkeypatch.setattr("samebits.store.s3._SILENCE", 0.2)
+    server.pause = 0.04
+    assert open_store("s3://runs/a", patience=0).create("shard", [bytes(1 << 20)])
+    assert server.taken == 1
