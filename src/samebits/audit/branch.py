@@ -1,25 +1,23 @@
 """What a user can do to a run's history: rewind it, prune it, or fork it into a new run."""
 
 import operator
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from os import PathLike
-from typing import TypeVar
 
 from samebits import config
 from samebits import job as jobs
+from samebits.audit.interject import interject
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.spec import Spec, differences
 from samebits.state.optimizer import Floats, slots
 from samebits.store import (
     Checkpoint,
-    Entry,
     Parent,
     Retired,
     Rewound,
     RunLog,
-    RunState,
     Shard,
     Store,
     log,
@@ -31,8 +29,6 @@ from samebits.store import (
 from samebits.store.contents import Contents
 from samebits.store.reading import read_whole
 from samebits.text import printable
-
-Written = TypeVar("Written", bound=Entry)
 
 
 def rewind(run: Run, step: int, reason: str = "") -> int:
@@ -52,7 +48,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
             raise Refused(f"This fork has no checkpoint left at or before step {step}.")
         return Rewound(step, printable(reason))
 
-    latest = _append(open_store(run), entry)[0].latest
+    latest = interject(open_store(run), entry)[0].latest
     return latest.step if latest else 0
 
 
@@ -70,17 +66,9 @@ def prune(run: Run, steps: Iterable[int]) -> int:
 
     if not wanted:
         raise Refused("Name the steps whose checkpoints are to be deleted.")
-    gone = _append(store, entry)[1].checkpoints
+    gone = interject(store, entry)[1].checkpoints
     store.each(store.delete, [checkpoint.folder for checkpoint in gone])
     return len(gone)
-
-
-def _append(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[RunState, Written]:
-    """Appends to the log of a run that may be training. Returns the new state, and the entry."""
-    while True:
-        run_log = RunLog.open(store.url)
-        if run_log.append(entry := entry_for(run_log)):
-            return run_log.state, entry
 
 
 def skip_damaged(run: Run) -> list[str]:

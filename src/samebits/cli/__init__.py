@@ -16,7 +16,7 @@ from samebits.transport.signals import fatal_by_default
 
 COMMANDS = (
     *("init", "prepare", "plan", "train", "join", "reference"),
-    *("status", "log", "rewind", "fork"),
+    *("status", "log", "rewind", "prune", "fork"),
     *("eval", "generate", "export"),
     *("verify", "replay", "diff", "report"),
 )

@@ -172,7 +172,13 @@ class RunLog:
                 tail.append(record)
             for record in reversed(tail):
                 self._accept(record)
-        self.refresh()
+        # A listing can be stale. If it has moved on, a writer is at work that we may never catch.
+        following = self.state.entries
+        if (
+            self.store.read(entry_name(following)) is not None
+            and last_index(self.store) < following
+        ):
+            self.refresh()
 
     def _accept(self, record: Record) -> None:
         self.state = follow(self.store, self.state, self.head, record)
