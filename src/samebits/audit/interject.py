@@ -35,6 +35,6 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
         if (lease := read_lease(store)).holder == holder:
             write_lease(store, replace(lease, number=lease.number + 1, released=True))
     raise Unavailable(
-        f"Something wrote to {store.url} first, {_ATTEMPTS} times in a row, so nothing was changed. "
+        f"Something wrote to {store.url} first, {_ATTEMPTS} times, so nothing was changed. "
         "Stop it, and try again."
     )
