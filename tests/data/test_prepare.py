@@ -85,8 +85,8 @@ def test_memory_does_not_grow_with_the_file(tmp_path):
     [
         ("a.jsonl", b'{"text": "a"}\n\n{"text": ', "line 3, is not valid JSON"),
         ("a.jsonl", b'{"text": "a"}\n{"body": "b"}', "line 2, has no field 'text'.* body"),
-        ("a.jsonl", b'{"text": null}', "line 1, has null"),
-        ("a.json", b'[{"text": "a"}]', "not a JSON object"),
+        ("a.jsonl", b'{"text": 5}', "line 1, has a number"),
+        ("a.json", b'[{"text": "a"}, "b"]', "item 2, is not a JSON object"),
         ("a.txt", "caf\u00e9 au lait".encode("latin-1"), "not UTF-8"),
         ("a.txt", "words".encode("utf-16"), "not UTF-8"),
         ("a.txt", "words".encode("utf-16-le"), "NUL"),

@@ -7,24 +7,33 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple, TextIO
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.data.json_records import looks_like_json, records, text_in
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
-MAX_LINE = 64 << 20
 _PASSAGE = 1 << 14
 _LONGEST_PASSAGE = 1 << 20
 _GROUP = 1 << 21  # characters that the tokenizer's threads share
 _JSON_LINES = (".jsonl", ".ndjson", ".json")
+_TABLES = (".csv", ".tsv", ".parquet", ".arrow", ".feather", ".xlsx")
+_AS_PLAIN_TEXT = 'To take a text file as it is, pass --field "", or set data.field = "".'
 
 
 def is_text(path: Path) -> bool:
     """Whether the file's name says that it holds text and not tokens."""
     return _suffix(path) in (".txt", ".md", *_JSON_LINES)
+
+
+def require_no_table(path: Path, advice: str = "") -> None:
+    if _suffix(path) in _TABLES:
+        raise Refused(
+            f"{path} is a table, which samebits doesn't read. Save it as JSON Lines, as pandas "
+            f'does with to_json(path, orient="records", lines=True). {advice}'.strip()
+        )
 
 
 def _suffix(path: Path) -> str:
@@ -53,7 +62,10 @@ class Piece(NamedTuple):
 def pieces(
     paths: Iterable[Path], tokenizer: Tokenizer, field: str | None = None, prompt: str | None = None
 ) -> Iterator[Piece]:
-    """The tokens of every document, in order. With a field named, every file is JSON Lines."""
+    """The tokens of every document, in order. With a field named, every file is JSON.
+
+    An empty `field` says that a file which looks like a table or JSON is meant as plain text.
+    """
     for group in _groups(paths, field, prompt):
         closings = [tokenizer.closing(p.text) if p.last else ("", ()) for p in group]
         # A prompt and its answer are one text, since a token can depend on what is beside it.
@@ -95,13 +107,17 @@ def _passages(
     path: Path, field: str | None, prompt_field: str | None, before: int
 ) -> Iterator[Passage]:
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
+    if field is None:
+        require_no_table(path, _AS_PLAIN_TEXT)
+    elif field:
+        require_no_table(path)
     packed = path.suffix.lower() == ".gz"
     with opened(path) as file:
         text = io.TextIOWrapper(gzip.GzipFile(fileobj=file) if packed else file, "utf-8-sig")
         if field or prompt_field or _suffix(path) in _JSON_LINES:
-            found = _json_lines(text, path, field or "text", prompt_field)
+            found = _json(text, path, field or "text", prompt_field)
         else:
-            found = _plain(text, path)
+            found = _plain(text, path, meant=field is not None)
         seekable = file.seekable()
         try:
             for parts in found:
@@ -113,13 +129,18 @@ def _passages(
             raise Refused(f"{path} is a damaged gzip file: {error}.") from None
 
 
-def _plain(file: TextIO, path: Path) -> Iterator[tuple[str, str, bool, bool]]:
+def _plain(file: TextIO, path: Path, meant: bool) -> Iterator[tuple[str, str, bool, bool]]:
     held, first = "", True
     while more := file.read(_PASSAGE):
         if "\0" in more:
             raise Refused(
                 f"{path} has a NUL character, as binary and UTF-16 files do. "
                 "Save it as UTF-8 text with no NULs."
+            )
+        if not (meant or held) and looks_like_json(more):
+            raise Refused(
+                f"{path} holds JSON, but its name doesn't say so. Name the field that has the "
+                f"text, with --field or data.field. {_AS_PLAIN_TEXT}"
             )
         if held and (cut := _cut(more, force=len(held) > _LONGEST_PASSAGE)):
             yield "", held + more[:cut], first, False
@@ -140,35 +161,10 @@ def _cut(text: str, force: bool) -> int:
     return len(text) // 2 if force else 0
 
 
-def _json_lines(
+def _json(
     file: TextIO, path: Path, field: str, prompt_field: str | None
 ) -> Iterator[tuple[str, str, bool, bool]]:
-    for number, line in enumerate(iter(lambda: file.readline(MAX_LINE + 1), ""), 1):
-        where = f"{path}, line {number},"
-        if len(line) > MAX_LINE:
-            raise Refused(f"{where} is over the limit of {MAX_LINE >> 20} Mi characters.")
-        if line.isspace():
-            continue
-        try:
-            # Files that were joined with cat keep a byte order mark where each one began.
-            record = msgspec.json.decode(line.removeprefix("\ufeff"))
-        except (msgspec.DecodeError, RecursionError) as error:
-            raise Refused(
-                f"{where} is not valid JSON ({error}). JSON Lines has one whole object a line."
-            ) from None
-        if not isinstance(record, dict):
-            raise Refused(f"{where} is not a JSON object. JSON Lines has one whole object a line.")
-        prompt = _field(record, prompt_field, where) if prompt_field else ""
-        if text := _field(record, field, where):
+    for where, record in records(file, path):
+        prompt = text_in(record, prompt_field, where) if prompt_field else ""
+        if text := text_in(record, field, where):
             yield prompt, text, True, True
-
-
-def _field(record: dict[str, object], name: str, where: str) -> str:
-    if name not in record:
-        fields = ", ".join(list(record)[:20]) or "none"
-        raise Refused(f"{where} has no field {name!r}. Its fields: {fields}. Choose with --field.")
-    value = record[name]
-    if not isinstance(value, str):
-        shown = msgspec.json.encode(value).decode()[:60]
-        raise Refused(f"{where} has {shown} in its field {name!r}, which must be a string.")
-    return value

@@ -3,9 +3,10 @@
 import glob
 import math
 import os
+import re
 import struct
 import tokenize
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
@@ -13,7 +14,7 @@ import numpy as np
 from numpy.lib import format as npy
 
 from samebits.data.chunks import Extent
-from samebits.data.documents import is_text
+from samebits.data.documents import is_text, require_no_table
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
@@ -28,8 +29,17 @@ _NOT_TOKENS = {
     b"PK\x03\x04": "a zip or .npz archive. Save the array with numpy.save",
     b"\x1f\x8b\x08": "compressed with gzip. Unpack it first",
     b"\x28\xb5\x2f\xfd": "compressed with zstd. Unpack it first",
+    b"\xfd7zXZ\0": "compressed with xz. Unpack it first",
+    **{b"BZh%d1AY&SY" % n: "compressed with bzip2. Unpack it first" for n in range(1, 10)},
+    b"PAR1": "a Parquet file. Save its text as JSON Lines, or its tokens with numpy.save",
+    b"ARROW1": "an Arrow file. Save its text as JSON Lines, or its tokens with numpy.save",
+    b"\x89HDF\r\n": "an HDF5 file. Save the array with numpy.save",
+    b"SQLite format 3": "a database. Save its text as JSON Lines",
     b"version https://git-lfs": "a Git LFS pointer. Fetch the file with git lfs pull",
 }
+_NOT_TOKEN_SUFFIXES = (".pkl", ".pickle", ".pt", ".safetensors", ".tar", ".tfrecord")
+_HEAD = 1024
+_CONTROLS = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")
 
 
 class ArrayFile(NamedTuple):
@@ -64,6 +74,23 @@ def find(patterns: Paths, base: Path = Path()) -> list[Path]:
     return [path.absolute() for path in found]
 
 
+def require_apart(training: Iterable[Path], held_out: Iterable[Path]) -> None:
+    """Refuses a file that is in both, under any of its names."""
+
+    def identity(path: Path) -> tuple[int, int]:
+        with opened(path) as file:
+            status = os.fstat(file.fileno())
+        return status.st_dev, status.st_ino
+
+    kept = {identity(path): path for path in held_out}
+    for path in training:
+        if (same := kept.get(identity(path))) is not None:
+            raise Refused(
+                f"The held-out file {same} is among the training files"
+                f"{'' if same == path else f', as {path}'}. Narrow their pattern, or move it."
+            )
+
+
 def mask_beside(path: Path) -> Path:
     """Where `prepare` puts the mask of a token file."""
     return path.with_name(f"{path.stem}.mask.npy")
@@ -72,7 +99,7 @@ def mask_beside(path: Path) -> Path:
 def open_tokens(path: Path, bare: str | None) -> ArrayFile:
     """The array in `path`, whose format is told by its content. A bare file holds `bare`s."""
     with opened(path) as file:
-        head = file.read(32)
+        head = file.read(_HEAD)
         size = os.fstat(file.fileno()).st_size
     if head.startswith(npy.MAGIC_PREFIX):
         return open_npy(path)
@@ -82,11 +109,15 @@ def open_tokens(path: Path, bare: str | None) -> ArrayFile:
         return _megatron(path.with_suffix(".idx"), path)
     if int.from_bytes(head[:4], "little") in _LLMC:
         return _llmc(path, head, size)
-    if is_text(path):
-        raise Refused(f'{path} is text. Set data.kind = "text", or run samebits prepare on it.')
     for magic, what in _NOT_TOKENS.items():
         if head.startswith(magic):
             raise Refused(f"{path} is {what}.")
+    if bare != "uint8":  # the bytes of any file are tokens of that type
+        require_no_table(path)
+        if path.suffix.lower() in _NOT_TOKEN_SUFFIXES:
+            raise Refused(f"{path} holds more than tokens. Save the array with numpy.save.")
+    if is_text(path) or (bare != "uint8" and _reads_as_text(head)):
+        raise Refused(f'{path} is text. Set data.kind = "text", or run samebits prepare on it.')
     if bare is None:
         raise Refused(
             f"{path} has no header, so its token type must be given. "
@@ -96,6 +127,12 @@ def open_tokens(path: Path, bare: str | None) -> ArrayFile:
     if size % dtype.itemsize:
         raise Refused(f"{path} has {size} bytes, which is not a whole number of {bare} tokens.")
     return ArrayFile(Extent(path, 0, size), dtype, (size // dtype.itemsize,))
+
+
+def _reads_as_text(head: bytes) -> bool:
+    """Whether these bytes are words in UTF-8, as tokens of two bytes or more never are for long."""
+    text = head.decode(errors="replace")[:-1]  # the last character may be cut
+    return len(text) >= 64 and len(text.split()) > 1 and not _CONTROLS.search(text)
 
 
 def open_npy(path: Path) -> ArrayFile:

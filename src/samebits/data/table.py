@@ -11,7 +11,7 @@ from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
 from samebits.data.dataset import Dataset, split_off
 from samebits.data.documents import pieces
-from samebits.data.formats import find
+from samebits.data.formats import find, require_apart
 from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
 from samebits.data.tokens import HeldTokens, Tokens, Zipf
 from samebits.errors import Refused, SamebitsError
@@ -89,12 +89,15 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
         case TextTable():
             train = _text(data.files, data, vocab)
             if not isinstance(data.held_out, int):
+                require_apart(find(data.files), find(data.held_out))
                 return train, _text(data.held_out, data, vocab)
         case TokensTable():
             common: dict[str, Any] = {"seq": data.seq, "vocab": vocab, "dtype": data.dtype}
             train = Tokens(data.files, mask=data.mask, **common)
             if not isinstance(data.held_out, int):
-                return train, Tokens(data.held_out, mask=data.held_out_mask, **common)
+                held_out = Tokens(data.held_out, mask=data.held_out_mask, **common)
+                require_apart(find(data.files), find(data.held_out))
+                return train, held_out
             if data.held_out_mask is not None:
                 raise Refused("data.held_out_mask needs data.held_out to name token files.")
     rows = data.held_out

@@ -73,7 +73,7 @@ def evaluate(
         elif _names_files(data):
             paths = find(data)  # type: ignore[arg-type]
             name = ", ".join(path.name for path in paths[:3]) + ", ..." * (len(paths) > 3)
-            if field or all(map(is_text, paths)):
+            if field is not None or all(map(is_text, paths)):
                 coder, out = trained.load_tokenizer(tokenizer), Path(scratch, "text.npy")
                 count = prepare(paths, out, tokenizer=coder, field=field).tokens
                 paths, seq = [out], seq or max(1, min(trained.seq, count - 1))

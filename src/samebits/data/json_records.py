@@ -1,0 +1,125 @@
+"""Reads the objects of a JSON Lines file, or of one JSON array, in constant memory."""
+
+import json
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TextIO
+
+from samebits.errors import Refused
+from samebits.text import printable
+
+MAX_RECORD = 64 << 20
+_READ = 1 << 16
+_SPACE = re.compile(r"\s*")
+_OPENING = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
+# Python's decoder takes the NaN and lone surrogates that Python's encoder writes. No number is
+# used, and as a float none is too long.
+_DECODER = json.JSONDecoder(parse_int=float)
+_FORMS = "A file has one whole object a line, or one array of objects."
+
+Record = dict[str, object]
+
+
+def looks_like_json(start: str) -> bool:
+    """Whether a file that starts so holds JSON objects."""
+    return bool(_OPENING.match(start))
+
+
+def records(file: TextIO, path: Path) -> Iterator[tuple[str, Record]]:
+    """Each object, after the words that say where it is."""
+    for where, value in _values(file, path):
+        if not isinstance(value, dict):
+            raise Refused(f"{where} is not a JSON object. {_FORMS}")
+        yield where, value
+
+
+def text_in(record: Record, name: str, where: str) -> str:
+    """A field's text. Null is an empty one."""
+    if name not in record:
+        fields = printable(", ".join(list(record)[:20])) or "none"
+        raise Refused(f"{where} has no field {name!r}. Its fields: {fields}. Choose with --field.")
+    if (value := record[name]) is None:
+        return ""
+    if not isinstance(value, str):
+        kind = {dict: "an object", list: "an array", bool: "a boolean"}.get(type(value), "a number")
+        raise Refused(f"{where} has {kind} in its field {name!r}, which must be a string.")
+    try:
+        value.encode()
+    except UnicodeEncodeError as error:
+        raise Refused(
+            f"{where} has the lone surrogate {value[error.start]!a} in its field {name!r}, "
+            "which is not a character. Remove it."
+        ) from None
+    return value
+
+
+def _values(file: TextIO, path: Path) -> Iterator[tuple[str, object]]:
+    first = True
+    for number, line in enumerate(iter(lambda: file.readline(MAX_RECORD + 1), ""), 1):
+        where = f"{path}, line {number},"
+        # Files that were joined with cat keep a byte order mark where each one began.
+        if not (text := line.removeprefix("\ufeff").lstrip()):
+            continue
+        if first and text.startswith("["):
+            yield from _Array(file, path, text[1:]).items()
+            return
+        if len(line) > MAX_RECORD:
+            raise Refused(f"{where} is over the limit of {MAX_RECORD >> 20} Mi characters.")
+        try:
+            value, first = _DECODER.decode(text), False
+        except (ValueError, RecursionError) as error:
+            raise _invalid(where, error) from None
+        yield where, value
+
+
+def _invalid(where: str, error: Exception | str) -> Refused:
+    return Refused(f"{where} is not valid JSON ({getattr(error, 'msg', error)}). {_FORMS}")
+
+
+class _Array:
+    """An array whose opening bracket has been read, with `text` after it."""
+
+    def __init__(self, file: TextIO, path: Path, text: str) -> None:
+        self._file, self._path = file, path
+        self._text, self._at = text, 0
+
+    def items(self) -> Iterator[tuple[str, object]]:
+        number = 0
+        while (mark := self._next_character()) != "]":
+            where = f"{self._path}, item {(number := number + 1)},"
+            if number > 1:
+                if mark != ",":
+                    raise _invalid(where, "Expecting ',' or ']'")
+                self._at += 1
+                self._next_character()
+            yield where, self._value(where)
+        self._at += 1
+        if self._next_character():
+            raise _invalid(f"{self._path}, after its array,", "Extra data")
+
+    def _value(self, where: str) -> object:
+        while True:
+            try:
+                value, self._at = _DECODER.raw_decode(self._text, self._at)
+                return value
+            except (ValueError, RecursionError) as error:
+                if len(self._text) - self._at > MAX_RECORD:
+                    limit = f"or it is over the limit of {MAX_RECORD >> 20} Mi characters"
+                    raise _invalid(where, f"{getattr(error, 'msg', error)}, {limit}") from None
+                if not self._read_more():
+                    raise _invalid(where, error) from None
+
+    def _next_character(self) -> str:
+        """Skips white space. At the end of the file there is no character."""
+        while True:
+            self._at = space.end() if (space := _SPACE.match(self._text, self._at)) else self._at
+            if self._at < len(self._text) or not self._read_more():
+                return self._text[self._at : self._at + 1]
+
+    def _read_more(self) -> bool:
+        """Doubles what is held, so that a long item is decoded only a few times."""
+        rest = self._text[self._at :]
+        more = self._file.read(max(_READ, len(rest)))
+        self._text, self._at = rest + more, 0
+        return bool(more)
