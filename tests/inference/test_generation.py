@@ -5,13 +5,15 @@ import pytest
 from click.testing import CliRunner
 
 import samebits
-from samebits import generate
+from samebits import generate, nn
 from samebits.cli import main
 from samebits.data.tokenizer import Bytes
 from samebits.errors import Refused
 from samebits.inference import generation
+from samebits.inference.text import Text
+from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
-from tests.inference.runs import SEQ, classifier_run, training_logits
+from tests.inference.runs import SEQ, classifier_run, config, training_logits
 from tests.models.folders import SMOL, downloaded, loaded
 
 PROMPTS = ["The ", "x", "An assignment", "caf\u00e9"]
@@ -54,7 +56,7 @@ def test_a_waiting_prompt_takes_the_place_of_the_first_that_ends(run):
 
 
 def test_streamed_text_waits_for_whole_characters():
-    text = generation._Text(Bytes(), list("\u00e9\u00e9\u00e9\u00e9a".encode()))
+    text = Text(Bytes(), list("\u00e9\u00e9\u00e9\u00e9a".encode()))
     assert [text.add(byte) for byte in "n\u00e9\u4e16".encode()] == [
         *("n", "", "\u00e9"),
         *("", "", "\u4e16"),
@@ -94,6 +96,10 @@ def test_the_command_prints_text_numbers_or_json(run):
         ("a", {"top_p": 0}, "top_p"),
         ("a", {"max_tokens": 0}, "at least 1"),
         ("a", {"max_tokens": 2**21}, "limit of"),
+        ("a", {"max_tokens": 2.5}, "whole number"),
+        ("a", {"stop": [""]}, "A stop is text"),
+        ("a", {"stop": [257]}, "A stop is text"),
+        ("a", {"stop": [b"."]}, "A stop is text"),
         ("a", {"tp": 4}, "Degrees that work: 1, 2, 3, 6"),
         ("a", {"ranks": 3, "tp": 2}, "whole groups"),
         ("a", {"step": 7}, "no checkpoint of step 7"),
@@ -126,3 +132,67 @@ def test_a_users_own_language_model_generates_from_its_stored_graph(tmp_path):
     assert generate(tmp_path, [[5]], max_tokens=4)[0].tokens == (6, 0, 1, 2)
     with pytest.raises(Refused, match="--tokenizer"):
         generate(tmp_path, "text")
+
+
+class Flattened(Llama):
+    def forward(self, batch):
+        logits = self.logits(batch["ids"][:, :-1])
+        return nn.cross_entropy(logits.reshape(-1, 50), batch["ids"][:, 1:].reshape(-1))
+
+
+class ShiftedInputs(Llama):
+    def forward(self, batch):
+        return nn.cross_entropy(self.logits(batch["ids"][:, :-1]), batch["ids"][:, 1:])
+
+
+class ShiftedLogits(Llama):
+    def forward(self, batch):
+        logits = self.logits(batch["ids"])[:, :-1]
+        return nn.cross_entropy(logits.reshape(-1, 50), batch["ids"][:, 1:].reshape(-1))
+
+
+def counting_run(folder, kind=ShiftedInputs):
+    """A model that has learned to count to 50. As bytes, 43 to 47 are "+,-./"."""
+    model = kind(LlamaConfig(dim=32, layers=1, heads=4, ffn=64, vocab=50))
+    rows = {"ids": (np.arange(9 * 50) % 50).reshape(50, 9)}
+    job = samebits.Job(model, rows, samebits.Train(60, 8), samebits.Optimizer(lr=0.01))
+    samebits.train_reference(job, folder)
+    return folder
+
+
+@pytest.mark.parametrize("kind", [Flattened, ShiftedInputs, ShiftedLogits])
+def test_a_model_generates_however_its_loss_arranges_the_logits(tmp_path, kind):
+    assert generate(counting_run(tmp_path, kind), [[7, 8]], max_tokens=3)[0].tokens == (9, 10, 11)
+
+
+def test_a_stop_string_ends_the_text_and_is_never_streamed(tmp_path):
+    run, shown = counting_run(tmp_path), []
+    options = {"tokenizer": "bytes", "max_tokens": 6, "ranks": 2, "tp": 2}
+    (done,) = generate(run, "*+", stop=["./", "-x"], on_token=lambda *x: shown.append(x), **options)
+    assert (done.text, done.tokens, done.stopped) == (",-", (44, 45, 46), True)
+    assert shown == [(0, 44, ","), (0, 45, ""), (0, 46, "-")]
+    assert generate(run, "*+", stop="+,", **options)[0].text == ",-./01"
+    arguments = ["generate", str(run), "*+", "--tokenizer=bytes", "--stop=./"]
+    assert CliRunner().invoke(main, arguments).stdout == "*+,-\n"
+
+
+def test_stop_strings_leave_the_end_tokens_in_force(tmp_path, monkeypatch):
+    monkeypatch.setattr(Bytes, "stops", frozenset([46]))
+    run, options = counting_run(tmp_path), {"tokenizer": "bytes", "max_tokens": 5, "ranks": 1}
+    assert generate(run, "*+", stop=["x"], **options)[0].text == ",-"
+    assert generate(run, "*+", stop=[48], **options)[0].text == ",-./"
+
+
+def test_a_stop_string_may_end_inside_a_token_of_a_published_tokenizer(published):
+    (free,) = generate(published, "The cat", max_tokens=8, stop=[], ranks=1)
+    stop = free.text.replace("\ufffd", "")[-1]
+    (cut,) = generate(published, "The cat", max_tokens=8, stop=stop, ranks=1)
+    assert (cut.text, cut.stopped) == (free.text[: free.text.index(stop)], True)
+
+
+def test_by_default_each_completion_ends_at_the_models_last_position(tmp_path):
+    samebits.train_reference(config(tmp_path, "gpt2"), tmp_path / "run", until=1)
+    completions = generate(tmp_path / "run", ["a", "b" * SEQ], ranks=1)
+    assert [len(done.tokens) for done in completions] == [SEQ, 1]
+    with pytest.raises(Refused, match=f"limit of {SEQ} positions"):
+        generate(tmp_path / "run", "b" * (SEQ + 1))

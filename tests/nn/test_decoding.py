@@ -2,10 +2,13 @@ import numpy as np
 import pytest
 
 from samebits import nn
+from samebits.config import Train
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.nn import decoding
 from samebits.nn.ops import attention
+from samebits.nn.ops.base import Op
 from tests.nn import harness
 
 VOCAB, LENGTH = 37, 90
@@ -109,3 +112,25 @@ def test_only_learned_positions_limit_the_length():
         nn.Decoder(gpt2, nn.Alone(), harness.random_weights(gpt2), 1, LENGTH + 1)
     decoder = nn.Decoder(llama, nn.Alone(), harness.random_weights(llama), 1, 200)
     assert np.isfinite(decoder.extend([[3] * 200])).all()
+
+
+def test_an_operation_that_does_not_say_that_it_is_local_is_refused(monkeypatch):
+    class RunningSum(Op):
+        def infer(self, node, types):
+            return types[0]
+
+        def lower(self, b, site):
+            raise NotImplementedError
+
+    class Model(nn.Module):
+        def __init__(self):
+            self.embed = nn.Embedding(5, 5, split=False)
+
+        def forward(self, batch):
+            return nn.cross_entropy(self.embed(batch["ids"]).softmax(-1), batch["ids"])
+
+    graph = nn.trace(Model(), {"ids": nn.Field((4,), "int32")}, Train(steps=1, batch=2))
+    assert decoding.vocabulary(graph) == 5
+    monkeypatch.setattr(decoding, "OPS", {**decoding.OPS, "softmax": RunningSum()})
+    with pytest.raises(Refused, match="softmax in it looks across positions"):
+        decoding.vocabulary(graph)

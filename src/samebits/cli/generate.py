@@ -18,7 +18,12 @@ _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 @click.argument("model")
 @click.argument("prompts", nargs=-1)
 @click.option("--prompt", "more", multiple=True, help="A prompt, as an option.")
-@click.option("--max-tokens", type=options.COUNT, default=100, show_default=True)
+@click.option(
+    "--max-tokens",
+    type=options.COUNT,
+    help="[default: 100, or as many as the model has positions for]",
+)
+@click.option("--stop", multiple=True, help="Text that ends a completion. May be repeated.")
 @click.option("--temperature", default=0.0, show_default=True, help="0 takes the likeliest token.")
 @click.option("--top-k", default=0, help="Sample from this many tokens. [default: all]")
 @click.option("--top-p", default=1.0, help="Sample from this much probability. [default: 1]")
@@ -35,6 +40,7 @@ def command(
     model: str,
     prompts: tuple[str, ...],
     more: tuple[str, ...],
+    stop: tuple[str, ...],
     ids: bool,
     as_json: bool,
     **keys: Any,
@@ -52,7 +58,9 @@ def command(
         shown.append(text)
 
     inputs = [_numbers(prompt) if ids else prompt for prompt in prompts]
-    completions = generate(model, inputs, on_token=show if streams else None, **keys)
+    completions = generate(
+        model, inputs, stop=stop or None, on_token=show if streams else None, **keys
+    )
     for number, (prompt, done) in enumerate(zip(prompts, completions, strict=True)):
         if as_json:
             line = {"prompt": prompt, "text": done.text, "tokens": done.tokens}

@@ -3,8 +3,9 @@
 import operator
 import os
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from numbers import Integral
 from typing import NamedTuple
 
 import msgspec
@@ -18,18 +19,21 @@ from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.inference import ranks as local
 from samebits.inference.sampling import Sampling, choose
+from samebits.inference.text import Text
+from samebits.nn.decoding import vocabulary
 from samebits.transport import shared
 
+DEFAULT_TOKENS = 100
 MAX_POSITIONS = 1 << 20
 _SLOTS = 32  # prompts that one replica decodes together
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
 
 Prompt = str | Sequence[int]
-_News = list[tuple[int, int]]  # prompts' numbers, each with its new token
+_News = list[tuple[int, int, str]]  # prompts' numbers, each with its new token and text
 
 
 class Completion(msgspec.Struct, frozen=True):
-    """What follows a prompt. `stopped` says that the model ended it, with a token left out here.
+    """What follows a prompt. `stopped` says that a stop ended it, whose last token is left out.
 
     `text` is None without a tokenizer. `logits` has a row for each token chosen, if asked for.
     """
@@ -45,19 +49,22 @@ class _Task(NamedTuple):
     number: int
     prompt: tuple[int, ...]
     stream: str
+    max_tokens: int
 
 
 class _Progress(NamedTuple):
     task: _Task
     tokens: list[int]
     logits: list[NDArray[np.float32]]
+    text: Text
 
 
 class _Plan(NamedTuple):
     graph: nn.Graph
     sampling: Sampling
-    max_tokens: int
-    stops: frozenset[int]
+    coder: Tokenizer | None
+    stop_tokens: frozenset[int]
+    stop_strings: tuple[str, ...]
     keep_logits: bool
     slots: int
     tasks: Sequence[Sequence[_Task]]  # for each replica
@@ -67,12 +74,12 @@ def generate(
     source: str | os.PathLike[str],
     prompts: str | Sequence[Prompt],
     *,
-    max_tokens: int = 100,
+    max_tokens: int | None = None,
     temperature: float = 0.0,
     top_k: int = 0,
     top_p: float = 1.0,
     seed: int = 0,
-    stop: Sequence[int] | None = None,
+    stop: str | Sequence[int | str] | None = None,
     step: int | None = None,
     tokenizer: str | os.PathLike[str] | None = None,
     precision: Precision | None = None,
@@ -84,46 +91,45 @@ def generate(
 ) -> list[Completion]:
     """A completion for each prompt, from a run or from a Hugging Face name or folder.
 
-    A prompt is text or a list of tokens. `stop` lists the tokens that end a completion, by default
-    the tokenizer's. `on_token` gets a prompt's number, its new token and the text that this adds.
+    A prompt is text or a list of tokens. `max_tokens` is by default 100, or as many as the model
+    has positions for. `stop` lists strings and tokens that end a completion; a list with no string
+    takes the place of the tokenizer's end tokens. `on_token` gets a prompt's number, its new token
+    and the text that this adds.
     """
     options = {"temperature": temperature, "top_k": top_k, "top_p": top_p, "seed": seed}
     sampling = convert(options, Sampling)
     prompts = [prompts] if isinstance(prompts, str) else list(prompts)
     trained = local.open_model(source, step)
     graph = trained.graph_for(trained.graph.fields, precision)
-    needs_text = tokenizer is not None or any(isinstance(prompt, str) for prompt in prompts)
+    vocab = vocabulary(graph)
+    stop_tokens, strings = _stops(stop, vocab)
+    needs_text = tokenizer is not None or strings or any(isinstance(x, str) for x in prompts)
     coder = trained.load_tokenizer(tokenizer) if needs_text else trained.known_tokenizer()
-    tasks = _tasks([_encode(prompt, coder) for prompt in prompts], trained.vocab)
-    longest = max(len(task.prompt) for task in tasks)
-    _check_length(graph, longest, max_tokens)
+    if coder and (stop is None or strings):
+        stop_tokens |= coder.stops
+    limit = nn.position_limit(graph) or MAX_POSITIONS
+    tasks = _tasks([_encode(prompt, coder) for prompt in prompts], vocab, max_tokens, limit)
 
     shape = local.arrange(graph, ranks, tp, threads, -(-len(tasks) // _WORTH_A_REPLICA))
     shares = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
-    stops = frozenset(stop if stop is not None else coder.stops if coder else ())
     slots = min(_SLOTS, len(shares[0]))
-    _check_memory(graph, shape.replicas * slots * (longest + max_tokens))
-    plan = _Plan(graph, sampling, max_tokens, stops, logits, slots, shares)
-    texts = [_Text(coder, task.prompt) for task in tasks]
+    _check_memory(graph, shape.replicas * slots * _capacity(tasks))
+    plan = _Plan(graph, sampling, coder, stop_tokens, strings, logits, slots, shares)
 
     def on_message(news: _News) -> None:
         if on_token:
-            for number, token in news:
-                on_token(number, token, texts[number].add(token))
+            for each in news:
+                on_token(*each)
 
     parts = local.run(graph, trained.weights, shape, partial(_work, plan), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
-    return [
-        msgspec.structs.replace(done[number], text=text.whole(done[number].tokens))
-        for number, text in enumerate(texts)
-    ]
+    return [done[task.number] for task in tasks]
 
 
 def _work(plan: _Plan, member: local.Member) -> dict[int, Completion]:
     """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
     waiting = deque(plan.tasks[member.replica])
-    capacity = max((len(task.prompt) for task in waiting), default=1) + plan.max_tokens - 1
-    decoder = nn.Decoder(plan.graph, member.group, member.weights, plan.slots, capacity)
+    decoder = nn.Decoder(plan.graph, member.group, member.weights, plan.slots, _capacity(waiting))
     going: dict[int, _Progress] = {}
     done: dict[int, Completion] = {}
     while waiting or going:
@@ -133,52 +139,49 @@ def _work(plan: _Plan, member: local.Member) -> dict[int, Completion]:
                 inputs[slot] = going[slot].tokens[-1:]
             elif waiting:
                 decoder.reset(slot)
-                going[slot] = _Progress(waiting.popleft(), [], [])
-                inputs[slot] = going[slot].task.prompt
+                task = waiting.popleft()
+                going[slot] = _Progress(
+                    task, [], [], Text(plan.coder, task.prompt, plan.stop_strings)
+                )
+                inputs[slot] = task.prompt
         logits, news = decoder.extend(inputs), []
-        for slot, (task, tokens, kept) in list(going.items()):
+        for slot, (task, tokens, kept, text) in list(going.items()):
             token = choose(logits[slot], plan.sampling, task.stream, len(tokens))
             if plan.keep_logits:
                 kept.append(logits[slot].copy())
-            if not (stopped := token in plan.stops):
+            added = None if token in plan.stop_tokens else text.add(token)
+            if added is not None:
                 tokens.append(token)
-                news.append((task.number, token))
-            if stopped or len(tokens) == plan.max_tokens:
+                news.append((task.number, token, added))
+            if (stopped := added is None) or len(tokens) == task.max_tokens:
                 rows = np.array(kept) if kept else None
-                done[task.number] = Completion(task.prompt, tuple(tokens), None, stopped, rows)
+                whole = text.whole() if plan.coder else None
+                done[task.number] = Completion(task.prompt, tuple(tokens), whole, stopped, rows)
                 del going[slot]
         member.tell(news)
     return done if member.group.index == 0 else {}
 
 
-class _Text:
-    """Decodes a completion. A token's text can depend on its neighbours, and on the prompt's."""
+def _capacity(tasks: Iterable[_Task]) -> int:
+    """The most positions that any of them takes. A last token is never fed to the model."""
+    return max((len(task.prompt) + task.max_tokens - 1 for task in tasks), default=1)
 
-    _CONTEXT = 8
 
-    def __init__(self, coder: Tokenizer | None, prompt: Sequence[int]) -> None:
-        self._coder = coder
-        self._prompt = prompt[-self._CONTEXT :]
-        self._shown = list(self._prompt)
-        self._held: list[int] = []
-
-    def whole(self, tokens: Sequence[int]) -> str | None:
-        return self._after(self._prompt, tokens) if self._coder else None
-
-    def add(self, token: int) -> str:
-        """The text that `token` adds: none while a character still lacks some of its bytes."""
-        self._held.append(token)
-        text = self._after(self._shown[-self._CONTEXT :], self._held)
-        if text.endswith("\ufffd"):
-            return ""
-        self._shown, self._held = self._shown[-self._CONTEXT :] + self._held, []
-        return text
-
-    def _after(self, before: Sequence[int], tokens: Sequence[int]) -> str:
-        if self._coder is None:
-            return ""
-        old, new = self._coder.decode(before), self._coder.decode([*before, *tokens])
-        return new[len(old) :] if new.startswith(old) else self._coder.decode(tokens)
+def _stops(
+    stop: str | Sequence[int | str] | None, vocab: int
+) -> tuple[frozenset[int], tuple[str, ...]]:
+    """The tokens and the strings in `stop`."""
+    items = [] if stop is None else [stop] if isinstance(stop, str | Integral) else list(stop)
+    for item in items:
+        if not (
+            item if isinstance(item, str) else isinstance(item, Integral) and 0 <= int(item) < vocab
+        ):
+            raise Refused(
+                f"A stop is text that is not empty, or a token from 0 to {vocab - 1}, "
+                f"not {item!r:.60}."
+            )
+    tokens = frozenset(int(item) for item in items if not isinstance(item, str))
+    return tokens, tuple(item for item in items if isinstance(item, str))
 
 
 def _encode(prompt: Prompt, coder: Tokenizer | None) -> tuple[int, ...]:
@@ -187,7 +190,8 @@ def _encode(prompt: Prompt, coder: Tokenizer | None) -> tuple[int, ...]:
             prompt.encode()
         except UnicodeEncodeError:
             raise Refused(f"The prompt {prompt[:40]!r} is not valid Unicode text.") from None
-        tokens = (*coder.start, *coder.encode([prompt], [False])[0].tolist())
+        (body,) = coder.encode([prompt], [False])
+        tokens = (*coder.opening(body), *body.tolist())
         # A model that saw only documents with an end token between them starts one after it.
         return tokens or (() if coder.end is None else (coder.end,))
     try:
@@ -196,7 +200,9 @@ def _encode(prompt: Prompt, coder: Tokenizer | None) -> tuple[int, ...]:
         raise Refused(f"A prompt is text or a list of tokens, not {prompt!r:.60}.") from None
 
 
-def _tasks(prompts: Sequence[tuple[int, ...]], vocab: int) -> list[_Task]:
+def _tasks(
+    prompts: Sequence[tuple[int, ...]], vocab: int, max_tokens: int | None, limit: int
+) -> list[_Task]:
     if not prompts:
         raise Refused("There is no prompt to continue.")
     tasks: list[_Task] = []
@@ -210,13 +216,18 @@ def _tasks(prompts: Sequence[tuple[int, ...]], vocab: int) -> list[_Task]:
                 f"of {vocab}. Check the tokenizer."
             )
         # Random numbers go by the prompt and not by its place. Its repeats get other ones.
-        tasks.append(_Task(number, prompt, fingerprint_of("sample", seen[prompt], *prompt)))
+        stream = fingerprint_of("sample", seen[prompt], *prompt)
+        tasks.append(_Task(number, prompt, stream, _length(len(prompt), max_tokens, limit)))
         seen[prompt] += 1
     return tasks
 
 
-def _check_length(graph: nn.Graph, prompt: int, max_tokens: int) -> None:
-    limit = nn.position_limit(graph) or MAX_POSITIONS
+def _length(prompt: int, max_tokens: int | None, limit: int) -> int:
+    """The most new tokens for a prompt of this length."""
+    if max_tokens is None:
+        max_tokens = max(1, min(DEFAULT_TOKENS, limit - prompt + 1))
+    if not isinstance(max_tokens, Integral):
+        raise Refused(f"max_tokens must be a whole number, not {max_tokens!r}.")
     if max_tokens < 1:
         raise Refused(f"max_tokens must be at least 1, not {max_tokens}.")
     if prompt + max_tokens - 1 > limit:
@@ -224,6 +235,7 @@ def _check_length(graph: nn.Graph, prompt: int, max_tokens: int) -> None:
             f"A prompt of {prompt} tokens and {max_tokens} new ones are over the model's limit of "
             f"{limit} positions. Shorten the prompt, or lower --max-tokens."
         )
+    return max_tokens
 
 
 def _check_memory(graph: nn.Graph, positions: int) -> None:

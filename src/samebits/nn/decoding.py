@@ -15,13 +15,15 @@ from samebits.nn.graph import Graph, needed_nodes
 from samebits.nn.group import Array, Group, Seat
 from samebits.nn.lowering import Lowering
 from samebits.nn.nodes import padded_size
-from samebits.nn.ops import OPS, elementwise
-from samebits.nn.ops.base import require
+from samebits.nn.ops import OPS
+from samebits.nn.ops.base import require, same_at_every_position
+from samebits.nn.ops.elementwise import Elementwise
 from samebits.nn.program import Bound, working_copy
 from samebits.nn.views import View
 
 # Prompts go through in pieces. Each length of piece has its own program, so there are few.
 _LONGEST_PIECE = 512
+_NO_LANGUAGE_MODEL = "This model can't generate, because it is not a language model."
 
 
 class Decoder:
@@ -127,23 +129,40 @@ def _lower(graph: Graph, path: Sequence[int], seat: Seat, decoding: Decoding) ->
     return b
 
 
+def vocabulary(graph: Graph) -> int:
+    """How many tokens the model chooses from. Raises Refused unless it can generate."""
+    return graph.types[_path(graph)[-1]].shape[-1]
+
+
+def _logits(graph: Graph) -> int:
+    """The model's output, before its loss flattened it or dropped its last position."""
+    nodes, index = graph.nodes, graph.output
+    if index is None:
+        raise Refused(f"{_NO_LANGUAGE_MODEL} No logits are marked with nn.output.")
+    while nodes[index].op in ("reshape", "slice"):
+        (source,) = nodes[index].inputs
+        shape = graph.types[source].shape
+        if nodes[index].op == "slice" and nodes[index].ints != (1, 0, shape[1] - 1, 1):
+            break
+        index = source
+    return index
+
+
 def _path(graph: Graph) -> list[int]:
     """The node of the tokens, and then the nodes that lead from it to the logits."""
-    nodes, types, logits = graph.nodes, graph.types, graph.output
-    if logits is None:
-        raise Refused("This model can't generate, because no logits are marked with nn.output.")
-    while nodes[logits].op == "reshape":
-        logits = nodes[logits].inputs[0]
+    nodes, types, logits = graph.nodes, graph.types, _logits(graph)
     needed = needed_nodes(nodes, [logits])
     sources = [i for i in needed if nodes[i].op == "input"]
     require(
         [(types[i].dtype, len(types[i].shape)) for i in sources] == [("int32", 2)]
         and len(types[logits].shape) == 3,
-        "This model can't generate. It must make logits of shape [batch, length, vocabulary] "
+        f"{_NO_LANGUAGE_MODEL} It must make logits of shape [batch, length, vocabulary] "
         "from one array of tokens of shape [batch, length], and nothing else.",
     )
     readers = [i for i in needed if sources[0] in nodes[i].inputs]
-    if [(nodes[i].op, nodes[i].ints[:2]) for i in readers] == [("slice", (1, 0))]:
+    if [(nodes[i].op, nodes[i].ints[:2], nodes[i].ints[3:]) for i in readers] == [
+        ("slice", (1, 0), (1,))
+    ]:
         sources += readers  # the model drops the last token itself
     path = [i for i in needed if i not in sources]
     for index in path:
@@ -160,16 +179,7 @@ def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:
     node, kind = graph.nodes[index], graph.types[index]
     if kind.shape[:2] != tokens or kind.split == 1:
         return False
-    if node.op == "attention":
-        return bool(node.ints[1])
-    if node.op in ("reshape", "positions", "embedding", "gather"):
-        return True
-    if node.op in ("transpose", "slice", "concatenate", "split", "sum", "max"):
-        return 1 not in node.ints[: 2 if node.op == "transpose" else 1]
-    if node.op != "matmul" and not isinstance(OPS[node.op], elementwise.Elementwise):
-        return len(kind.shape) > 2
-    inputs = [graph.types[i] for i in node.inputs]
-    if node.op == "matmul" and len(kind.shape) <= 3:
-        return len(kind.shape) == 3 and bool(inputs[0].batch) and not inputs[1].batch
-    along = 1 - len(kind.shape)
-    return all(x.batch or len(x.shape) < -along or x.shape[along] == 1 for x in inputs)
+    op, types = OPS[node.op], [graph.types[i] for i in node.inputs]
+    if isinstance(op, Elementwise):
+        return same_at_every_position(types, kind)
+    return op.is_local(node, types, kind)

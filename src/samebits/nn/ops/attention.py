@@ -92,6 +92,9 @@ class Attention(Op):
         )
         return Type(q.shape, "float32", q.batch, q.split)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return bool(node.ints[1])  # a causal one finds the earlier positions in its cache
+
     def lower(self, b: Builder, site: Site) -> Lowered:
         return _Heads(b, site).lower()
 

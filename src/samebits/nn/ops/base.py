@@ -69,6 +69,19 @@ class Op(ABC):
         """Whether a gradient of the result would reach a trainable parameter."""
         return any(kind.learns for kind in types)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        """Whether a [batch, length, ...] result can be computed one position at a time.
+
+        Decoding refuses every operation that doesn't say so.
+        """
+        return False
+
+
+def same_at_every_position(types: Sequence[Type], result: Type) -> bool:
+    """Whether no broadcast parameter or constant varies along axis 1 of the result."""
+    along = 1 - len(result.shape)
+    return all(x.batch or len(x.shape) < -along or x.shape[along] == 1 for x in types)
+
 
 def require(condition: object, message: str) -> None:
     if not condition:

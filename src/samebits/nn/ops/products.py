@@ -22,6 +22,7 @@ from samebits.nn.ops.base import (
     require,
     require_dtype,
     require_inner_axis,
+    same_at_every_position,
 )
 from samebits.nn.ops.elementwise import broadcast, broadcast_splits, unbroadcast
 from samebits.nn.sharing import LEAST_ROWS, grid
@@ -124,6 +125,9 @@ class Linear(Op):
         split = None if weight.split is None else len(shape) - 1
         return Type(shape, x.dtype, x.batch, split, weight.padded)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return len(result.shape) > 2
+
     def lower(self, b: Builder, site: Site) -> Lowered:
         x, weight = b.rows(site.inputs[0]), b.weights[site.types[1].parameter]
         out = _product(b, x, weight.T, [bias.at(0, 0) for bias in site.inputs[2:]])
@@ -151,6 +155,9 @@ class RowLinear(Op):
         if x.padded:
             raise Refused("A row-parallel layer can't take a padded input. Use nn.gather first.")
         return Type(shape, x.dtype, x.batch)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return len(result.shape) > 2
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         x, weight = b.rows(site.inputs[0]), b.weights[site.types[1].parameter]
@@ -187,6 +194,11 @@ class Matmul(Op):
         require_inner_axis("A product over", y, len(y.shape) - 2)
         rows = x._replace(shape=(*x.shape[:-1], 1))
         return broadcast([rows, y._replace(shape=(*y.shape[:-2], 1, y.shape[-1]))])
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        if len(result.shape) > 3:
+            return same_at_every_position(types, result)
+        return len(result.shape) == 3 and bool(types[0].batch) and not types[1].batch
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         leading = b.shape(site.type)[:-2]
@@ -259,6 +271,9 @@ class Embedding(Op):
         require_dtype("The ids of an embedding", "int32", ids)
         require(table.parameter and len(table.shape) == 2, "An embedding must be a matrix.")
         return Type((*ids.shape, table.shape[1]), "float32", ids.batch)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return True
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         kind, shape = site.types[1], b.shape(site.type)

@@ -42,6 +42,9 @@ class Sum(Op):
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
         return _reduced("Summing over", node, types)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return node.ints[0] != 1
+
     def lower(self, b: Builder, site: Site) -> Lowered:
         (x,), split = site.inputs, site.types[0].split
         out = b.total(site.label, x, [site.node.ints[0] + 1], None if split is None else split + 1)
@@ -61,6 +64,9 @@ class Max(Op):
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
         return _reduced("The maximum over", node, types)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return node.ints[0] != 1
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         (x,), axis = site.inputs, site.node.ints[0] + 1
@@ -86,6 +92,9 @@ class Softmax(Op):
         require_dtype("The input of softmax", "float32", x)
         require_inner_axis("A softmax over", x, len(x.shape) - 1)
         return Type(x.shape, x.dtype, x.batch, x.split)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return len(result.shape) > 2
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         shape, x = b.shape(site.type), b.rows(site.inputs[0])
@@ -119,6 +128,9 @@ class Norm(Op):
                 f"A norm with parameters of shape {kind.shape} can't take an input of {x.shape}.",
             )
         return Type(x.shape, x.dtype, x.batch, x.split)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return len(result.shape) > 2
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         shape, x = b.shape(site.type), b.rows(site.inputs[0])

@@ -54,6 +54,9 @@ class Reshape(Op):
         )
         return Type(shape, x.dtype, x.batch, self._new_split(x, shape), x.padded)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return True
+
     def lower(self, b: Builder, site: Site) -> Lowered:
         (x,) = site.inputs
         out = b.packed(x).reshape(*b.shape(site.type))
@@ -75,6 +78,9 @@ class Transpose(Op):
         split = None if x.split is None else order[x.split]
         return Type(tuple(x.shape[axis] for axis in order), x.dtype, x.batch, split, x.padded)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return 1 not in node.ints
+
     def lower(self, b: Builder, site: Site) -> Lowered:
         first, second = (axis + 1 for axis in site.node.ints)
         return site.inputs[0].swap(first, second), lambda dy: [dy.swap(first, second)]
@@ -94,6 +100,9 @@ class Slice(Op):
         )
         shape = (*x.shape[:axis], len(range(start, stop, step)), *x.shape[axis + 1 :])
         return Type(shape, x.dtype, x.batch, x.split, x.padded)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return node.ints[0] != 1
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         (x,), (axis, *where) = site.inputs, site.node.ints
@@ -121,6 +130,9 @@ class Concatenate(Op):
         shape = (*first.shape[:axis], size, *first.shape[axis + 1 :])
         return Type(shape, first.dtype, first.batch, first.split)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return node.ints[0] != 1
+
     def lower(self, b: Builder, site: Site) -> Lowered:
         axis = site.node.ints[0] + 1
         ranges = list(pairwise(accumulate((x.shape[axis] for x in site.inputs), initial=0)))
@@ -140,6 +152,9 @@ class Gather(Op):
         (x,) = types
         require(x.split is not None, "Only a split tensor can be gathered.")
         return Type(x.shape, x.dtype, x.batch)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return True
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         axis = (site.types[0].split or 0) + 1
@@ -162,6 +177,9 @@ class Split(Op):
         require_inner_axis("Splitting", x, axis)
         return Type(x.shape, x.dtype, x.batch, axis)
 
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return node.ints[0] != 1
+
     def lower(self, b: Builder, site: Site) -> Lowered:
         axis = site.node.ints[0] + 1
         return b.own(site.inputs[0], axis), lambda dy: [b.gathered(site.label, dy, axis)]
@@ -180,6 +198,9 @@ class Positions(Op):
             f"positions needs a tensor of shape [batch, length, ...], not {x.shape}.",
         )
         return Type(x.shape[:2], "int32", x.batch)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return True
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         leaves, rows, length = b.shape(site.type)
