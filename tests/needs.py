@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -30,3 +31,10 @@ def package_index():
     ask = [sys.executable, "-m", "pip", "index", "versions", "meson-python", "--retries=1"]
     if subprocess.run(ask, capture_output=True, check=False).returncode:
         missing("pip can't reach a package index")
+
+
+def commit(name):
+    """A commit of this repository's history, as a tar archive."""
+    ask = [program("git"), "archive", name]
+    done = subprocess.run(ask, cwd=Path(__file__).parents[1], capture_output=True, check=False)
+    return missing(f"the git history has no commit {name}") if done.returncode else done.stdout

@@ -110,7 +110,9 @@ class World:
 class Host:
     """Stands in for the agent's I/O loop."""
 
-    def __init__(self, world, expected=1, spec=World.spec, until=None, address=None, joining=False):
+    def __init__(
+        self, world, expected=1, spec=World.spec, until=None, address=None, **setup_fields
+    ):
         self.world, self.spec = world, spec
         self.name = f"h{len(world.hosts):03d}"
         self.address = address or f"at-{self.name}"
@@ -120,7 +122,7 @@ class Host:
             me, spec, hash, world.steps, until, world.settings, expected, world.place, differences
         )
         self.last_step = setup.last_step
-        self.agent = Agent(replace(setup, joining=joining))
+        self.agent = Agent(replace(setup, **setup_fields))
         self.store = Mount(world.disk, self._store_fault, world.rng).store
         self.clerk = Clerk(self.store, spec, {}, BLOCKS)
         self.alive, self.told_to_leave = True, False

@@ -1,0 +1,159 @@
+"""Simulated hosts whose terms or store differ from the others'."""
+
+import copy
+from types import SimpleNamespace
+
+import pytest
+
+from samebits.cluster import messages as m
+from samebits.cluster.clerk import PROOFS, Clerk
+from samebits.cluster.terms import PROTOCOL, with_given
+from samebits.config import Settings
+from samebits.errors import Refused, Unavailable
+from samebits.store import RunLog
+from tests.cluster.simulation.disk import Disk, Mount
+from tests.cluster.simulation.ranks import BLOCKS
+from tests.cluster.simulation.scenes import (
+    ENDLESS,
+    TIMEOUT,
+    errors,
+    goes_on_undisturbed,
+    last_hosts,
+    names,
+    recovery_time,
+    seeds,
+    training,
+)
+from tests.cluster.simulation.world import Host, World
+
+UNWATCHED = SimpleNamespace(on_create=lambda _: None, on_delete=lambda _: None)
+DIFFERENCES = {
+    "samebits protocol": m.Terms("99-next"),
+    "held-out data": m.Terms(PROTOCOL, {"held-out data": "abc"}),
+    "layout.tp": m.Terms(PROTOCOL, given={"layout.tp": 4}),
+}
+differences = pytest.mark.parametrize("field", DIFFERENCES)
+
+
+def giving(**settings):
+    given = {key.replace("__", "."): value for key, value in settings.items()}
+    return {"terms": m.Terms(PROTOCOL, given=given), "settings": with_given(Settings(), given)}
+
+
+def copy_of(disk):
+    other = Disk(UNWATCHED)
+    other.files, other.folders = dict(disk.files), copy.deepcopy(disk.folders)
+    return other
+
+
+def refusal_of(world, host):
+    world.excuses.add(Refused)
+    assert world.run(4 * TIMEOUT, lambda: host.result)
+    assert isinstance(host.result.error(), Refused)
+    return host.result.text
+
+
+@seeds
+@differences
+def test_a_joiner_that_differs_is_refused_alone(seed, field):
+    world = training(3, seed)
+    joiner = Host(world, terms=DIFFERENCES[field])
+    text = refusal_of(world, joiner)
+    assert field in text and joiner.name in text and world.leader.name in text
+    assert len(world.promises.generations) == 1 and goes_on_undisturbed(world, 10)
+
+
+@seeds
+@differences
+def test_starting_hosts_that_differ_are_all_refused(seed, field):
+    world = World(seed)
+    world.excuses.add(Refused)
+    hosts = [Host(world, 3, **giving(layout__tp=2)) for _ in range(2)]
+    hosts.append(odd := Host(world, 3, terms=DIFFERENCES[field]))
+    world.finish()
+    assert all(kind is Refused and field in t and odd.name in t for kind, t in errors(hosts))
+    assert not world.promises.entries
+
+
+@seeds
+@differences
+def test_a_newcomer_that_differs_and_wins_the_lease_does_not_drive_the_job_out(seed, field):
+    world = training(4, seed)
+    world.excuses.add(Refused)
+    leader = world.leader
+    others = [host for host in world.hosts if host is not leader]
+    for host in others:
+        host.pause(0.7)
+    leader.kill()
+    newcomer = Host(world, terms=DIFFERENCES[field])
+    assert field in refusal_of(world, newcomer)
+    world.run(2 * TIMEOUT)
+    assert last_hosts(world) == names(others) and goes_on_undisturbed(world, 10)
+
+
+@seeds
+def test_a_setting_that_one_starting_host_gave_is_the_jobs_under_every_leader(seed):
+    world = World(seed, ENDLESS)
+    Host(world, 3), Host(world, 3)
+    giver = Host(world, 3, **giving(checkpoint__every=7))
+    world.run(10)
+    for victim in (giver, None):
+        (victim or world.leader).kill()
+        world.run(20)
+    later = {step for generation, step in world.promises.saved if generation == 3}
+    assert later and all(step % 7 == 0 for _, step in world.promises.saved)
+
+
+def test_a_joiner_may_leave_a_setting_out_or_repeat_it_but_not_change_it():
+    world = World(0, ENDLESS)
+    hosts = world.launch(2, **giving(layout__tp=2))
+    world.run(5)
+    hosts += [Host(world), Host(world, **giving(layout__tp=2, eval__every=100))]
+    text = refusal_of(world, Host(world, **giving(cluster__min_hosts=9)))
+    assert "cluster.min_hosts: 1 against 9" in text
+    world.run(10)
+    assert last_hosts(world) == names(hosts)
+    assert not world.store.list(PROOFS)
+
+
+@seeds
+def test_a_joiner_on_a_copy_of_the_store_gets_no_seat(seed):
+    world = training(3, seed)
+    joiner = Host(world, joining=True)
+    joiner.store = Mount(copy_of(world.disk), lambda _: False, world.rng).store
+    joiner.clerk = Clerk(joiner.store, world.spec, {}, BLOCKS)
+    text = refusal_of(world, joiner)
+    assert "don't share a store" in text and joiner.name in text and world.leader.name in text
+    assert len(world.promises.generations) == 1 and goes_on_undisturbed(world, 10)
+
+
+def test_a_joiner_that_can_only_read_the_store_gets_no_seat():
+    world = training(3)
+    joiner = Host(world)
+    world.fail_store("full", 10 * TIMEOUT, joiner)
+    assert goes_on_undisturbed(world, 5 * TIMEOUT)
+    assert isinstance(joiner.result.error(), Unavailable)
+
+
+def test_one_lost_proof_does_not_refuse_a_host():
+    world = training(2)
+    joiner = Host(world, joining=True)
+    assert world.run(5, lambda: world.store.list(PROOFS))
+    world.store.delete(f"{PROOFS}/{world.store.list(PROOFS)[0]}")
+    recovery_time(world)
+    assert joiner.name in last_hosts(world)
+
+
+@seeds
+@pytest.mark.parametrize("how", ["restored", "deleted"])
+def test_hosts_leave_a_store_that_has_gone_back_and_write_no_entry_to_it(seed, how):
+    world = training(3, seed)
+    world.excuses.add(Unavailable)
+    backup = copy_of(world.disk) if how == "restored" else Disk(UNWATCHED)
+    log = {name for name in backup.files if name.startswith("log/")}
+    world.run(10)
+    world.disk.files, world.disk.folders = backup.files, backup.folders
+    world.finish()
+    assert all(kind is Unavailable and "restored, deleted" in t for kind, t in errors(world.hosts))
+    assert {name for name in world.disk.files if name.startswith("log/")} == log
+    assert len(list(RunLog(world.store).history())) == len(log)
