@@ -127,7 +127,7 @@ def time_tokens(folder: Path) -> None:
     timed("the same at a restart", lambda: again.seal(memo)[:8])
     timed(
         "read 10,000 shuffled rows of 2,048",
-        lambda: batch_rows(again, 0, 1, 10_000, Span(0, 10_000)),
+        lambda: batch_rows(again, 0, Span(0, 10_000)),
     )
 
 

@@ -1,5 +1,7 @@
 """A job: a spec, together with the data and starting weights that its fingerprints stand for."""
 
+import copy
+from collections.abc import Callable, Mapping
 from fnmatch import fnmatchcase
 from os import PathLike
 from pathlib import Path
@@ -12,9 +14,13 @@ from numpy.typing import NDArray
 from samebits import config, models, nn
 from samebits import data as datasets
 from samebits.arithmetic.tree import Span
-from samebits.config import Optimizer, Schedule, Settings, Train
+from samebits.config import Evaluation, Optimizer, Schedule, Settings, Train
 from samebits.errors import Refused
+from samebits.nn import editions
+from samebits.nn.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
+
+_ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 
 
 class Job:
@@ -42,14 +48,16 @@ class Job:
             raise Refused(f"weights come from samebits.pretrained, not a {type(weights).__name__}.")
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
-        self.sources = sources or ({"model": weights.origin} if weights else {})
+        sources = sources or ({"model": weights.origin} if weights else {})
+        self.sources = sources | {"edition": editions.LATEST}
         train = config.convert(train, Train, "train")
+        self._graphs = editions.in_each(lambda: nn.trace(model, self.data.fields, train))
         self._spec = Spec(
             ARITHMETIC,
             train,
             config.convert(optimizer or {}, Optimizer, "optimizer"),
             config.convert(schedule or {}, Schedule, "schedule"),
-            nn.trace(model, self.data.fields, train),
+            self._graphs[editions.LATEST],
             data="",
             model=model_table(model),
         )
@@ -65,7 +73,25 @@ class Job:
         job = cls.__new__(cls)
         job.data, job.held_out, job.sources = data, None, {}
         job.weights = weights and weights.fitted(spec.graph.parameters)
-        job._spec, job._sealed = spec, True
+        job._spec, job._sealed, job._graphs = spec, True, {}
+        return job
+
+    def resuming(self, stored: Spec, sources: Callable[[], Mapping[str, Any]]) -> "Job":
+        """This job as a run with the `stored` spec would have it, if it is that run's job.
+
+        It takes the run's place in the data, and the graph that its own model traces to in the
+        edition that began the run. The caller compares the specs.
+        """
+        graph = self.graph
+        if graph != stored.graph and len(set(map(id, self._graphs.values()))) > 1:
+            edition = sources().get("edition", 1)
+            graph = next((g for number, g in self._graphs.items() if number == edition), graph)
+        return self.with_spec(msgspec.structs.replace(self.spec, graph=graph, start=stored.start))
+
+    def with_spec(self, spec: Spec) -> "Job":
+        """The same data and starting weights under another spec."""
+        job = copy.copy(self)
+        job._spec = spec
         return job
 
     @property
@@ -104,9 +130,29 @@ class Job:
 
     def batch(self, step: int, leaves: Span) -> dict[str, NDArray[Any]]:
         """The rows of some leaves of a step's global batch."""
-        train = self._spec.train
-        rows = Span(leaves.lo * train.leaf_rows, leaves.hi * train.leaf_rows)
-        return datasets.batch_rows(self.data, train.seed, step, train.batch, rows)
+        train, first = self._spec.train, self._spec.rows(step).lo
+        positions = Span(*(first + edge * train.leaf_rows for edge in leaves))
+        return datasets.batch_rows(self.data, train.seed, positions)
+
+    def require_targets(self, after: int = 0, evaluation: Evaluation | None = None) -> None:
+        """Refuses data in which the steps `after` one, or the held-out loss, would find nothing."""
+        spec, train = self._spec, self._spec.train
+        first, end = spec.rows(after + 1).lo, spec.rows(train.steps).hi
+        most = min(2 * len(self.data), max(_ROWS_SEARCHED, train.batch))  # at least a whole epoch
+        positions = Span(first, min(end, first + most))
+        searched = {
+            "training": (self.data, datasets.sample_order(len(self.data), train.seed, positions))
+        }
+        if evaluation and self.held_out is not None:
+            scored = min(len(self.held_out), evaluation.batches * train.batch)
+            searched["held-out"] = self.held_out, np.arange(scored)
+        for name, (dataset, rows) in searched.items():
+            if not any_target(spec.graph, dataset.read, rows):
+                raise Refused(
+                    f"The {name} data has no targets: the loss's mask is false throughout the "
+                    f"first {len(np.unique(rows)):,} rows that would be used. Check the mask or "
+                    "the labels. If prompts fill whole rows, use longer rows."
+                )
 
     def _check(self, model: nn.Module) -> None:
         names = [info.name for info in self.graph.parameters]

@@ -39,7 +39,7 @@ def test_one_bad_block_decides_the_step(bad):
 
 def test_a_batch_with_no_target_is_an_ordinary_step():
     decision = optimizer.decide(small_job().spec, 1, 0.0, 0, 0)
-    assert (decision.finite, decision.loss, decision.grad_norm) == (True, 0.0, 0.0)
+    assert (decision.finite, decision.loss, decision.grad_norm) == (True, None, 0.0)
 
 
 def test_the_first_matching_group_sets_the_decay():

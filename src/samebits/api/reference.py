@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from samebits import store
-from samebits.api.training import OnEvent, OnStep, listener, require_counts
+from samebits.api.training import OnEvent, OnStep, job_for, listener, require_counts
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.launch import Outcome
@@ -21,7 +21,6 @@ from samebits.spec import Spec, differences
 from samebits.state import held_out
 from samebits.state.record import StepRecord
 from samebits.store.checkpoints import none_whole
-from samebits.store.memo import StoreMemo
 
 _LOG_SECONDS = 0.25
 _SAVE_SECONDS = 300.0
@@ -41,7 +40,8 @@ def train_reference(
     require_counts(threads=threads, until=until)
     job, settings = resolve(job, overrides)
     place, deliver = store.open_store(run), listener(on_step, on_event)
-    spec = job.seal(StoreMemo(place))
+    job = job_for(place, job, settings, on_event)
+    spec = job.spec
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
     writer = _Writer(job, place, settings.checkpoint, settings.eval)

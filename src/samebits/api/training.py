@@ -7,18 +7,24 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.cluster.events import Event
+from samebits.cluster.events import Event, Notice
 from samebits.cluster.launch import Outcome, run_hosts
 from samebits.config import Overrides, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
+from samebits.spec import Spec
 from samebits.state.record import StepRecord
-from samebits.store import open_store
+from samebits.store import RunLog, Store, open_store
 from samebits.store.memo import StoreMemo
 from samebits.transport.processes import default_ranks
 
 OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]
+
+_RETRACED = (
+    "This release traces the model differently from the one that began the run. The run goes on "
+    "with its stored graph, and keeps its bits. To take the changelog's fixes, fork it."
+)
 
 
 def train(
@@ -41,7 +47,7 @@ def train(
     also gets checkpoints, new generations and notices. Ctrl-C saves, and then raises `Interrupted`.
     """
     require_counts(ranks=ranks, hosts=hosts, until=until)
-    job, settings = _prepare(job, run, overrides, tp=tp, threads=threads)
+    job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
     if ranks < hosts:
         raise Refused(f"{hosts} hosts need at least {hosts} ranks in all, not {ranks}.")
@@ -75,7 +81,7 @@ def join(
     `address` is the HOST or HOST:PORT that other hosts dial. The rest is as in `train`.
     """
     require_counts(ranks=ranks, min_hosts=min_hosts, until=until)
-    job, settings = _prepare(job, run, overrides, tp=tp, threads=threads)
+    job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
     return run_hosts(
@@ -111,6 +117,7 @@ def _prepare(
     job: Job | str | PathLike[str],
     run: str | PathLike[str],
     overrides: Overrides,
+    on_event: OnEvent | None,
     **wishes: int | None,
 ) -> tuple[Job, Settings]:
     job, settings = resolve(job, overrides)
@@ -118,5 +125,17 @@ def _prepare(
     layout = config.convert(replace(settings.layout, **given), config.LayoutWishes, "layout")
     if layout.tp is not None:
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.
-    job.seal(StoreMemo(open_store(run)))
-    return job, replace(settings, layout=layout)
+    return job_for(open_store(run), job, settings, on_event), replace(settings, layout=layout)
+
+
+def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None) -> Job:
+    """`job` as the run in `store` computes it. The caller refuses any difference that is left."""
+    job.seal(StoreMemo(store))
+    log = RunLog(store)
+    if log.state.start is None:
+        job.require_targets(evaluation=settings.eval)
+        return job
+    resumed = job.resuming(Spec.decode(log.spec()), log.sources)
+    if on_event and resumed.graph != job.graph and resumed.spec.hash == log.state.start.spec:
+        on_event(Notice(_RETRACED))
+    return resumed

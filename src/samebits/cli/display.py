@@ -72,7 +72,8 @@ class _Display:
 
     def _step(self, record: StepRecord) -> None:
         rate = tokens_a_second(self._recent) or 0
-        loss = "skipped: not finite" if record.skipped else f"loss {record.loss:.4f}"
+        loss = "no targets" if record.loss is None else f"loss {record.loss:.4f}"
+        loss = "skipped: not finite" if record.skipped else loss
         facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
         if not self._terminal:
             self.say(f"step {record.step}/{self._steps}  {facts}")

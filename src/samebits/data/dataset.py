@@ -84,7 +84,6 @@ def _permuted(rows: int, seed: int, epoch: int, window: int) -> Indices:
     return random.permute(seed, "data", epoch, rows, places)
 
 
-def batch_rows(dataset: Dataset, seed: int, step: int, batch: int, span: Span) -> Batch:
-    """The rows in `span` of a step's global batch. Steps count from 1."""
-    first = (step - 1) * batch
-    return dataset.read(sample_order(len(dataset), seed, Span(first + span.lo, first + span.hi)))
+def batch_rows(dataset: Dataset, seed: int, positions: Span) -> Batch:
+    """The rows at these positions of the sample order. `Spec.rows` gives a step's."""
+    return dataset.read(sample_order(len(dataset), seed, positions))

@@ -2,7 +2,7 @@
 
 A release that changes the nodes which a function traces to numbers that change with a new edition,
 and keeps the old formula behind `before`. A stored graph is the model's own if the model traces to
-exactly that graph in some edition. The run then goes on with it, and keeps its bits.
+exactly that graph in the edition that began the run, which then goes on with it and keeps its bits.
 """
 
 from collections.abc import Callable
@@ -10,8 +10,6 @@ from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import TypeVar
-
-from samebits.errors import Refused
 
 LATEST = 2
 
@@ -36,19 +34,21 @@ def before(edition: int) -> bool:
     return False
 
 
-def in_each(trace: Callable[[], Traced]) -> list[Traced]:
-    """What `trace` gives in the latest edition, and then in each earlier one that may differ."""
-    found: list[Traced] = []
+def in_each(trace: Callable[[], Traced]) -> dict[int, Traced]:
+    """What `trace` gives in each edition that accepts it. It runs again only if it may differ."""
+    found: dict[int, Traced] = {}
 
     def attempt(tracing: _Tracing) -> None:
         token = _TRACING.set(tracing)
         try:
-            found.append(trace())
+            traced = trace()
         finally:
             _TRACING.reset(token)
+        found.update(dict.fromkeys(range(tracing.changed, tracing.edition + 1), traced))
 
     attempt(tracing := _Tracing(LATEST))
     while tracing.changed > 1:
-        with suppress(Refused):  # Then no release of that edition can have stored this model.
+        # A user's code may raise anything when it runs again. That must not bar a new run.
+        with suppress(Exception):
             attempt(tracing := _Tracing(tracing.changed - 1))
     return found

@@ -1,8 +1,9 @@
-"""Counting the targets in rows of data, without running the model."""
+"""Looking for targets in rows of data, without running the model."""
 
 import math
 from collections.abc import Callable, Mapping
 
+import numpy as np
 from msgspec.structs import replace
 
 from samebits.nn.graph import Graph, degrees_of, needed_nodes
@@ -11,16 +12,13 @@ from samebits.nn.nodes import Node
 from samebits.nn.program import Program
 
 
-def target_counter(graph: Graph) -> Callable[[Mapping[str, Array]], int] | None:
-    """A function that says how many elements of the mask hold in one leaf's rows.
-
-    None if the data alone doesn't decide that. A broadcast mask is counted before its broadcast.
-    """
+def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:
+    """Whether the loss's mask holds anywhere in `rows`. True if the data alone doesn't say."""
     mask = _before_broadcast(graph, graph.mask)
     kept = needed_nodes(graph.nodes, [mask])
     ops = {graph.nodes[i].op for i in kept}
     if not graph.types[mask].batch or ops & {"parameter", "dropout"}:
-        return None
+        return True
     number = {old: new for new, old in enumerate(kept)}
     nodes = [graph.nodes[i] for i in kept]
     nodes = [replace(node, inputs=tuple(number[i] for i in node.inputs)) for node in nodes]
@@ -34,7 +32,8 @@ def target_counter(graph: Graph) -> Callable[[Mapping[str, Array]], int] | None:
         output=None,
     )
     program = Program(alone, graph.leaf_rows, Alone(), {}, training=False)
-    return lambda rows: program.run(rows, 0, 0)[1]
+    leaves = np.resize(rows, (-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
+    return any(program.run(read(leaf), 0, 0)[1] for leaf in leaves)
 
 
 def _before_broadcast(graph: Graph, index: int) -> int:

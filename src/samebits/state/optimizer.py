@@ -94,8 +94,9 @@ def decide(
     clipped = min(1.0, rule.clip / (norm + _CLIP_GUARD)) if rule.clip else 1.0
     first, second = 1.0 - elementary.power(np.array([rule.beta1, rule.beta2]), float(step))
     corrections = float(first), float(second)
+    mean = loss if count else None  # A mean of nothing is not a perfect 0.
     return Decision(
-        loss, _single(norm), True, clipped / targets, learning_rate(spec, step), corrections
+        mean, _single(norm), True, clipped / targets, learning_rate(spec, step), corrections
     )
 
 
