@@ -60,7 +60,10 @@ INLINE Line score(Head head, Operand x, int slopes) {
             tile[i].at[j] = first_lanes(blind - j * LANES, all(masked), tile[i].at[j]);
         }
         if (slopes) drop(head, tile, key, TILE_ROWS);
-        CELLS(i, j, TILE_ROWS) top.at[j] = larger(out[key + i].at[j] = tile[i].at[j], top.at[j]);
+        CELLS(i, j, TILE_ROWS) {
+            out[key + i].at[j] = tile[i].at[j];
+            top.at[j] = larger(tile[i].at[j], top.at[j]);
+        }
     }
     return top;
 }

@@ -29,6 +29,18 @@ typedef uint32_t Words __attribute__((vector_size(4 * LANES)));
 typedef int32_t Mask __attribute__((vector_size(4 * LANES)));
 typedef uint16_t Halves __attribute__((vector_size(2 * LANES)));
 
+// Each lane of x, converted to the lanes' type of `Vector`.
+#if defined(__clang__) || __GNUC__ >= 9
+#define converted __builtin_convertvector
+#else
+#define converted(x, Vector) ({ \
+    __typeof__(x) from = (x); \
+    Vector to; \
+    for (int lane = 0; lane < LANES; lane++) to[lane] = from[lane]; \
+    to; \
+})
+#endif
+
 INLINE Floats all(float x) { return x - (Floats){0}; }
 
 INLINE Mask lane_numbers(void) {
@@ -41,7 +53,7 @@ INLINE Mask lane_numbers(void) {
 // fused(a, b, c) is a * b + c with one rounding. if_less(a, b, x, y) is a < b ? x : y.
 // larger(a, b) is a > b ? a : b. zip interleaves the low or the high halves of two vectors.
 #if defined(AVX512)
-#define fused _mm512_fmadd_ps
+#define fused(a, b, c) ((Floats)_mm512_fmadd_ps(a, b, c))
 #define root _mm512_sqrt_ps
 #define larger _mm512_max_ps
 #define widen(h) ((Floats)((Words)_mm512_cvtepu16_epi32((__m256i)(h)) << 16))
@@ -57,7 +69,7 @@ INLINE Floats if_less(Floats a, Floats b, Floats x, Floats y) {
     return (Floats)(((a < b) & (Mask)x) | (~(a < b) & (Mask)y));
 }
 #if defined(ISA_avx2)
-#define fused _mm256_fmadd_ps
+#define fused(a, b, c) ((Floats)_mm256_fmadd_ps(a, b, c))
 #define root _mm256_sqrt_ps
 #define larger _mm256_max_ps
 #define widen(h) ((Floats)((Words)_mm256_cvtepu16_epi32((__m128i)(h)) << 16))
@@ -67,7 +79,7 @@ INLINE Floats zip(Floats a, Floats b, int high) {
 }
 #else
 #define larger(a, b) if_less(b, a, a, b)
-#define widen(h) ((Floats)(__builtin_convertvector(h, Words) << 16))
+#define widen(h) ((Floats)(converted(h, Words) << 16))
 INLINE Floats zip(Floats a, Floats b, int high) {
     return high ? (Floats){a[2], b[2], a[3], b[3]} : (Floats){a[0], b[0], a[1], b[1]};
 }
@@ -92,7 +104,7 @@ INLINE Floats magnitude(Floats x) { return (Floats)((Words)x & 0x7FFFFFFF); }
 // The first n lanes of x, and the rest of `others`.
 INLINE Floats first_lanes(long n, Floats x, Floats others) {
     if (__builtin_expect(n >= LANES, 1)) return x;
-    return if_less(__builtin_convertvector(lane_numbers(), Floats), all(n), x, others);
+    return if_less(converted(lane_numbers(), Floats), all(n), x, others);
 }
 
 INLINE void transpose(Floats rows[LANES]) {
@@ -107,7 +119,7 @@ INLINE void transpose(Floats rows[LANES]) {
 #if defined(ISA_avx512bf16)
 enum { HAS_DOT = 1 };
 // Two FMAs for each lane: the high halves of a and b, then the low halves.
-#define dot(a, b, c) _mm512_dpbf16_ps(c, (__m512bh)(a), (__m512bh)(b))
+#define dot(a, b, c) ((Floats)_mm512_dpbf16_ps(c, (__m512bh)(a), (__m512bh)(b)))
 // The lanes of a and then of b, rounded.
 INLINE __m512i narrow_both(Floats a, Floats b) {
     __m512i x = (__m512i)_mm512_cvtne2ps_pbh(b, a), size = (__m512i)((Words)x & 0x7FFF7FFF);
@@ -131,7 +143,7 @@ INLINE Floats to_bf16(Floats x) {
     Floats near = (Floats)(((bits + 0x7FFF + (bits >> 16 & 1)) | nan) & 0xFFFF0000);
     return if_less(magnitude(near), all(0x1p-56f), all(0), near);
 }
-INLINE Halves narrow(Floats x) { return __builtin_convertvector((Words)to_bf16(x) >> 16, Halves); }
+INLINE Halves narrow(Floats x) { return converted((Words)to_bf16(x) >> 16, Halves); }
 #endif
 
 // Copies the first `bytes` of a vector: none if that is negative. Loads fill the rest with zeros.
