@@ -37,13 +37,21 @@ def agree_on_secret(store: Store, given: bytes | None) -> bytes:
 
     def stored() -> bytes:
         if (found := store.read(NAME, MAX_BYTES)) is None:
-            store.create(NAME, [ours], private=True)
+            store.create(NAME, [ours], private=given is None)  # Other users need the hash.
             found = store.read(NAME, MAX_BYTES)
         if found is None:
             raise OSError("It was written, but can't be read")
         return found
 
-    found = store.retry(f"read {NAME}", stored)
+    try:
+        found = store.retry(f"read {NAME}", stored)
+    except Refused:
+        if os.path.exists(path := store.path(NAME)) and not os.access(path, os.R_OK):
+            raise Refused(
+                f"Only its owner can read {path}. To share the run between users, stop every "
+                "host, delete that file, and give every host the same --secret-file."
+            ) from None
+        raise
     if given is None and found.startswith(_MADE):
         return found
     if given is not None and found == ours:
