@@ -95,3 +95,20 @@ def test_the_command_plans_the_target_and_starts_nothing(tmp_path):
     assert found["checkpoint_bytes"] == 12 * found["parameters"] > 24e9
     assert sum(found["after_loss"]["memory"].values()) < 64e9
     assert not list(tmp_path.iterdir())
+
+
+LARGE = {"hosts": 16, "ranks": 128, "cores": 8, "memory": 30}
+SMALL_BATCH = {"train.precision": "bf16", "train.batch": 32}
+
+
+def test_a_host_that_is_left_out_adds_no_threads():
+    after = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH).after_loss.layout
+    assert 0 in after.ranks
+    assert max(after.threads) == 1 and "1 thread a rank" in after.describe()
+
+
+def test_the_links_speed_bears_on_the_layout_as_an_option_and_as_a_setting():
+    usual = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH)
+    slow = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH, rates={"link_gbit": 1})
+    assert slow.now.layout.micro_batch > usual.now.layout.micro_batch
+    assert slow == samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH | {"layout.link_gbit": 1})

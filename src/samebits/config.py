@@ -90,6 +90,7 @@ class LayoutWishes(Section, frozen=True):
     micro_batch: Count | None = None
     recompute: bool | None = None
     isa: str | None = None
+    link_gbit: Positive | None = None  # a host's link, each way, which the choice then weighs
 
 
 class Cluster(Section, frozen=True):

@@ -24,6 +24,7 @@ from samebits.spec import Spec
 from samebits.transport import machine
 
 PREEMPTIONS_A_DAY = (1, 10)
+USUAL_LINK_GBIT = 10.0
 _MOST_RANKS = 16_384
 _DAY = 86_400
 _COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
@@ -34,7 +35,7 @@ class Rates(Section, frozen=True):
     """What the hardware sustains."""
 
     core_gflops: Positive = 60.0  # a rank of one thread, over a whole training step
-    link_gbit: Positive = 10.0  # a host, each way
+    link_gbit: Positive | None = None  # a host, each way; by default layout.link_gbit
     store_gbytes: Positive = 2.0  # all hosts together, reading or writing
 
 
@@ -109,12 +110,15 @@ def plan(
 
     Each host has `cores` cores, by default one a rank, and `memory` GiB, by default what this
     machine has free. A job that can't fit is refused, as it would be at its start.
+    A `link_gbit` rate stands for `layout.link_gbit`, so it bears on the layout too.
     """
     shapes = config.convert(_Hosts(hosts, ranks, cores, memory), _Hosts).shapes()
     rates = config.convert(rates or {}, Rates, "rates")
     job, settings = resolve(job, overrides)
     wishes = settings.layout if tp is None else replace(settings.layout, tp=tp)
-    wishes = config.convert(wishes, LayoutWishes, "layout")
+    link = rates.link_gbit or wishes.link_gbit
+    wishes = config.convert(replace(wishes, link_gbit=link), LayoutWishes, "layout")
+    rates = replace(rates, link_gbit=link or USUAL_LINK_GBIT)
     spec = job.draft
     now = _situation(spec, choose_layout(spec, shapes, wishes), shapes[0], rates)
     after_loss: Situation | str | None = None
@@ -149,7 +153,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     cores_a_rank = min(cores_a_rank, math.pow(cores_a_rank, THREAD_SCALING))
     leaf = graph.flops * graph.leaf_rows / (layout.tp * cores_a_rank * rates.core_gflops * 1e9)
     leaf *= COST_OF_RECOMPUTING if layout.recompute else 1
-    byte = 8 / (rates.link_gbit * 1e9)
+    byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
     return Situation(
         layout,
         memory._asdict(),

@@ -9,7 +9,7 @@ import msgspec
 
 from samebits import text
 from samebits.cli import options
-from samebits.planning import Plan, Rates, Situation, plan
+from samebits.planning import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
 
 _RATES = Rates()
 
@@ -22,7 +22,11 @@ _RATES = Rates()
 @click.option("--memory", type=float, help="GiB of each host. [default: what is free here]")
 @options.tp
 @click.option("--core-gflops", default=_RATES.core_gflops, help="A core's rate in training.")
-@click.option("--link-gbit", default=_RATES.link_gbit, help="Gbit/s of a host, each way.")
+@click.option(
+    "--link-gbit",
+    type=float,
+    help=f"Gbit/s of a host, each way. [default: layout.link_gbit, or {USUAL_LINK_GBIT:g}]",
+)
 @click.option("--store-gbytes", default=_RATES.store_gbytes, help="GB/s of the store in all.")
 @options.overrides
 @options.as_json
@@ -35,6 +39,10 @@ def command(config: Path, as_json: bool, **arguments: Any) -> None:
         return
     for label, value in _lines(found):
         click.echo(f"{label:<14}{value}".rstrip())
+    if rates["link_gbit"] and len(found.now.layout.ranks) > 1:
+        click.echo(
+            f"\nTo get this layout, train with --set layout.link_gbit={rates['link_gbit']:g}"
+        )
 
 
 def _lines(found: Plan) -> Iterator[tuple[str, str]]:

@@ -18,7 +18,8 @@ from samebits.spec import Spec
 
 # A rough model of a step. It only ranks layouts, so ratios matter and absolute values don't.
 CORE_FLOPS = 1e11  # in float32, and twice that in bfloat16
-LINK_BYTES = 3e9  # on the fast side: a slow link is a guess, and what it would buy is a sure cost
+# Without layout.link_gbit, on the fast side: a slow link is a guess, and what it buys a sure cost.
+LINK_BYTES = 3e9
 PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
 MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
 PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
@@ -57,7 +58,7 @@ def choose_layout(
             )
     if not total:
         raise Refused("A job needs at least one rank.")
-    attempts = [wishes, LayoutWishes(threads=wishes.threads, isa=wishes.isa)][: 1 + resizing]
+    attempts = [wishes, replace(wishes, tp=None, micro_batch=None, recompute=None)][: 1 + resizing]
     tried: list[_Fit] = []
     for attempt in attempts:
         for ties in _ranked(spec, hosts, attempt, resizing):
@@ -122,20 +123,21 @@ def _candidates(
     spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes
 ) -> Iterator[tuple[Layout, float]]:
     graph = spec.graph
+    link = LINK_BYTES if wishes.link_gbit is None else wishes.link_gbit * 1e9 / 8
     for tp in graph.degrees if wishes.tp is None else (wishes.tp,):
         for ranks in _placements(hosts, tp, wished=wishes.tp is not None):
             shape = Layout(ranks, tp, (1,) * len(hosts), 1, isa=wishes.isa)
             busiest = max(Shares(shape, graph.leaves).subtrees, key=_leaves)
             for micro_batch in _micro_batches(busiest, wishes):
                 threads = tuple(
-                    wishes.threads or _threads(graph, tp, micro_batch, host.cores // max(1, used))
+                    wishes.threads or _threads(graph, tp, micro_batch, used and host.cores // used)
                     for host, used in zip(hosts, ranks, strict=True)
                 )
                 for recompute in (False, True) if wishes.recompute is None else (wishes.recompute,):
                     layout = replace(
                         shape, threads=threads, micro_batch=micro_batch, recompute=recompute
                     )
-                    yield layout, _seconds(spec, layout, hosts, busiest)
+                    yield layout, _seconds(spec, layout, hosts, busiest, link)
 
 
 def _placements(hosts: Sequence[HostShape], tp: int, wished: bool) -> list[tuple[int, ...]]:
@@ -168,9 +170,9 @@ def _threads(graph: nn.Graph, tp: int, micro_batch: int, cores: int) -> int:
 
 
 def _seconds(
-    spec: Spec, layout: Layout, hosts: Sequence[HostShape], busiest: list[tree.Span]
+    spec: Spec, layout: Layout, hosts: Sequence[HostShape], busiest: list[tree.Span], link: float
 ) -> float:
-    """The modelled time of a step, which is its `busiest` replica's."""
+    """The modelled time of a step, which is its `busiest` replica's. `link` is in bytes/s."""
     graph, tp = spec.graph, layout.tp
     passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
     seconds = _leaves(busiest) * max(1, graph.flops) * graph.leaf_rows / tp / CORE_FLOPS
@@ -190,7 +192,7 @@ def _seconds(
     seconds /= math.pow(min(cores), THREAD_SCALING)
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
-    transfer = least_traffic(spec, len(cores)) / LINK_BYTES
+    transfer = least_traffic(spec, len(cores)) / link
     return seconds + max(0, min(transfer, seconds) - seconds / passes)
 
 
