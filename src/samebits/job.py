@@ -1,6 +1,7 @@
 """A job: a spec, together with the data and starting weights that its fingerprints stand for."""
 
 import copy
+import warnings
 from collections.abc import Callable, Mapping
 from fnmatch import fnmatchcase
 from os import PathLike
@@ -21,6 +22,8 @@ from samebits.nn.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
+# Gives the sources of the run that a job goes on with: none, if that run is new.
+Recorded = Callable[[], config.Table]
 
 
 class Job:
@@ -48,6 +51,7 @@ class Job:
             raise Refused(f"weights come from samebits.pretrained, not a {type(weights).__name__}.")
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
+        weights = weights and weights.meant_for(model)
         sources = sources or ({"model": weights.origin} if weights else {})
         self.sources = sources | {"edition": editions.LATEST}
         train = config.convert(train, Train, "train")
@@ -64,6 +68,14 @@ class Job:
         self.weights = weights and weights.fitted(self.graph.parameters)
         self._sealed = False
         self._check(model)
+        if self.weights and (unused := self.weights.unused):
+            warnings.warn(
+                f"{len(unused)} published tensors are not used, because their layers were replaced "
+                f"or the loss doesn't depend on them: {', '.join(unused[:5])}"
+                + ", ..."
+                * (len(unused) > 5),
+                stacklevel=2,
+            )
 
     @classmethod
     def stored(
@@ -118,6 +130,20 @@ class Job:
             )
             self._sealed = True
         return self._spec
+
+    def _continuing(self, recorded: Recorded) -> "Job":
+        """This job, with its published weights found as the run first found them."""
+        if self.weights is None or not (earlier := recorded()):
+            return self
+        origin = models.as_recorded(self.weights.origin, earlier.get("model", {}))
+        if earlier.get("edition", 1) == 1:  # Then a replaced layer took the published values.
+            origin = {key: value for key, value in origin.items() if key != "fresh"}
+        if origin == self.weights.origin:
+            return self
+        job, weights = copy.copy(self), models.from_table(origin, Path())[1]
+        job.weights = weights and weights.fitted(self.graph.parameters)
+        job.sources, job._sealed = self.sources | {"model": origin}, False
+        return job
 
     def initial_rows(self, info: nn.ParameterInfo, start: int, stop: int) -> NDArray[np.float32]:
         """Rows of a stored parameter before the first step. Padding is zero."""
@@ -189,13 +215,18 @@ class _File(Settings, frozen=True, kw_only=True):
     schedule: Schedule = Schedule()
 
 
-def load(path: str | PathLike[str], overrides: config.Overrides = ()) -> tuple[Job, Settings]:
+def load(
+    path: str | PathLike[str], overrides: config.Overrides = (), recorded: Recorded = dict
+) -> tuple[Job, Settings]:
     """The job and settings of a TOML config. Paths in it are relative to its folder."""
     file = config.convert(config.read_tables(Path(path), overrides), _File)
     base = Path(path).absolute().parent
-    model, weights = models.from_table(file.model, base)
-    sources = {"model": models.resolve(file.model, base)}
-    sources["data"] = datasets.resolve(file.data, base, sources["model"].get("pretrained"))
+    table = models.resolve(file.model, base)
+    data_table = datasets.resolve(file.data, base, table.get("pretrained"))
+    earlier = recorded() if "pretrained" in table or "tokenizer" in data_table else {}
+    model, weights = models.from_table(models.as_recorded(table, earlier.get("model", {})), base)
+    sources = {"model": weights.origin if weights else table}
+    sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
     data, held_out = datasets.from_table(sources["data"], base, model.config.vocab)
     job = Job(
         model,
@@ -211,11 +242,11 @@ def load(path: str | PathLike[str], overrides: config.Overrides = ()) -> tuple[J
 
 
 def resolve(
-    job: Job | str | PathLike[str], overrides: config.Overrides = ()
+    job: Job | str | PathLike[str], overrides: config.Overrides = (), recorded: Recorded = dict
 ) -> tuple[Job, Settings]:
     """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
     if isinstance(job, str | PathLike):
-        return load(job, overrides)
+        return load(job, overrides, recorded)
     if not isinstance(job, Job):
         raise Refused(
             f"A job is a config's path or a Job(model, data, train), not a {type(job).__name__}."
@@ -223,4 +254,4 @@ def resolve(
     tables = config.override({}, overrides)
     if fixed := tables.keys() & set(_File.__struct_fields__) - set(Settings.__struct_fields__):
         raise Refused(f"A Job's spec is fixed, so {min(fixed)} can't be set. Make a new Job.")
-    return job, config.convert(tables, Settings)
+    return job._continuing(recorded), config.convert(tables, Settings)

@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+import samebits
 from samebits import Job, Train, models, nn
 from samebits.data import chunks
 from samebits.errors import Refused
@@ -169,11 +170,50 @@ def test_weights_reach_a_model_that_is_inside_another_and_never_one_that_they_do
     assert first["base.norm.weight"].tolist() == weights.read("norm.weight", 0, 2).tolist()
     assert "score.weight" in first and "score.weight" not in job.weights
 
+    model = type(model)(model.config)
     model.head = nn.Linear(48, 2, bias=False)
     with pytest.raises(Refused, match=r"head\.weight has the shape \(2, 48\)"):
         Job(model, rows, Train(1, 2), weights=weights)
     with pytest.raises(Refused, match="None of the model's parameters"):
         Job(Classifier(), points(2, 0), Train(1, 2), weights=weights)
+
+
+@pytest.mark.parametrize("anew", [False, True])
+def test_a_layer_in_place_of_a_published_one_starts_afresh_and_replays(llama, tmp_path, anew):
+    model, weights = models.pretrained(llama)
+    model = type(model)(model.config) if anew else model
+    name = "blocks.0.mlp.down.weight"
+    model.blocks[0].mlp.down = nn.Linear(72, 48, bias=False, init=0.0)
+    if not anew:
+        model.head = nn.ColumnLinear(48, 409, bias=False, padded=True, init=0.0)
+    np.save(tmp_path / "a.npy", np.arange(100))
+    rows = samebits.Tokens(tmp_path / "a.npy", seq=4, vocab=409)
+    with pytest.warns(UserWarning, match=r"not used.*layers\.0\.mlp\.down_proj\.weight"):
+        job = Job(model, rows, Train(2, 2), weights=weights)
+    first = {info.name: job.initial_rows(info, 0, 2) for info in job.graph.parameters}
+    assert not first[name].any() and first["head.weight"].any() == anew
+    assert first["norm.weight"].tolist() == weights.read("norm.weight", 0, 2).tolist()
+    samebits.train_reference(job, tmp_path / "run")
+    assert samebits.replay(tmp_path / "run", data=rows, ranks=1).difference is None
+
+
+def test_a_tied_output_layer_is_compared_to_its_last_value(llama):
+    library, path = needs.module("safetensors.numpy"), llama / "model.safetensors"
+    edit_config(llama, tie_word_embeddings=True)
+    weights = library.load_file(path)
+    weights["lm_head.weight"] = weights["model.embed_tokens.weight"].copy()
+    library.save_file(weights, path)
+    assert models.pretrained(llama)[0].config.tied
+    weights["lm_head.weight"][-1, -1] += 1
+    library.save_file(weights, path)
+    with pytest.raises(Refused, match=r"lm_head\.weight .* differs"):
+        models.pretrained(llama)
+
+
+def test_the_unread_keys_of_gpt2_medium_are_accepted(gpt2):
+    before = models.pretrained(gpt2)[0].config
+    edit_config(gpt2, n_special=0, predict_special_tokens=True)
+    assert models.pretrained(gpt2)[0].config == before
 
 
 class LoRA(nn.Module):

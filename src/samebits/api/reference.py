@@ -3,13 +3,21 @@
 import math
 import socket
 import time
+from functools import partial
 from os import PathLike
 from typing import Literal
 
 from msgspec.structs import replace
 
 from samebits import store
-from samebits.api.training import OnEvent, OnStep, job_for, listener, require_counts
+from samebits.api.training import (
+    OnEvent,
+    OnStep,
+    job_for,
+    listener,
+    recorded_sources,
+    require_counts,
+)
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.launch import Outcome
@@ -38,7 +46,7 @@ def train_reference(
 ) -> Outcome:
     """Start or resume `job` in this process alone. The arguments are as in `train`."""
     require_counts(threads=threads, until=until)
-    job, settings = resolve(job, overrides)
+    job, settings = resolve(job, overrides, partial(recorded_sources, run))
     place, deliver = store.open_store(run), listener(on_step, on_event)
     job = job_for(place, job, settings, on_event)
     spec = job.spec

@@ -1,6 +1,7 @@
 """Training on this machine's processes, alone or as one host of many."""
 
 from collections.abc import Callable
+from functools import partial
 from os import PathLike, fspath
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from samebits import config
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.launch import Outcome, run_hosts
 from samebits.config import Overrides, Settings
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
@@ -113,6 +114,14 @@ def require_counts(**counts: int | None) -> None:
             raise Refused(f"{name} must be an int from 1 up, not {count!r}.")
 
 
+def recorded_sources(run: str | PathLike[str]) -> config.Table:
+    """Where the run found its inputs when it began. Damage is for its start to report."""
+    try:
+        return RunLog(open_store(run)).sources()
+    except Damaged:
+        return {}
+
+
 def _prepare(
     job: Job | str | PathLike[str],
     run: str | PathLike[str],
@@ -120,7 +129,7 @@ def _prepare(
     on_event: OnEvent | None,
     **wishes: int | None,
 ) -> tuple[Job, Settings]:
-    job, settings = resolve(job, overrides)
+    job, settings = resolve(job, overrides, partial(recorded_sources, run))
     given = {name: value for name, value in wishes.items() if value is not None}
     layout = config.convert(replace(settings.layout, **given), config.LayoutWishes, "layout")
     if layout.tp is not None:

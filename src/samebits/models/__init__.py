@@ -1,6 +1,21 @@
 """Llama and GPT-2, and their published weights."""
 
-from samebits.models.table import LanguageModel, from_table, pretrained, resolve, to_table
+from samebits.models.table import (
+    LanguageModel,
+    as_recorded,
+    from_table,
+    pretrained,
+    resolve,
+    to_table,
+)
 from samebits.models.weights import Weights
 
-__all__ = ["LanguageModel", "Weights", "from_table", "pretrained", "resolve", "to_table"]
+__all__ = [
+    "LanguageModel",
+    "Weights",
+    "as_recorded",
+    "from_table",
+    "pretrained",
+    "resolve",
+    "to_table",
+]

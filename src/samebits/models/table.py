@@ -78,6 +78,14 @@ def resolve(table: Table, base: Path) -> Table:
     return table | {"pretrained": hub.resolve(source, base)}
 
 
+def as_recorded(table: Table, recorded: Table) -> Table:
+    """A resolved `table`, with the hub commits that a run recorded in its own."""
+    if "pretrained" not in table or "commits" not in recorded:
+        return table
+    given = convert({"commits": table.get("commits", {})}, _Found, "model").commits
+    return table | {"commits": given | recorded["commits"]}
+
+
 def _build(table: Table) -> LanguageModel:
     keys = dict(table)
     kind = keys.pop("kind", None)

@@ -13,7 +13,7 @@ from samebits.state.optimizer import Floats, slots
 from samebits.store.checkpoints import Manifest, read_manifest
 from samebits.store.entries import Checkpoint
 from samebits.store.files import Store, in_threads
-from samebits.store.shards import Shard, check_header, read_shard
+from samebits.store.shards import Shard, StoredBlock, check_header, located, read_blocks, read_shard
 
 
 class Contents:
@@ -28,8 +28,11 @@ class Contents:
         self._parameters = {info.name: (slots(spec, info), info) for info in spec.graph.parameters}
         sizes = {block.id: block.size for shard in self.manifest.shards for block in shard.blocks}
         self._homes = {
-            b.id: i for i, shard in enumerate(self.manifest.shards) for b in shard.blocks
+            block.id: (number, offset, block)
+            for number, shard in enumerate(self.manifest.shards)
+            for offset, block in located(shard)
         }
+        self._checked: set[int] = set()  # the shards whose headers have been read
         misfit = Damaged(f"{self._where} doesn't hold the blocks of the run's spec.")
         total = sum(4 * count * math.prod(info.shape) for count, info in self._parameters.values())
         if total != sum(sizes.values()):
@@ -41,8 +44,18 @@ class Contents:
     def read(self, blocks: Sequence[Block]) -> list[Floats]:
         """Each block's array, checked against its checksum."""
         arrays = {block.id: [np.empty(self._shape(block), np.float32)] for block in blocks}
-        shards = [self.manifest.shards[i] for i in sorted({self._homes[id] for id in arrays})]
-        self.store.each(lambda shard: read_shard(self.store, shard, arrays), shards)
+        places: dict[int, list[tuple[int, StoredBlock]]] = {}
+        for number, offset, stored in sorted(self._homes[id] for id in arrays):
+            places.setdefault(number, []).append((offset, stored))
+
+        def fill(number: int) -> None:
+            shard = self.manifest.shards[number]
+            if number not in self._checked:
+                check_header(self.store, shard)
+                self._checked.add(number)
+            read_blocks(self.store, shard, places[number], arrays)
+
+        self.store.each(fill, list(places))
         return [arrays[block.id][0] for block in blocks]
 
     def check(self, visit: Callable[[int, dict[int, Floats]], None] | None = None) -> None:

@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 from blake3 import blake3
 
+from samebits.data.tokenizer import BYTES
 from samebits.errors import Damaged, Refused
 from samebits.store.entries import Start
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
@@ -26,9 +27,13 @@ def read_sources(store: Store, start: Start) -> dict[str, Any]:
     if start.sources is None:
         return {}
     try:
-        return msgspec.json.decode(_read_by_hash(store, "sources", start.sources), type=dict)
+        sources = msgspec.json.decode(_read_by_hash(store, "sources", start.sources), type=dict)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Damaged(f"The file in {store.path('sources')} is malformed: {error}.") from None
+    data = sources.get("data")
+    if isinstance(data, dict) and data.get("tokenizer", BYTES) != BYTES:
+        data.setdefault("tokenizer_rules", 1)  # They were first recorded when there were two.
+    return sources
 
 
 def _read_by_hash(store: Store, folder: str, hash: str) -> bytes:

@@ -3,6 +3,7 @@
 import struct
 import threading
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import accumulate
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -105,7 +106,23 @@ def size_of(arrays: Sequence[Buffer]) -> int:
 def read_shard(store: Store, shard: Shard, wanted: Mapping[int, Sequence[Buffer]]) -> None:
     """Fills the arrays of those `wanted` blocks that `shard` holds, and checks every byte."""
     check_header(store, shard)
-    for offset, blocks in _ranges(shard, wanted):
+    read_blocks(store, shard, [at for at in located(shard) if at[1].id in wanted], wanted)
+
+
+def located(shard: Shard) -> list[tuple[int, StoredBlock]]:
+    """Each block of a shard, after its offset in the file."""
+    offsets = accumulate((block.size for block in shard.blocks), initial=_HEADER.size)
+    return list(zip(offsets, shard.blocks, strict=False))
+
+
+def read_blocks(
+    store: Store,
+    shard: Shard,
+    places: Sequence[tuple[int, StoredBlock]],
+    wanted: Mapping[int, Sequence[Buffer]],
+) -> None:
+    """Like `read_shard` for some `located` blocks, at a cost that the other blocks don't raise."""
+    for offset, blocks in _ranges(places):
         views = [[as_bytes(array) for array in wanted[block.id]] for block in blocks]
         for block, arrays in zip(blocks, views, strict=True):
             if (size := sum(map(len, arrays))) != block.size:
@@ -152,17 +169,15 @@ def batches(sizes: Sequence[int], limit: int) -> Iterator[slice]:
         yield slice(first, len(sizes))
 
 
-def _ranges(shard: Shard, wanted: Mapping[int, object]) -> list[tuple[int, list[StoredBlock]]]:
-    """Runs of adjacent wanted blocks and their offsets, short enough to be checked from cache."""
+def _ranges(places: Sequence[tuple[int, StoredBlock]]) -> list[tuple[int, list[StoredBlock]]]:
+    """Runs of adjacent blocks and their offsets, short enough to be checked from cache."""
     ranges: list[tuple[int, list[StoredBlock]]] = []
-    offset, end = _HEADER.size, 0
-    for block in shard.blocks:
-        if block.id in wanted:
-            if offset != end or offset - ranges[-1][0] >= _READ_BYTES:
-                ranges.append((offset, []))
-            ranges[-1][1].append(block)
-            end = offset + block.size
-        offset += block.size
+    end = 0
+    for offset, block in places:
+        if offset != end or offset - ranges[-1][0] >= _READ_BYTES:
+            ranges.append((offset, []))
+        ranges[-1][1].append(block)
+        end = offset + block.size
     return ranges
 
 
