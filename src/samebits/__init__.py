@@ -14,6 +14,7 @@ _HOMES = {
     "api.training": ["join", "train"],
     "audit.branch": ["fork", "prune", "rewind", "skip_damaged"],
     "audit.diff": ["diff"],
+    "audit.inputs": ["stored_job"],
     "audit.replay": ["replay"],
     "audit.report": ["report"],
     "audit.status": ["committed_steps", "status"],

@@ -13,6 +13,7 @@ from samebits.config import Precision, Table, Train, convert
 from samebits.data import Memo, token_fields
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
+from samebits.nn import editions
 from samebits.spec import Spec
 from samebits.state.optimizer import Floats
 from samebits.store import RunLog
@@ -140,9 +141,12 @@ def _built_in(spec: Spec) -> Table | None:
     if spec.model is None:
         return None
     try:
-        plain = nn.trace(models.from_table(spec.model, Path())[0], spec.graph.fields, spec.train)
+        model = models.from_table(spec.model, Path())[0]
+        plain = editions.in_each(lambda: nn.trace(model, spec.graph.fields, spec.train))
     except Refused:
         return None
-    same = (plain.nodes, plain.constants) == (spec.graph.nodes, spec.graph.constants)
-    shapes = [[info.shape for info in graph.parameters] for graph in (plain, spec.graph)]
-    return spec.model if same and shapes[0] == shapes[1] else None
+    return spec.model if _structure(spec.graph) in map(_structure, plain.values()) else None
+
+
+def _structure(graph: nn.Graph) -> object:
+    return graph.nodes, graph.constants, [info.shape for info in graph.parameters]

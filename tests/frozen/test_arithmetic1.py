@@ -12,7 +12,6 @@ import pytest
 import samebits
 from samebits.arithmetic import kernels
 from samebits.job import Job
-from samebits.nn import editions
 from samebits.nn.ops import OPS
 from samebits.reference import Reference
 from samebits.spec import Spec, differences
@@ -48,10 +47,9 @@ def test_a_stored_spec_gives_its_stored_steps(name, each_instruction_set):
 
 @pytest.mark.parametrize("name", JOBS)
 def test_the_same_code_still_traces_to_the_stored_spec_and_trains_equally(name, tmp_path):
-    specs = editions.in_each(lambda: JOBS[name]().spec)
-    stored = specs[-1] if name.startswith("everything") else specs[0]  # Its graph has changed.
-    assert differences(stored_spec(name), stored) == []
-    job = JOBS[name]()
+    job, stored = JOBS[name](), stored_spec(name)
+    traced = job.resuming(stored, dict) if name.startswith("everything") else job  # of edition 1
+    assert differences(stored, traced.spec) == []
     tp = job.graph.degrees[2]
     samebits.train(job, tmp_path, ranks=2 * tp, tp=tp, hosts=2)
     assert list(map(line, samebits.committed_steps(tmp_path))) == stored_lines(name)

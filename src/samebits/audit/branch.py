@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from os import PathLike
 
+from msgspec.structs import replace
+
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.interject import interject
@@ -92,7 +94,7 @@ def fork(
     source = RunLog.open(parent)
     voided, old = _voided(source, step), Spec.decode(source.spec())
     checkpoint = voided[0] if voided else source.checkpoint(step)
-    job, _ = jobs.resolve(job, overrides)
+    job, settings = jobs.resolve(job, overrides)
     new = job.spec
     if misfit := next(_misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
@@ -105,16 +107,18 @@ def fork(
 
     def copy(checkpoint: Checkpoint, head: str) -> tuple[Checkpoint, str]:
         _require_steps_after(checkpoint, new)
-        return _copy(Contents(source.store, old, checkpoint), target.store, new.hash), head
+        placed = new.after(old, checkpoint.step)
+        job.with_spec(placed).require_targets(checkpoint.step, settings.eval)
+        return _copy(Contents(source.store, old, checkpoint), target.store, placed.hash), head
 
     if voided:
         origin, head = copy(*voided)
     else:
         origin, head = read_whole(source, step, lambda now, found: copy(found, now.head))
     parentage = Parent(source.store.url, head, old.hash, origin.step)
-    if not target.start(new.encode(), job.sources, parentage, origin):
+    if not target.start(new.after(old, origin.step).encode(), job.sources, parentage, origin):
         raise taken
-    return parentage, differences(old, new)
+    return parentage, differences(old, replace(new, start=old.start))
 
 
 def _require_steps_after(checkpoint: Checkpoint, new: Spec) -> None:

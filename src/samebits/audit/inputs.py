@@ -10,11 +10,13 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
+from msgspec.structs import replace
+
 from samebits import config, models
 from samebits import data as datasets
 from samebits.errors import Refused
 from samebits.job import Job
-from samebits.spec import Spec, differences
+from samebits.spec import Place, Spec, differences
 from samebits.store import RunLog
 
 Kind = Literal["data", "model code", "spec", "state"]
@@ -98,6 +100,37 @@ class Inputs:
             if table.get("kind") in ("text", "pydoc") and table.get("tokenizer"):
                 option += ", and for the tokenizer with --set data.tokenizer=FOLDER"
             raise Refused(f"{error} If it has moved, say where with {option}.") from None
+
+
+def stored_job(
+    run: str | PathLike[str],
+    data: Any = None,
+    *,
+    weights: models.Weights | None = None,
+    held_out: Any = None,
+) -> Job:
+    """A run's own job, from its stored graph, which `train` resumes without the model's code.
+
+    The data and any starting weights must be the run's. What is not given is looked for where the
+    run recorded it.
+    """
+    log = RunLog.open(run)
+    if data is None and "data" not in log.sources():
+        raise Refused(f"The data of {log.store.url} came from a script, so pass it as `data`.")
+    spec = replace(Spec.decode(log.spec()), start=Place())  # Resuming takes that from the run.
+    inputs = Inputs(None if data is None else datasets.as_dataset(data), weights)
+    try:
+        job = inputs.job(log, spec, from_start=True, ancestor=False)
+    except Mismatch as found:
+        what = "data is" if found.kind == "data" else "weights are"
+        raise Refused(f"The {what} not the run's. {found.detail}") from None
+    job.sources = log.sources()
+    if held_out is not None:
+        job.held_out = datasets.as_dataset(held_out)
+        if job.held_out.fields != job.data.fields:
+            raise Refused(f"The held-out data must have the fields {dict(job.data.fields)}.")
+        job.held_out_fingerprint = job.held_out.seal()
+    return job
 
 
 def compare_specs(stored: Spec, given: Spec) -> None:

@@ -101,7 +101,8 @@ def replay(
 
     try:
         if given is not None:
-            compare_specs(Spec.decode(log.spec()), given.spec)
+            stored = Spec.decode(log.spec())
+            compare_specs(stored, given.resuming(stored, log.sources).spec)
         for stretch in stretches:
             _recompute(stretch, inputs, stretch.log is not log, ranks, wishes, matched)
     except Mismatch as found:
