@@ -122,12 +122,14 @@ class Job:
     def seal(self, memo: datasets.Memo | None = None) -> Spec:
         """Complete the spec with fingerprints. A `memo` spares reading large files twice."""
         if not self._sealed:
-            if self.held_out is not None:
-                self.held_out_fingerprint = self.held_out.seal(memo)
             weights = None if self.weights is None else self.weights.seal(memo)
             self._spec = msgspec.structs.replace(
                 self._spec, data=self.data.seal(memo), weights=weights
             )
+            # The memo could take held-out files for the training files, or for those that they
+            # replace. Rows that were held out of the training files are sealed by now.
+            if self.held_out is not None:
+                self.held_out_fingerprint = self.held_out.seal()
             self._sealed = True
         return self._spec
 

@@ -5,6 +5,7 @@ import pytest
 
 import samebits
 from samebits.data import chunks
+from samebits.models.llama import Llama, LlamaConfig
 from samebits.store import open_store
 from samebits.store.memo import StoreMemo
 
@@ -33,3 +34,14 @@ def test_each_file_gets_its_own_hashes(twins, tmp_path, dataset):
         data = dataset(*twins)
         assert data.seal(memo) == dataset(*twins).seal()
         data.read(np.arange(len(data)))
+
+
+def test_held_out_files_are_not_taken_for_the_training_files(twins, tmp_path):
+    def job():
+        data, held_out = (samebits.Tokens(path, seq=8, vocab=2) for path in twins)
+        model = Llama(LlamaConfig(vocab=2, dim=8, layers=1, heads=2, ffn=8))
+        return samebits.Job(model, data, samebits.Train(1, 2), held_out=held_out)
+
+    first, plain = job(), job()
+    assert first.seal(StoreMemo(open_store(tmp_path / "run"))).data == plain.seal().data
+    assert first.held_out.seal() == plain.held_out.seal() != plain.spec.data

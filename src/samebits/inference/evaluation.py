@@ -81,7 +81,7 @@ def evaluate(
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
-        dataset.seal(trained.memo if data is None else None)
+        dataset.seal()
         graph = trained.graph_for(dataset.fields, precision)
         rows = len(dataset) if rows is None else min(rows, len(dataset))
         shape = local.arrange(graph, ranks, tp, threads, -(-rows // graph.leaf_rows))
@@ -134,6 +134,8 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
         raise Refused("--seq needs files: the run's own rows have the length that it trained on.")
     table = table | {"seq": seq or table["seq"]}
     train, held_out = datasets.from_table(table, Path(), trained.vocab)
+    if not isinstance(table.get("held_out"), list):  # The memo knows only the training files.
+        train.seal(trained.memo)
     return (train, "training data") if held_out is None else (held_out, "held-out data")
 
 

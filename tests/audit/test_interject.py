@@ -1,0 +1,39 @@
+"""Writing to, and opening, the log of a run whose leader is much nearer the store."""
+
+import pytest
+
+import samebits
+from samebits.cluster.lease import Lease, read_lease, write_lease
+from samebits.store import RunLog, Store
+from tests.store.writer import Writer
+
+
+@pytest.fixture
+def leader(tmp_path, monkeypatch):
+    """Commits a step before each of our reads and writes of the log, while it has the lease."""
+    near = Store(str(tmp_path / "run"))
+    writer = Writer(near).save(5, 10)
+    write_lease(near, Lease(1, "a", "127.0.0.1:1"))
+
+    def overtaken(real):
+        def call(store, name, *rest):
+            if store is not near and name.startswith("log/") and read_lease(near).holder == "a":
+                assert writer.log.state.step < 500, "it never gets past the leader"
+                writer.train(writer.log.state.step + 1)
+            return real(store, name, *rest)
+
+        return call
+
+    for method in "read", "claim":
+        monkeypatch.setattr(Store, method, overtaken(getattr(Store, method)))
+    return writer
+
+
+def test_opening_a_log_does_not_chase_its_end(leader):
+    assert RunLog.open(leader.store.url).state.step >= 10
+
+
+def test_rewind_takes_the_lease_to_get_its_entry_in_and_gives_it_back(leader):
+    assert samebits.rewind(leader.store.url, 7) == 5
+    assert RunLog(leader.store).state.step == 7
+    assert read_lease(leader.store).released
