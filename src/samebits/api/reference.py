@@ -21,6 +21,7 @@ from samebits.api.training import (
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.launch import Outcome
+from samebits.cluster.lease import require_idle
 from samebits.config import Checkpoints, Evaluation, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job, resolve
@@ -48,6 +49,7 @@ def train_reference(
     require_counts(threads=threads, until=until)
     job, settings = resolve(job, overrides, partial(recorded_sources, run))
     place, deliver = store.open_store(run), listener(on_step, on_event)
+    require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event)
     spec = job.spec
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)

@@ -1,8 +1,9 @@
 """Training on this machine's processes, alone or as one host of many."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from os import PathLike, fspath
+from os.path import isfile
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -48,6 +49,7 @@ def train(
     also gets checkpoints, new generations and notices. Ctrl-C saves, and then raises `Interrupted`.
     """
     require_counts(ranks=ranks, hosts=hosts, until=until)
+    named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
     if ranks < hosts:
@@ -58,6 +60,7 @@ def train(
         fspath(run),
         [ranks // hosts + (host < ranks % hosts) for host in range(hosts)],
         until=until,
+        named=named,
         on_event=listener(on_step, on_event),
     )
 
@@ -82,9 +85,11 @@ def join(
     `address` is the HOST or HOST:PORT that other hosts dial. The rest is as in `train`.
     """
     require_counts(ranks=ranks, min_hosts=min_hosts, until=until)
+    named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
+        named |= {"cluster.min_hosts"}
     return run_hosts(
         job,
         settings,
@@ -94,6 +99,7 @@ def join(
         address=address,
         secret_file=None if secret_file is None else Path(secret_file),
         joining=True,
+        named=named,
         on_event=listener(on_step, on_event),
     )
 
@@ -120,6 +126,18 @@ def recorded_sources(run: str | PathLike[str]) -> config.Table:
         return RunLog(open_store(run)).sources()
     except Damaged:
         return {}
+
+
+def _named_keys(job: object, overrides: Overrides) -> frozenset[str]:
+    """The keys that the user wrote, which other hosts must respect even at their default value."""
+    # This is a second reading, which would use up a pipe or an iterator.
+    overrides = () if isinstance(overrides, Iterator) else overrides
+    if isinstance(job, str | PathLike) and isfile(job):
+        tables = config.read_tables(Path(job), overrides)
+    else:
+        tables = config.override({}, overrides)
+    sections = {name: table for name, table in tables.items() if isinstance(table, dict)}
+    return frozenset(f"{name}.{key}" for name, table in sections.items() for key in table)
 
 
 def _prepare(

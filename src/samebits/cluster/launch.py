@@ -49,6 +49,7 @@ def run_hosts(
     address: str | None = LOOPBACK,
     secret_file: Path | None = None,
     joining: bool = False,
+    named: frozenset[str] = frozenset(),
     on_event: Callable[[Event], None] = lambda _: None,
 ) -> Outcome:
     """Run an agent for each entry of `ranks_per_host`, until all have ended.
@@ -70,6 +71,7 @@ def run_hosts(
         None if secret_file is None else read_secret_file(Path(secret_file)),
         machine.available_memory(),
         joining,
+        named,
     )
     end = processes.run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
     if isinstance(end, Interrupted):
