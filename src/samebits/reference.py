@@ -17,6 +17,7 @@ from samebits.nn.group import Writer
 from samebits.nn.scoring import Scorer
 from samebits.state import digest, held_out, optimizer
 from samebits.state.blocks import Block, blocks_of
+from samebits.state.non_finite import naming_bad_data
 from samebits.state.optimizer import Floats
 from samebits.state.record import StepRecord
 
@@ -53,7 +54,8 @@ class Reference:
             for block in self.blocks[name]
         )
         self.check()
-        decision = optimizer.decide(self.spec, step, loss, count, squares)
+        with naming_bad_data(self.spec, self.job.data, step):
+            decision = optimizer.decide(self.spec, step, loss, count, squares)
         for info in self.graph.parameters:
             if decision.finite and info.trainable:
                 state, gradient = self.arrays[info.name], gradients[info.name]

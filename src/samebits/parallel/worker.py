@@ -30,6 +30,7 @@ from samebits.parallel.snapshot import Snapshot
 from samebits.parallel.stopwatch import Stopwatch
 from samebits.parallel.vote import Ballot, Poll, merge
 from samebits.state import digest, held_out, optimizer
+from samebits.state.non_finite import naming_bad_data
 from samebits.store import Manifest, Store
 from samebits.transport import shared
 from samebits.transport.mesh import Mesh
@@ -123,7 +124,8 @@ class Worker:
             # Every rank checks its weights first: a corrupted one would be the cause to report.
             lanes = self._update(step, buckets, None)
             self._poll.vote(Ballot(f"the check after step {step}", self.rank))
-            decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
+            with naming_bad_data(self._spec, self.job.data, step):
+                decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
 
         self._pacer.observe(total.compute, total.seconds)
         if self._pacer.shares is not self.shares:

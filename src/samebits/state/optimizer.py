@@ -17,6 +17,11 @@ Floats = NDArray[np.float32]
 
 # Every finite float32 is a whole multiple of 2^-149, so sums in that unit are exact integers.
 UNITS = 2**149
+_FIRST_STEP = "Nothing has been learned yet, so check the model, its initial weights and the data."
+_LATER_STEP = (
+    'Set a lower optimizer.lr, or train.non_finite = "skip", in a new run, or in a fork if '
+    "`samebits status` lists a checkpoint."
+)
 _CLIP_GUARD = 1e-6
 
 
@@ -86,8 +91,7 @@ def decide(
         if spec.train.non_finite == "stop":
             raise NonFinite(
                 f"The {'loss' if loss is None else 'gradient'} of step {step} is not finite, so "
-                "no weight was updated. Fork the run from an earlier checkpoint with a lower "
-                'optimizer.lr, or with train.non_finite = "skip".'
+                f"no weight was updated. {_FIRST_STEP if step == 1 else _LATER_STEP}"
             )
         return Decision(loss, None if norm is None else _single(norm), False, 0.0, 0.0, (1.0, 1.0))
     rule = spec.optimizer

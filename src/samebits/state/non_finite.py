@@ -1,0 +1,33 @@
+"""Finding the data that made a step's loss or gradient not finite."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
+
+from samebits.data import Dataset, sample_order
+from samebits.errors import NonFinite
+from samebits.spec import Spec
+
+
+@contextmanager
+def naming_bad_data(spec: Spec, data: Dataset, step: int) -> Iterator[None]:
+    """Let a `NonFinite` name a row of `step` that holds NaN or an infinity, if there is one.
+
+    Such data isn't refused beforehand, because a model may mask it out.
+    """
+    try:
+        yield
+    except NonFinite:
+        for row in sample_order(len(data), spec.train.seed, spec.rows(step)):
+            fields = {k: x for k, x in data.read(np.array([row])).items() if x.dtype.kind == "f"}
+            if not fields:
+                break
+            for name, values in fields.items():
+                if len(bad := values[~np.isfinite(values)]):
+                    raise NonFinite(
+                        f"The result of step {step} is not finite, so no weight was updated. "
+                        f"Row {row} of its data holds {bad[0]} in {name!r}. Unless the model masks "
+                        'that out, mend the data or set train.non_finite = "skip" in a new run.'
+                    ) from None
+        raise
