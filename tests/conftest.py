@@ -1,5 +1,6 @@
 import os
 import signal
+import sys
 
 from hypothesis import HealthCheck, settings
 
@@ -17,3 +18,9 @@ os.environ.setdefault("OMP_NUM_THREADS", "1")
 
 # A shell starts a background job with SIGINT ignored, and the tests' children would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_collectreport(report):
+    """Forget a module that skipped halfway through its import, so that its importers skip too."""
+    if report.skipped:
+        sys.modules.pop(report.nodeid.removesuffix(".py").replace("/", "."), None)

@@ -7,7 +7,8 @@ from samebits import models
 from samebits.arithmetic.tree import Span
 from samebits.reference import Reference
 from tests.jobs import ROOT, small_job
-from tests.models.test_llama import torch, torch_loss
+from tests.models.torch_llama import torch_loss
+from tests.nn.peer import torch
 
 STEPS = 50
 norm_of = np.linalg.norm
