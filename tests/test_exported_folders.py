@@ -4,8 +4,10 @@ import pytest
 
 import samebits
 from samebits import export
+from samebits import job as jobs
 from samebits.data.tokenizer import load_tokenizer
 from samebits.errors import Refused
+from samebits.store import RunLog, open_store
 from tests import needs
 from tests.data.tokenizers import (
     SAMPLES,
@@ -104,3 +106,16 @@ def test_overwrite_leaves_nothing_of_the_earlier_model_and_all_else(tmp_path):
     assert "chat_template.jinja" in export(run, out, overwrite=True).notes[0]
     export(run, tmp_path / "fresh")
     assert contents(out) == contents(tmp_path / "fresh") | {"notes.txt": b"mine"}
+
+
+@pytest.mark.parametrize("model", ["gpt2", "tuned"])
+def test_the_weights_before_step_1_come_from_a_run_or_its_config(tmp_path, model):
+    byte_level(saved(tmp_path / "base", "llama3"))
+    run, path = trained(tmp_path, model), tmp_path / f"{model}.toml"
+    samebits.train_reference(path, tmp_path / "still", overrides=["optimizer.lr=0"])
+    export(tmp_path / "still", tmp_path / "expected")
+    job, _ = jobs.load(path)
+    RunLog(open_store(tmp_path / "begun")).start(job.spec.encode(), job.sources)
+    for number, (source, step) in enumerate([(run, 0), (path, None), (tmp_path / "begun", None)]):
+        assert export(source, tmp_path / str(number), step=step).step == 0
+        assert contents(tmp_path / str(number)) == contents(tmp_path / "expected")

@@ -66,10 +66,12 @@ def test_a_run_goes_on_after_its_branch_has_moved(tmp_path, hub, model, data):
     hub("main", SECOND)
     hub("stable", SECOND)
 
+    assert samebits.fork(run, path, tmp_path / "fork")[1] == []
     samebits.train_reference(path, run, until=3)
     samebits.train(path, run, ranks=2)
     assert digests(run) == digests(whole)
     assert samebits.replay(run, ranks=1).difference is None
+    assert samebits.replay(run, ranks=1, job=path).difference is None
     assert samebits.evaluate(run, ranks=1) == score
     assert samebits.generate(run, "The", max_tokens=3, ranks=1) == text
     samebits.export(run, tmp_path / "out")

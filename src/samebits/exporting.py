@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from samebits.config import Table
-from samebits.data import hub, tokenizer_of
+from samebits.data import hub
 from samebits.data.tokenizer import BYTES, Named, find_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.models import LanguageModel
@@ -42,11 +42,16 @@ def export(
 ) -> Exported:
     """Writes the last checkpoint, or that of `step`, to the folder `out`.
 
+    Step 0 is the starting weights, which a config's path gives too, in place of a run.
     The bytes depend on the weights alone, and not on the layouts that trained them.
     """
     if dtype not in ("float32", "bfloat16"):
         raise Refused(f'dtype must be "float32" or "bfloat16", not {dtype!r}.')
-    trained, out = Trained.from_run(run, step), expanded(out)
+    is_config = expanded(run).is_file()
+    if is_config and step:
+        raise Refused(f"{run} is a config and not a run, so it has no step {step}.")
+    trained = Trained.from_config(expanded(run)) if is_config else Trained.from_run(run, step)
+    out = expanded(out)
     if out.exists() and not out.is_dir():
         raise Refused(f"{out} is a file. Name a folder to export to.")
     if not overwrite and any(not path.name.startswith(".") for path in out.glob("*")):
@@ -95,7 +100,7 @@ def _inputs(trained: Trained) -> Iterator[tuple[str, Path]]:
             yield "starting weights", source
             yield from (("starting weights", path.resolve().parent) for path in paths)
     with suppress(SamebitsError):
-        if (named := tokenizer_of(trained.sources)) and named.source != BYTES:
+        if (named := trained.tokenizer) and named.source != BYTES:
             found = find_tokenizer(named.source, named.revision)
             yield from (("tokenizer", path.parent) for path in (found, found.resolve()))
 
@@ -147,7 +152,7 @@ def _describe(
     kind = "gpt2" if isinstance(model, GPT2) else "qwen2" if model.config.qkv_bias else "llama"
     bare = "llama" if kind == "qwen2" != original.get("model_type") else kind
     beside = folder.Beside({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
-    if named := Named(chosen) if chosen else tokenizer_of(trained.sources):
+    if named := Named(chosen) if chosen else trained.tokenizer:
         try:
             beside = folder.tokenizer_files(named, kind)
         except SamebitsError as error:

@@ -8,10 +8,11 @@ from typing import Protocol
 
 import msgspec
 
+from samebits import job as jobs
 from samebits import models, nn
 from samebits.config import Precision, Table, Train, convert
-from samebits.data import Memo, token_fields
-from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
+from samebits.data import Memo, token_fields, tokenizer_of
+from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.nn import editions
 from samebits.spec import Spec
@@ -64,12 +65,28 @@ class Trained:
         """The kept checkpoint of `step`, or the last one."""
         log = RunLog.open(run)
         spec = Spec.decode(log.spec())
+        if not log.state.first_step and (log.state.step if step is None else step) == 0:
+            sources = log.sources()
+            return Trained._at_start(run, spec, sources, _starting_weights(spec, sources))
         checkpoint, weights = read_whole(
             log, step, lambda log, found: (found, open_masters(log, spec, found))
         )
         sources = log.sources()
         known = checkpoint.step, spec.train, spec.graph, _built_in(spec), sources
         return Trained(os.fspath(run), *known, weights, StoreMemo(log.store, read_only=True))
+
+    @staticmethod
+    def from_config(path: str | os.PathLike[str]) -> "Trained":
+        """The model that a config's run would start from."""
+        job, _ = jobs.load(path)
+        return Trained._at_start(path, job.draft, job.sources, job.weights)
+
+    @staticmethod
+    def _at_start(
+        name: str | os.PathLike[str], spec: Spec, sources: Table, weights: models.Weights | None
+    ) -> "Trained":
+        rows = _Initial({info.name: info for info in spec.graph.parameters}, spec.train, weights)
+        return Trained(os.fspath(name), 0, spec.train, spec.graph, _built_in(spec), sources, rows)
 
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else models.from_table(self.table, Path())[0]
@@ -104,13 +121,9 @@ class Trained:
         return shape[2]
 
     @property
-    def tokenizer(self) -> tuple[str, str | None] | None:
-        """The name and revision of the tokenizer that it was trained with, if that is known."""
-        data, model = self.sources.get("data", {}), self.sources.get("model", {})
-        default = BYTES if data.get("kind") in ("text", "pydoc") else model.get("pretrained")
-        name = data.get("tokenizer", default)
-        revision = model.get("revision") if name == model.get("pretrained") else None
-        return (name, revision) if name else None
+    def tokenizer(self) -> Named | None:
+        """The tokenizer that it was trained with, if that is known."""
+        return tokenizer_of(self.sources)
 
     def load_tokenizer(self, chosen: str | os.PathLike[str] | None = None) -> Tokenizer:
         if chosen:
@@ -128,6 +141,30 @@ class Trained:
             return self.load_tokenizer()
         except SamebitsError:
             return None
+
+
+@dataclass(frozen=True)
+class _Initial:
+    """The weights before step 1. No checkpoint holds them, since the spec gives them again."""
+
+    parameters: Mapping[str, nn.ParameterInfo]
+    train: Train
+    published: models.Weights | None
+
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        if self.published is not None and name in self.published:
+            return self.published.read(name, start, stop)
+        return nn.initial_rows(self.parameters[name], self.train.seed, start, stop)
+
+
+def _starting_weights(spec: Spec, sources: Table) -> models.Weights | None:
+    if spec.weights is None:
+        return None
+    weights = models.from_table(sources["model"], Path())[1] if "model" in sources else None
+    if weights is None or weights.seal() != spec.weights:
+        source = sources.get("model", {}).get("pretrained", "the place that it recorded")
+        raise Refused(f"The run's starting weights are no longer in {source}. Restore them.")
+    return weights.fitted(spec.graph.parameters)
 
 
 def _holds_a_run(folder: Path) -> bool:

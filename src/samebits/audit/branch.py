@@ -94,7 +94,7 @@ def fork(
     source = RunLog.open(parent)
     voided, old = _voided(source, step), Spec.decode(source.spec())
     checkpoint = voided[0] if voided else source.checkpoint(step)
-    job, settings = jobs.resolve(job, overrides)
+    job, settings = jobs.resolve(job, overrides, source.sources)
     new = job.spec
     if misfit := next(_misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")

@@ -86,7 +86,7 @@ def replay(
     if job is not None and data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
     stretches = list(_stretches(log, list(log.history()), first, last, parents))
-    given = None if job is None else jobs.resolve(job, overrides)[0]
+    given = None if job is None else jobs.resolve(job, overrides, log.sources)[0]
     if given is not None:
         inputs = Inputs(given.data, given.weights)
     else:
