@@ -1,12 +1,20 @@
-"""Files that a user names. Any failure is a refusal, and output appears whole or not at all."""
+"""Files that a user names. A failure names the file, and output appears whole or not at all."""
 
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from samebits.errors import Refused
+from samebits.errors import Refused, Unavailable
+
+# What a network file system or a strained machine gives, and may not give the next time.
+_PASSING = frozenset(
+    {errno.ESTALE, errno.EIO, errno.ETIMEDOUT, errno.ENOTCONN, errno.ECONNRESET}
+    | {errno.ECONNABORTED, errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
+    | {errno.EAGAIN, errno.ENOMEM, errno.ENFILE}
+)
 
 
 def expanded(path: str | os.PathLike[str]) -> Path:
@@ -16,12 +24,13 @@ def expanded(path: str | os.PathLike[str]) -> Path:
 
 @contextmanager
 def opened(path: Path) -> Iterator[BinaryIO]:
-    """`path` for reading, with any failure to open or read it as a refusal."""
+    """`path` for reading, with a failure as a refusal, unless it is one that may pass."""
     try:
         with path.open("rb") as file:
             yield file
     except OSError as error:
-        raise Refused(f"Can't read {path}: {error.strerror or error}.") from None
+        kind = Unavailable if error.errno in _PASSING else Refused
+        raise kind(f"Can't read {path}: {error.strerror or error}.") from None
 
 
 def read_text(path: Path, most_mib: int) -> str:

@@ -1,10 +1,13 @@
 """The command line, with places where a test can hold a process or make it fail.
 
 Run as `python -m tests.cluster.hooked TRAPS ARGUMENTS...`. The first process to reach a place
-whose name is a file in the folder TRAPS takes that file, and does what it says.
+whose name is a file in the folder TRAPS takes that file, and does what it says. A file
+named PLACE.always stays, and is for every process. So is PLACE.ID, for the session with that id.
 """
 
+import errno
 import os
+import signal
 import sys
 import time
 from pathlib import Path
@@ -12,23 +15,45 @@ from pathlib import Path
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the hooks
 
 from samebits.cli import main
+from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.state import optimizer
 from samebits.store.directory import Directory
+from samebits.userfiles import opened
 
 PAUSE = 0.01  # in each batch: steps then take time, but hardly any CPU
 
 
+def fail(action, place):
+    match action:
+        case "raise":
+            raise ZeroDivisionError(f"planted in {place}")
+        case "misread":
+            raise Damaged("A shard has the wrong checksum.")
+        case "stale":
+            with opened(Path(__file__)):
+                raise OSError(errno.ESTALE, os.strerror(errno.ESTALE))
+        case "crash":
+            os._exit(9)
+        case "kill":
+            os.kill(os.getpid(), signal.SIGKILL)
+        case "hang":
+            time.sleep(1e6)
+
+
 def reach(traps, place):
     trap, sprung = traps / place, traps / f"{place}.sprung"
+    for lasting in (traps / f"{place}.always", traps / f"{place}.{os.getsid(0)}"):
+        if lasting.exists():
+            fail(lasting.read_text(), place)
     try:
         trap.rename(sprung)
     except FileNotFoundError:
         return
     action = sprung.read_text()
     (traps / f"{place}.pid").symlink_to(str(os.getpid()))
-    if action == "raise":
-        raise ZeroDivisionError(f"planted in {place}")
+    if action != "hold":
+        fail(action, place)
     while sprung.exists():
         time.sleep(0.01)
 

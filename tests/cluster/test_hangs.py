@@ -124,10 +124,10 @@ def test_a_second_ctrl_c_gives_up_on_a_save_that_hangs(run):
 
 
 @pytest.mark.parametrize("place", ["batch", "shard"])
-def test_one_ranks_exception_ends_every_host_with_that_traceback_first(run, place):
+def test_an_exception_that_every_host_meets_ends_all_with_that_traceback_first(run, place):
     hosts = [run.join(2, "--min-hosts=3") for _ in range(3)]
     run.goes_on(3)
-    run.arm(place, "raise")
+    run.arm(f"{place}.always", "raise")
     for host in hosts:
         output = host.ends_with(1)
         assert output.count("Traceback") == 1

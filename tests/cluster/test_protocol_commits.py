@@ -187,15 +187,17 @@ def test_a_rewind_fences_the_running_generation():
 
 
 @seeds
-@pytest.mark.parametrize("error", [SamebitsError("Traceback: ..."), NonFinite("Step 20 is NaN.")])
-def test_an_error_that_would_repeat_ends_every_host_after_the_steps_before_it(seed, error):
+@pytest.mark.parametrize(
+    ("error", "tries"), [(SamebitsError("Traceback: ..."), 3), (NonFinite("Step 20 is NaN."), 1)]
+)
+def test_an_error_that_would_repeat_ends_every_host_after_the_steps_before_it(seed, error, tries):
     world = training(seed=seed)
     world.excuses.add(type(error))
     sabotage_at(world, 20, "error", error)
-    world.finish(4)
+    world.finish(4 * tries)
     assert errors(world.hosts) == {(type(error), str(error))}
     assert world.promises.step == 19
-    assert world.promises.entries[-1] == Ended(1, "failed", str(error), error.exit_code)
+    assert world.promises.entries[-1] == Ended(tries, "failed", str(error), error.exit_code)
     world.sabotage = lambda ranks, step: False
     world.launch(2)
     assert recovery_time(world) < 1

@@ -4,10 +4,10 @@ import pytest
 
 from samebits.cluster import clerk
 from samebits.cluster import messages as m
-from samebits.cluster.blame import Blame
 from samebits.cluster.books import Books
 from samebits.cluster.election import Election
 from samebits.cluster.leader import Leader
+from samebits.cluster.policy import FailurePolicy
 from samebits.cluster.roster import Roster
 from samebits.store import RunLog, Steps, checkpoints, entries, fold
 from tests.cluster.simulation.promises import Broken
@@ -109,7 +109,7 @@ def sweep_whatever_is_not_committed(patch):
 
 
 def resume_from_the_oldest_checkpoint(patch):
-    patch(Blame, "checkpoint", lambda self, state: next(iter(state.checkpoints), None))
+    patch(FailurePolicy, "checkpoint", lambda self, state: next(iter(state.checkpoints), None))
 
 
 def never_give_up_on_a_silent_host(patch):

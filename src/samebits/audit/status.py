@@ -12,6 +12,7 @@ from samebits.parallel.layout import Layout
 from samebits.spec import Spec
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import Generation, Host, Parent, Record, RunLog
+from samebits.store.entries import Quarantined
 from samebits.store.records import read_record
 from samebits.text import count
 
@@ -30,6 +31,7 @@ class Period(Struct, frozen=True):
     hosts: tuple[Host, ...]
     layout: dict[str, Any]
     versions: dict[str, str]
+    quarantined: tuple[Quarantined, ...] = ()
 
 
 class Status(Struct, frozen=True):
@@ -104,6 +106,7 @@ def period_of(record: Record) -> Period | None:
         entry.hosts,
         entry.layout,
         entry.versions,
+        entry.quarantined,
     )
 
 

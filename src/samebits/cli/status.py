@@ -45,6 +45,12 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
             ranks = text.count(host.ranks, "rank")
             facts = (host.name, ranks, host.address, host.machine, busy, role)
             yield "" if index else "hosts", ", ".join(filter(None, facts))
+        for index, out in enumerate(current.quarantined):
+            until = text.moment(current.time + out.seconds)
+            term = f"until {until} ({text.count(out.terms, 'time')} so far)"
+            if any(host.name == out.name for host in current.hosts):
+                term = "but in use, as the job can't train without it"
+            yield "" if index else "left out", f"{out.name}, {term}: {out.reason}"
     for index, period in enumerate(run.generations):
         cause = period.cause and f": {period.cause}"
         redone = f", {text.count(period.redone, 'step')} to redo" if period.redone else ""

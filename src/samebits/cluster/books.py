@@ -36,7 +36,7 @@ class Books:
         self, plan: m.Plan, logged: dict[int, str], costs: list[float], now: float
     ) -> None:
         self.plan = plan
-        self.workers = [h.name for h, ranks in zip(plan.hosts, plan.ranks, strict=True) if ranks]
+        self.workers = plan.workers
         self.whole_step = self.committed = self.saved = plan.step
         self.steps: list[StepRecord] = []  # whole, but not in the log yet
         self.digests: dict[int, str] = {}
@@ -115,6 +115,12 @@ class Books:
             if step <= self.committed and len(self._written[step]) == len(self.workers):
                 return [self._written[step][name] for name in self.workers]
         return []
+
+    def unwritten(self) -> list[str]:
+        """The hosts whose part of the oldest save is missing, once another's has come."""
+        if not self._written:
+            return []
+        return [name for name in self.workers if name not in self._written[min(self._written)]]
 
     def give_up_save(self, step: int) -> None:
         del self._written[step]

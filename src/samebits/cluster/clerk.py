@@ -4,6 +4,7 @@ A request may be repeated after a failure, even if it took effect. Requests of o
 overlap. Those of different lanes do, so a slow log can't hold up the lease.
 """
 
+from collections.abc import Callable
 from typing import Any, ClassVar
 
 from msgspec import Struct
@@ -12,7 +13,7 @@ from samebits.cluster.lease import Lease, read_lease, write_lease
 from samebits.cluster.messages import Failure
 from samebits.errors import SamebitsError
 from samebits.store import RunLog, Shard, Store, sweep, write_manifest
-from samebits.store.checkpoints import ShardLost
+from samebits.store.checkpoints import Incomplete, ShardLost
 from samebits.store.entries import Entry, RunState
 
 PROOFS = "cluster/proofs"
@@ -72,7 +73,7 @@ class Append(Request, frozen=True):
 class WriteManifest(Request, frozen=True):
     """Answers with the checkpoint, which counts for nothing until it is in the log.
 
-    If the store has lost a shard, it answers with that failure instead.
+    If a shard is lost or the shards don't fit together, it answers with that failure instead.
     """
 
     spec: str
@@ -87,6 +88,13 @@ class Sweep(Request, frozen=True):
 
     lane = "sweep"
     state: RunState
+
+
+class ChooseLayout(Request, frozen=True):
+    """Answers with what `choose` returns. It can take seconds, which heartbeats can't wait for."""
+
+    lane = "layout"
+    choose: Callable[[], object]
 
 
 class Reply(Struct, frozen=True):
@@ -110,7 +118,7 @@ class Clerk:
     def perform(self, request: Request) -> Reply:
         try:
             return Reply(request.lane, self._answer(request))
-        except ShardLost as error:
+        except (Incomplete, ShardLost) as error:
             return Reply(request.lane, Failure.of(error))
         except SamebitsError as error:
             if isinstance(request, Sweep):  # Files left over cost only space.
@@ -143,6 +151,8 @@ class Clerk:
                 return write_manifest(
                     self._store, spec_hash, step, generation, digest, shards, self._blocks
                 )
+            case ChooseLayout(choose):
+                return choose()
             case Sweep(state):
                 sweep(self._store, state)
         return None

@@ -88,6 +88,8 @@ class Context:
         self.name = setup.me.name
         self.timeout = setup.settings.cluster.timeout
         self.beat = min(0.5, self.timeout / 6)
+        self.late = 4 * self.beat  # a silence that an agent's own sleep can't explain
+        self.left_out_until = 0.0
         self.now = 0.0
         self.inbox: deque[Event] = deque()
         self.actions: list[Action] = []
@@ -95,7 +97,7 @@ class Context:
         self.clock = float("inf")  # the real time, pauses included
         self.generation = 0  # the last one that this host was in
         self.pings = 0  # counted across spells as leader, so that no old answer looks new
-        self._lanes = {"lease": _Lane(), "log": _Lane(), "sweep": _Lane()}
+        self._lanes = {name: _Lane() for name in ("lease", "log", "sweep", "layout")}
 
     def set_clock(self, clock: float) -> None:
         self.now += max(0.0, min(clock - self.clock, 2 * self.beat))

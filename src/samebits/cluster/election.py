@@ -134,6 +134,8 @@ class Election:
             self._follow(lease)
         elif context.now < self._hold_until:
             return
+        elif context.now < min(context.left_out_until, lapses_at + context.timeout):
+            return  # A host in quarantine leads only if no other will.
         elif lease.released and lease.number != self._log_read_for:
             context.ask(ReadLog(), self._on_log)  # The run may have ended.
         else:

@@ -108,7 +108,9 @@ class Host:
         slots = range(1, launch.ranks_per_host[index] + 1)
         self._ports = [listen(Address(ip, first and first + slot)) for slot in slots]
         fds = [port.fileno() for port in self._ports]
-        serve = partial(forkserver.serve, launch.job, launch.store, launch.settings.cluster, fds)
+        # The whole job waits while a rank retries, so it gets no longer than a silent host.
+        store = Store(launch.store.url, min(launch.store.patience, self._timeout))
+        serve = partial(forkserver.serve, launch.job, store, launch.settings.cluster, fds)
         self._respawn = partial(processes.spawn, "sb-forks", serve, fds)
         self._adopt(processes.fork("sb-forks", serve))
         # After the fork, so that this port is refused from the moment that the agent dies.

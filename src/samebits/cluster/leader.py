@@ -6,13 +6,15 @@ last one that this leader has seen, and nothing is announced until that has succ
 """
 
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from samebits.cluster import clerk
 from samebits.cluster import messages as m
 from samebits.cluster.admission import Admission
-from samebits.cluster.blame import Blame
 from samebits.cluster.books import Books
 from samebits.cluster.context import Context, Setup, Then
+from samebits.cluster.placement import Placement, choose
+from samebits.cluster.policy import FailurePolicy
 from samebits.cluster.roster import Roster, some
 from samebits.cluster.watch import Watch
 from samebits.errors import Refused
@@ -38,11 +40,10 @@ class Leader:
         self._cause = cause
         self._yielded = yielded
         self._state = log.RunState()
-        self._blame = Blame(context.timeout)
+        self._policy = FailurePolicy(context, self.roster)
         self._watch: Watch | None = None
         self._save_costs: list[float] = []
-        self._busy = False
-        self._unswept = False
+        self._busy = self._unswept = self._hands_over = False
         self._fruitless = 0
         self._start_at = self._log_at = self._leave_at = self._sweep_began = 0.0
         self._dismissed: set[str] = set()
@@ -65,7 +66,7 @@ class Leader:
             case m.Bye():
                 self.roster.remove(name, "left")
             case m.Ready() | m.Stepped() | m.Written() as report if self._watch:
-                self._watch.books.add(name, report, self._context.now)
+                self._watch.on_report(name, report)
 
     def resign(self, cause: str, hold: float = 0.0) -> None:
         if not self.resignation:
@@ -91,11 +92,18 @@ class Leader:
             return
         if self.result:
             self._linger()
-        elif all(map(roster.answered, roster.seats)):
+        elif all(roster.answered(name) or self._excused(name) for name in roster.seats):
             if watch:
                 self._review(watch)
             else:
                 self._gather()
+
+    def _excused(self, name: str) -> bool:
+        """A roll call doesn't wait for a host in quarantine that has nothing to report."""
+        watch = self._watch
+        return name in self._policy.quarantine and (
+            watch is None or name not in watch.books.workers or name in watch.flapping
+        )
 
     def _open(self, answer: tuple[log.RunState, bytes | None], deposed: str) -> None:
         state, other_spec = answer
@@ -109,6 +117,7 @@ class Leader:
                 host for host in state.current.hosts if host.address
             ]  # The reference has none.
             self.roster.expect((host.name, host.address) for host in hosts if host.name != deposed)
+            self._policy.quarantine.restore(state.current.quarantined)
             self._cause = self._cause or "resumed"
             self._unswept = True  # If the last step is saved, no generation will begin and sweep.
         else:
@@ -123,12 +132,17 @@ class Leader:
             0 if watch.books.committed > watch.books.plan.step else self._fruitless + 1
         )
         self._start_at = self._context.now + self._context.beat * (self._fruitless > QUICK_RETRIES)
-        finding = watch.finding(self._state)
-        if isinstance(finding, m.Failure):
-            self._end(finding)
-        else:
-            self._cause = finding
-            self._gather()
+        verdict = watch.finding(self._state)
+        if verdict.end:
+            self._end(verdict.end)
+            return
+        self._cause, self._hands_over = verdict.cause, self._context.name in watch.flapping
+        if self._context.name in verdict.dismissed:
+            self._leave(verdict.dismissed)
+            return
+        for name, failure in verdict.dismissed.items():
+            self.roster.dismiss(name, failure)
+        self._gather()
 
     def _gather(self) -> None:
         """Start a generation, unless there is a reason to leave, to wait or to give way."""
@@ -140,21 +154,20 @@ class Leader:
             return
         context.adopt(self._admission.given())
         pongs = [seat.pong for _, seat in sorted(roster.seats.items())]
-        able = [p for p in pongs if not self._blame.benched(p.host.name, context.now)] or pongs
         # Hosts come back one by one after all were lost, and the first must not refuse the job.
         returning = self._setup.joining and self._state.generation > 0
         resizing = returning or any(pong.veteran for pong in pongs)
         outnumbered = len(roster.absent) > len(pongs)
         needed = self._setup.settings.cluster.min_hosts
         quiet = context.now - roster.last_arrival
-        if len(able) < needed or (not resizing and len(pongs) < self._setup.expected):
+        if len(pongs) < needed or (not resizing and len(pongs) < self._setup.expected):
             patience = context.timeout
         elif outnumbered:
             patience = context.timeout / 3
         else:
             patience = 2 * context.beat if roster.absent else 0.0
-        if len(able) < needed and quiet > 2 * context.beat:
-            self._wait_for(f"{len(able)} of the {needed} that the job needs are here.")
+        if len(pongs) < needed and quiet > 2 * context.beat:
+            self._wait_for(f"{len(pongs)} of the {needed} that the job needs are here.")
         if quiet < patience or context.now < self._start_at:
             return
         if any(pong.spec for pong in pongs):
@@ -162,10 +175,13 @@ class Leader:
                 self._end(self._mismatch(pongs))
         elif failure := self._admission.disagreement():
             self._end(failure)
-        elif len(able) < needed or (outnumbered and not self._yielded):
-            self._give_way(len(able))
+        elif len(pongs) < needed or (outnumbered and not self._yielded):
+            self._give_way(len(pongs))
         else:
-            self._start(able, resizing)
+            lineups = self._policy.lineups([pong.host for pong in pongs])
+            roster.losses.clear()
+            request = clerk.ChooseLayout(partial(choose, self._setup, lineups, resizing))
+            self._ask(request, partial(self._start, pongs, resizing))
 
     def _give_way(self, hosts: int) -> None:
         """Let go of the lease. Of several sides that do, the largest tries again first."""
@@ -174,27 +190,25 @@ class Leader:
         hold = self._context.timeout * (0.5 + missing / (hosts + missing))
         self.resign(cause if missing else self._cause, hold)
 
-    def _start(self, pongs: list[m.Pong], resizing: bool) -> None:
+    def _start(self, pongs: list[m.Pong], resizing: bool, placed: Placement | m.Failure) -> None:
         setup, state, cause = self._setup, self._state, self._cause
-        hosts = tuple(pong.host for pong in pongs)
-        try:
-            layout, ranks = setup.place(hosts, resizing)
-        except Refused as error:
+        if isinstance(placed, m.Failure):
             if resizing:
-                self._wait_for(str(error))
+                self._wait_for(placed.text)
                 # Hosts that each gave way at once would never hold the lease long enough to meet.
                 context = self._context
                 self._start_at = context.now + context.beat
                 if context.now - self.roster.last_arrival >= context.timeout:
-                    self._give_way(len(hosts))
+                    self._give_way(len(pongs))
             else:
-                self._end(m.Failure.of(error))
+                self._end(placed)
             return
         if state.start is None:
-            self._ask(clerk.StartRun(), self._fenced(lambda: None))
+            self._ask(clerk.StartRun(), self._fenced(lambda: self._start(pongs, resizing, placed)))
             return
-        number, checkpoint = state.generation + 1, self._blame.checkpoint(state)
-        until, settings = min(pong.until for pong in pongs), setup.settings
+        number, checkpoint = state.generation + 1, self._policy.checkpoint(state)
+        hosts, layout, ranks = placed
+        until, settings = min(pong.until for pong in pongs if pong.host in hosts), setup.settings
         plan = m.Plan(
             number,
             hosts,
@@ -207,10 +221,10 @@ class Leader:
             cause,
         )
         named = tuple(log.Host(h.name, len(h.ports), h.address, h.machine) for h in hosts)
+        out = self._policy.quarantine.entries([*self.roster.seats, *self.roster.absent])
         entry = log.Generation(
-            number, setup.me.name, named, checkpoint, layout, cause, setup.versions
+            number, setup.me.name, named, checkpoint, layout, cause, setup.versions, quarantined=out
         )
-        self.roster.losses.clear()
         begin = m.Begin(plan, self._admission.given())
         self._ask(
             clerk.ReadDigests(plan.step),
@@ -219,8 +233,14 @@ class Leader:
 
     def _begin(self, begin: m.Begin, logged: dict[int, str]) -> None:
         plan = begin.plan
+        for out in self._policy.quarantine.entries(self.roster.seats):
+            if all(host.name != out.name for host in plan.hosts):
+                self.roster.tell(out.name, m.LeftOut(out.reason, out.seconds))
+        if self._hands_over and self._setup.me not in plan.hosts:  # The log tells the next why.
+            self.resign(self._cause)
+            return
         books = Books(plan, logged, self._save_costs, self._context.now)
-        self._watch = Watch(self._context, self.roster, self._blame, books)
+        self._watch = Watch(self._context, self.roster, self._policy, books)
         self._unswept, self._yielded, self._log_at, self._waiting_for = True, False, 0.0, ""
         self.roster.absent.clear()
         for host in plan.hosts:
@@ -279,13 +299,10 @@ class Leader:
         leaving = any(seat.pong.leaving for seat in self.roster.seats.values())
         return context.asking("sweep") and patient and not leaving
 
-    def _end(self, failure: m.Failure, logged: bool = True) -> None:
+    def _end(self, failure: m.Failure) -> None:
         going = dict.fromkeys([*self.roster.seats, self._context.name], failure)
         entry = log.Ended(self._state.generation, "failed", failure.text, failure.exit_code)
-        if logged:
-            self._close(entry, going)
-        else:
-            self._leave(going)
+        self._close(entry, going)
 
     def _close(self, entry: log.Ended, going: Mapping[str, m.Result]) -> None:
         """End the job on every host. The log goes first, so a replaced leader ends nothing."""
@@ -318,7 +335,7 @@ class Leader:
         books, now = watch.books, self._context.now
         generation = books.plan.generation
         damaged = {
-            c: text for c, text in self._blame.damaged.items() if c in self._state.checkpoints
+            c: text for c, text in self._policy.damaged.items() if c in self._state.checkpoints
         }
         if damaged and books.ready:  # Only now is it known that the one before is any better.
             self._append(log.Retired(tuple(damaged), " ".join(damaged.values())), self._on_retired)
@@ -350,7 +367,7 @@ class Leader:
 
     def _on_saved(self, books: Books, parts: list[m.Written]) -> None:
         books.on_saved(parts, self._context.now)
-        self._blame.on_saved()
+        self._policy.on_saved(books.workers)
         self.roster.tell_all(m.Committed(books.plan.generation, books.orders, saved=books.saved))
         if old := to_retire(self._state, books.plan.saving):
             self._append(log.Retired(old), self._on_retired)
@@ -388,7 +405,9 @@ class Leader:
             if self.resignation:
                 self._context.finish(failure)
             else:
-                self._end(failure, logged=not isinstance(request, clerk.Append))
+                # It may be this host's alone. If not, the next leader meets it too.
+                self._cause = f"the leader {self._context.name} failed: {failure.text}"
+                self._leave({self._context.name: failure})
 
         self._busy = True
         self._context.ask(request, answered, failed)

@@ -18,6 +18,7 @@ class Member:
         self._warn_at = 0.0
         self._heard: float | None = None
         self._ping: m.Ping | None = None
+        self._waited = 0.0
         self._running = 0
         self._reports = 0
         self._has_ranks = False
@@ -57,6 +58,8 @@ class Member:
         context = self._context
         match message:
             case m.Ping():
+                if context.late < self.silence < float("inf"):
+                    self._waited += self.silence
                 self._heard, self._ping = context.now, message
                 self._warn_at = context.now + 2 * context.timeout
                 if message.generation != self._running:
@@ -76,6 +79,10 @@ class Member:
                 if message.generation == self._running:
                     self._obey(message.orders)
                 context.actions.append(m.Show(message))
+            case m.LeftOut(reason, seconds):
+                context.left_out_until = context.now + seconds
+                text = f"Host {context.name} is left out for {seconds:.0f} s: {reason}"
+                context.actions.append(m.Show(m.Notice(text)))
             case m.Notice():
                 context.actions.append(m.Show(message))
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
@@ -149,5 +156,6 @@ class Member:
                 self.leaving,
                 self._trouble,
                 None if self._ping.spec == setup.spec_hash else setup.spec,
+                waited=self._waited,
             )
         )

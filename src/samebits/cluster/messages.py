@@ -75,6 +75,11 @@ class Plan(Struct, frozen=True):
         """The step whose state the ranks begin with."""
         return self.checkpoint.step if self.checkpoint else 0
 
+    @property
+    def workers(self) -> list[str]:
+        """The hosts that have ranks."""
+        return [host.name for host, ranks in zip(self.hosts, self.ranks, strict=True) if ranks]
+
     def host_of(self, rank: int) -> str:
         return self.hosts[bisect_right(list(accumulate(self.ranks)), rank) % len(self.hosts)].name
 
@@ -205,7 +210,8 @@ class Pong(Struct, frozen=True, tag=True):
     """A member's whole state, as of ping `serial`.
 
     It has passed on `reports` of its ranks in `generation`, so a loss on the way shows. A `veteran`
-    has been in a generation. `spec` is sent only if the leader's differs.
+    has been in a generation. `spec` is sent only if the leader's differs. It has `waited` so
+    many seconds in all for heartbeats that were late.
     """
 
     serial: int
@@ -217,6 +223,7 @@ class Pong(Struct, frozen=True, tag=True):
     leaving: bool = False
     trouble: Trouble | None = None
     spec: bytes | None = None
+    waited: float = 0.0
 
 
 class Begin(Struct, frozen=True, tag=True):
@@ -243,6 +250,13 @@ class Notice(Struct, frozen=True, tag=True):
     """Something that the user should know."""
 
     text: str
+
+
+class LeftOut(Struct, frozen=True, tag=True):
+    """From the leader: you are in quarantine for `seconds` more, so let others lead."""
+
+    reason: str
+    seconds: float
 
 
 class Dismiss(Struct, frozen=True, tag=True):
@@ -273,7 +287,7 @@ class Bye(Struct, frozen=True, tag=True):
 
 Message = (
     Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
-    | Challenge | OtherStore | Ready | Stepped | Written
+    | Challenge | OtherStore | LeftOut | Ready | Stepped | Written
 )  # fmt: skip
 
 

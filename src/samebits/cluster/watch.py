@@ -1,20 +1,24 @@
 """The leader's watch over one generation: when to save, when to stop, when to halt, and why."""
 
 from samebits.cluster import messages as m
-from samebits.cluster.blame import Blame
 from samebits.cluster.books import Books
 from samebits.cluster.context import Context
+from samebits.cluster.policy import FailurePolicy, Verdict
 from samebits.cluster.roster import Roster, some
+from samebits.cluster.stalls import Stalls
+from samebits.errors import Unavailable
 from samebits.store.entries import RunState
 
 
 class Watch:
     """A stop ends the generation at a step's end, with a checkpoint. A halt ends it at once."""
 
-    def __init__(self, context: Context, roster: Roster, blame: Blame, books: Books) -> None:
+    def __init__(
+        self, context: Context, roster: Roster, policy: FailurePolicy, books: Books
+    ) -> None:
         self._context = context
         self._roster = roster
-        self._blame = blame
+        self._policy = policy
         self.books = books
         self.running = True
         self._cause = f"some hosts were to train only until step {books.plan.until}"
@@ -23,10 +27,19 @@ class Watch:
         self._joiners = new if set(books.workers) - new else set()
         self._before_halt: dict[str, m.Trouble] = {}
         self._halt_at: float | None = None
+        self._stalls = Stalls(context, roster, books)
+        self._out_of_touch: list[str] = []
+        self._stuck: list[str] = []
+        self.flapping: list[str] = []
 
     @property
     def heartbeat(self) -> tuple[int, m.Orders]:
         return (self.books.plan.generation, self.books.orders) if self.running else m.HALT
+
+    def on_report(self, host: str, report: m.Ready | m.Stepped | m.Written) -> None:
+        self.books.add(host, report, self._context.now)
+        if isinstance(report, m.Stepped) and host == self.books.workers[0]:
+            self._stalls.on_step(report.record.seconds)
 
     def advance(self, state: RunState) -> None:
         books = self.books
@@ -37,6 +50,7 @@ class Watch:
             or self._host_lost()
             or self._troubled()
             or self._stalled()
+            or self._flapping()
         ):
             self.running = False
         elif not books.ready and any(self._roster.seats[n].pong.leaving for n in books.workers):
@@ -50,27 +64,33 @@ class Watch:
     def on_lost_save(self, step: int, failure: m.Failure) -> None:
         """The ranks have let go of their copy, so this is as if one had failed to write it."""
         self.books.give_up_save(step)
+        if failure.exit_code != Unavailable.exit_code:
+            self.books.failure = failure
         self._own_trouble = m.Trouble(self.books.plan.generation, "error", failure, step)
 
-    def finding(self, state: RunState) -> str | m.Failure:
-        """Once all have halted and said what they saw: the next generation's cause, or the end."""
+    def finding(self, state: RunState) -> Verdict:
+        """Once all have halted and said what they saw: what is to happen next."""
         books, lost = self.books, self._roster.losses
         if books.failure or books.stopped:
-            return books.failure or self._cause
+            return Verdict(self._cause, books.failure)
         losses = [lost[name] for name in books.workers if name in lost]
         # A lost host explains a lost link, and so does our own halt.
         troubles = {} if losses else self._before_halt
         troubles |= {name: t for name, t in self._troubles().items() if t.kind != "link"}
         if self._own_trouble:
-            troubles[""] = self._own_trouble
+            troubles = dict.fromkeys(self._stuck or [""], self._own_trouble) | troubles
         for name, trouble in troubles.items():
             if trouble.kind == "error" and name in self._joiners - books.loaded:
-                self._roster.dismiss(name, trouble.failure)  # It is no reason to end the job.
-                return f"host {name} could not join: {trouble.failure.text}"
+                cause = f"host {name} could not join: {trouble.failure.text}"
+                return Verdict(cause, dismissed={name: trouble.failure})
         if troubles:
-            return self._blame.judge(books.plan, troubles, state, self._context.now)
+            return self._policy.judge(books.plan, troubles, state)
         more = f", and {len(losses) - 3} more hosts were lost" if len(losses) > 3 else ""
-        return ", ".join(losses[:3]) + more or self._cause
+        cause = ", ".join(losses[:3]) + more or self._cause
+        away = [name for name in books.workers if name in lost] or self._out_of_touch
+        if 2 * len(away) <= len(books.plan.hosts):  # Otherwise the trouble is likely the leader's.
+            cause += self._policy.on_absence(away, "it lost touch with the leader again and again")
+        return Verdict(cause)
 
     def _troubles(self) -> dict[str, m.Trouble]:
         return {
@@ -86,6 +106,7 @@ class Watch:
                 return True
             if roster.answered(name) and not self.books.in_touch(roster.seats[name].pong):
                 self._cause = f"host {name} lost touch with the leader"
+                self._out_of_touch = [name]
                 return True
         return False
 
@@ -118,6 +139,18 @@ class Watch:
             return False
         failure = m.Failure(f"{text} (if they need longer, raise cluster.watchdog)")
         self._own_trouble = m.Trouble(books.plan.generation, "stuck", failure)
+        if 2 * len(slow := books.unwritten()) <= len(books.workers):
+            self._stuck = slow
+        return True
+
+    def _flapping(self) -> bool:
+        policy = self._policy
+        names = [name for name in self._stalls.flapping() if name not in policy.quarantine]
+        if not names or len(names) > policy.spare_hosts(len(self.books.plan.hosts)):
+            return False
+        reason = "kept falling silent and holding up training"
+        self._cause = f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}')}"
+        self.flapping = names
         return True
 
     def _change(self, state: RunState) -> str:
@@ -131,7 +164,7 @@ class Watch:
             elif outcome := context.setup.release(state, seat.pong.until, seat.pong.leaving):
                 roster.dismiss(name, outcome)
                 continue
-            if name not in planned and not self._blame.benched(name, context.now):
+            if name not in planned and name not in self._policy.quarantine:
                 joining.append(name)
         if leaving:
             return f"{some(leaving)} left"

@@ -12,6 +12,10 @@ from samebits.store.sealed import seal, unseal
 from samebits.store.shards import Shard, read_shard
 
 
+class Incomplete(Refused):
+    """No manifest can be made of the shards. That is no fault of the host that finds it."""
+
+
 class ShardLost(Unavailable):
     """The store has forgotten a shard that it took. Only a new save can help, not a retry."""
 
@@ -44,10 +48,10 @@ def write_manifest(
     ordered = tuple(sorted(shards, key=lambda shard: (shard.rank, shard.part)))
     manifest = Manifest(spec, step, generation, digest, ordered)
     if problem := _problem(manifest, blocks):
-        raise Refused(f"The checkpoint of step {step} can't be committed: {problem}.")
+        raise Incomplete(f"The checkpoint of step {step} can't be committed: {problem}.")
     data, hash = seal(manifest)
     if len(data) > MAX_DOCUMENT_BYTES:
-        raise Refused(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
+        raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
     checkpoint = Checkpoint(step, generation, digest, hash)
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")

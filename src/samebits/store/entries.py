@@ -46,6 +46,15 @@ class Host(Struct, frozen=True):
     machine: str = ""
 
 
+class Quarantined(Struct, frozen=True):
+    """A host that is left out for `seconds` more. It has been left out `terms` times."""
+
+    name: str
+    reason: str
+    seconds: Annotated[float, Meta(ge=0, lt=2**37)]
+    terms: Number
+
+
 class Parent(Struct, frozen=True):
     """Where a fork came from: the run, its log's head and its spec then, and the step."""
 
@@ -93,6 +102,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     cause: str = ""
     versions: dict[str, str] = {}
     retention: Retention | None = None
+    quarantined: tuple[Quarantined, ...] = ()
 
 
 class Steps(Struct, frozen=True, tag="steps"):

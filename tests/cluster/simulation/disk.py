@@ -17,7 +17,7 @@ class Disk:
 
 
 class Mount:
-    """One host's way to the disk. `faults` counts "down", "full" and "forgetful" spells."""
+    """One host's way to the disk. `faults` counts spells of "down", "full" and so on."""
 
     remote = False
 
@@ -32,6 +32,8 @@ class Mount:
 
     def create(self, name, parts, private):
         self._reach()
+        if self.faults("denied"):
+            raise OSError(errno.EACCES, "Permission denied")
         if self.faults("full") or (self.faults("nearly full") and name.endswith(".shard")):
             raise OSError(errno.ENOSPC, "No space left on device")
         created = name not in self.disk.files

@@ -121,7 +121,8 @@ class Promises:
             return
         kind = type(result.error())
         excused = (
-            kind in self.world.excuses
+            host.excused
+            or kind in self.world.excuses
             or (kind is Refused and host.spec != self.world.spec)
             or (kind is Damaged and self.kept and self.damaged >= set(self.kept))
         )

@@ -5,7 +5,7 @@ from functools import cache
 from blake3 import blake3
 
 from samebits.cluster import messages as m
-from samebits.errors import Damaged, Unavailable
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.state.record import StepRecord
 from samebits.store import read_manifest, write_shards
 from samebits.store.shards import read_shard
@@ -49,6 +49,7 @@ class Ranks:
         self.votes = {}
         self.waiting = None  # what to do when the orders change or the write ends
         self.writing = False
+        self.began = self.world.now
         self.later(0.1, self.load)
 
     def later(self, most, then, *args):
@@ -82,7 +83,16 @@ class Ranks:
             self.waiting = None
             self._run(waiting[0], waiting[1:])
 
+    def falls_ill(self, place):
+        """A bad host's `illness` is where its ranks fail, and how. One that hangs says nothing."""
+        where, kind, error = self.host.illness or (None, None, None)
+        if where == place and kind != "hang":
+            self.trouble(kind, str(error), error.exit_code)
+        return where == place
+
     def load(self):
+        if self.falls_ill("load"):
+            return None
         mine = range(self.index, BLOCKS, self.workers)
         buffers = {id: [bytearray((id + 1).to_bytes(8, "little"))] for id in mine}
         try:
@@ -102,7 +112,7 @@ class Ranks:
         step, orders = self.step + 1, self.orders
         if step > orders.limit:
             self.waiting = (self.vote,)
-        elif not self.world.sabotage(self, step):
+        elif not (self.falls_ill("step") or self.world.sabotage(self, step)):
             flags = SAVE * (orders.save > self.snapped) | STOP * orders.stop
             self.votes[step] = (sum(self.blocks.values()), flags)
             if sum(step in peer.votes for peer in self.peers.values()) == self.workers:
@@ -122,7 +132,8 @@ class Ranks:
             total += peer.votes[self.step][0]
             flags |= peer.votes[self.step][1]
         self.blocks = {id: update(value, total, self.step) for id, value in self.blocks.items()}
-        record = StepRecord(self.step, 1.0, 1.0, 1, 0.1, "")
+        record = StepRecord(self.step, 1.0, 1.0, 1, world.now - self.began, "")
+        self.began = world.now
         self.host.deliver(m.Stepped(self.plan.generation, record, lanes(self.blocks)))
         last = self.step == self.plan.until or bool(flags & STOP)
         if last or flags & SAVE or self.plan.saves_at(self.step):
@@ -141,10 +152,14 @@ class Ranks:
             self.vote()
 
     def write(self, step, blocks, last, since):
+        if self.falls_ill("save"):
+            return None
         generation, seconds = self.plan.generation, self.world.now - since
         data = [(id, [value.to_bytes(8, "little")]) for id, value in blocks.items()]
         try:
             shards = write_shards(self.host.store, step, generation, self.index, data)
+        except Refused as error:
+            return self.trouble("error", str(error), error.exit_code)
         except Unavailable as error:
             if seconds > self.world.timeout:
                 return self.trouble("error", str(error), error.exit_code)

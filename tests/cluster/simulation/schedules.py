@@ -5,11 +5,23 @@ import sys
 
 from samebits.cluster import messages as m
 from samebits.config import Checkpoints, Cluster
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
 from tests.cluster.simulation.promises import require
 from tests.cluster.simulation.world import Host, World
 
 TIMEOUT = 3.0
+ILLNESSES = {
+    "misreads": ("load", "damaged", Damaged("A shard has the wrong checksum.")),
+    "crashes": ("step", "crashed", Unavailable("a rank got SIGSEGV")),
+    "is killed": ("step", "killed", Unavailable("a rank got SIGKILL")),
+    "raises": ("step", "error", SamebitsError("Traceback:\nImportError: no module")),
+    "lacks a file": ("step", "error", Refused("Can't read a.npy: No such file or directory.")),
+    "has a stale mount": ("step", "error", Unavailable("Can't read a.npy: Stale file handle.")),
+    "flips bits": ("step", "error", Diverged("A moment has changed in memory.")),
+    "may not write": ("save", "error", Refused("Can't write a shard: Permission denied.")),
+    "hangs in a step": ("step", "hang", None),
+    "hangs in a save": ("save", "hang", None),
+}
 
 
 def spell(world):
@@ -116,6 +128,12 @@ def blink(world, host):
     host.pause(0.4 * world.rng.random(), ranks_too=world.rng.random() < 0.5)
 
 
+def flap(world, host, frozen, awake, times=10**6):
+    if host.alive and times:
+        host.pause(frozen)
+        world.after(frozen + awake, flap, world, host, frozen, awake, times - 1)
+
+
 GENTLE = (terminate, join, blink)
 FAULTS = (
     *(kill, destroy, kill_all, kill_rank, pause, pause, pause_rank, hang_rank),
@@ -151,6 +169,27 @@ def run(world):
     see_it_through(world)
     require(len(world.promises.generations) <= 4 + 4 * faults, "generations churned")
     require(not (gentle and world.promises.redone), "a leave or a join lost a step")
+
+
+def run_with_a_bad_host(world):
+    """One host is ill for good, from any moment on. The others must finish all the same."""
+    rng = world.rng
+    sound = world.launch(rng.randint(2, 5), joining=True)
+    illness = rng.choice([*ILLNESSES.values(), "flaps", "denied", "down"])
+    world.run(rng.choice([0, 6 * rng.random()]))
+    bad = sound.pop(rng.randrange(len(sound))) if sound[2:] and rng.random() < 0.6 else Host(world)
+    bad.excused = True
+    if illness == "flaps":
+        flap(world, bad, TIMEOUT * rng.uniform(0.7, 1.5), TIMEOUT * rng.uniform(0.1, 0.3))
+    elif illness in ("denied", "down"):
+        world.during(1e9, world.store_faults, [(bad.address, illness)])
+    else:
+        bad.illness = illness
+    for _ in range(rng.randint(0, 3)):
+        fault = rng.choice([kill_rank, pause, pause_rank, reset_links, blink])
+        world.after(10 * rng.random(), strike, world, fault)
+    done = world.run(100 * TIMEOUT, lambda: all(host.result for host in sound))
+    require(done, "a bad host held up the job")
 
 
 def see_it_through(world):

@@ -127,7 +127,8 @@ class Host:
         self.clerk = Clerk(self.store, spec, {}, BLOCKS)
         self.alive, self.told_to_leave = True, False
         self.frozen_until = self.asleep_until = self.called_at = 0.0
-        self.ranks = self.result = None
+        self.ranks = self.result = self.illness = None
+        self.excused = False  # a bad host may end with any error
         self.shown = []
         self.events = []
         self.links = {}  # address: [(when sent, envelope), ...], oldest first

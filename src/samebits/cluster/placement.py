@@ -1,0 +1,26 @@
+"""Which hosts a generation runs on, and in what layout."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from samebits.cluster import messages as m
+from samebits.cluster.context import Setup
+from samebits.errors import Refused
+
+
+class Placement(NamedTuple):
+    hosts: tuple[m.Peer, ...]
+    layout: dict[str, Any]
+    ranks: tuple[int, ...]
+
+
+def choose(
+    setup: Setup, lineups: Sequence[tuple[m.Peer, ...]], resizing: bool
+) -> Placement | m.Failure:
+    """The first of `lineups` that can hold the job, or why the last can't."""
+    for hosts in lineups:
+        try:
+            return Placement(hosts, *setup.place(hosts, resizing))
+        except Refused as error:
+            failure = m.Failure.of(error)
+    return failure
