@@ -104,3 +104,20 @@ def test_a_fork_that_failed_can_be_tried_again(run, config, tmp_path, monkeypatc
         samebits.fork(run, config, tmp_path / "fork", overrides=["train.seed=1"])
     samebits.fork(run, config, tmp_path / "fork")
     assert samebits.verify(tmp_path / "fork").checkpoints == (12,)
+
+
+def test_a_fork_refuses_a_place_where_it_would_delete_another_runs_checkpoints(
+    original, run, config
+):
+    shutil.rmtree(run / "log")
+    before = contents(run)
+    with pytest.raises(Refused, match="checkpoints but no log"):
+        samebits.fork(original, config, run)
+    assert contents(run) == before
+
+
+def test_a_voided_checkpoint_that_the_user_deleted_is_no_damage(run, config, tmp_path):
+    samebits.rewind(run, 8)
+    shutil.rmtree(run / "checkpoints" / "step-000000012-gen-000001")
+    with pytest.raises(Refused, match="no checkpoint of step 12"):
+        samebits.fork(run, config, tmp_path / "fork", step=12)

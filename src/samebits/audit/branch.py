@@ -28,7 +28,9 @@ from samebits.store import (
     write_manifest,
     write_shards,
 )
+from samebits.store.checkpoints import manifest_name
 from samebits.store.contents import Contents
+from samebits.store.entries import FOLDER_NAME
 from samebits.store.reading import read_whole
 from samebits.text import printable
 
@@ -103,6 +105,7 @@ def fork(
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:
         raise taken
+    _require_no_orphans(target.store)
     probe(target.store)
 
     def copy(checkpoint: Checkpoint, head: str) -> tuple[Checkpoint, str]:
@@ -121,6 +124,16 @@ def fork(
     return parentage, differences(old, replace(new, start=old.start))
 
 
+def _require_no_orphans(store: Store) -> None:
+    """Generation 0's files are a failed fork's. Any others are all that is left of another run."""
+    for found in map(FOLDER_NAME.fullmatch, store.list("checkpoints")):
+        if found and int(found[2]) and store.files(f"checkpoints/{found[0]}"):
+            raise Refused(
+                f"{store.url} has checkpoints but no log, and training a fork there would delete "
+                "them. Fork into a new place."
+            )
+
+
 def _require_steps_after(checkpoint: Checkpoint, new: Spec) -> None:
     if new.train.steps <= checkpoint.step:
         raise Refused(
@@ -133,6 +146,8 @@ def _voided(source: RunLog, step: int | None) -> tuple[Checkpoint, str] | None:
     """A checkpoint of `step` that only a rewind left, and a head under which it was valid."""
     voided = [checkpoint for checkpoint in source.state.voided if checkpoint.step == step]
     if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
+        return None
+    if source.store.size(manifest_name(voided[-1])) is None:  # The user may delete a voided one.
         return None
     heads = (r.hash for r in source.history() if r.state and voided[-1] in r.state.checkpoints)
     return voided[-1], next(heads, source.head)
