@@ -160,7 +160,12 @@ def _broken_pins(records: Sequence[Record], state: RunState, head: str | None) -
 
 
 def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
-    lost = [f"Log entry {gap.index} was damaged, and was skipped." for gap in state.lost]
+    lost = [
+        f"Log entry {gap.index} was damaged, and was skipped."
+        if gap.count == 1
+        else f"Log entries {gap.index} to {gap.index + gap.count - 1} were missing, and skipped."
+        for gap in state.lost
+    ]
     dropped = [
         f"The checkpoint of step {checkpoint.step} was retired as damaged: {record.entry.damage}"
         for record in records

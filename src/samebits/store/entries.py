@@ -64,11 +64,12 @@ class Parent(Struct, frozen=True):
     step: Number
 
 
-class Lost(Struct, frozen=True):
-    """A damaged entry that was given up on. `previous` keeps the chain whole across the gap."""
+class Lost(Struct, frozen=True, omit_defaults=True):
+    """`count` damaged entries given up on. `previous` keeps the chain whole."""
 
     index: Number
     previous: str
+    count: Annotated[int, Meta(ge=1, lt=2**48)] = 1
 
 
 class Start(Struct, frozen=True, tag="start"):

@@ -137,9 +137,8 @@ class RunLog:
 
     def history(self) -> Iterator[Record]:
         """Every entry up to `head`, checked from the first, but for those given up as lost."""
-        lost = frozenset(gap.index for gap in self.state.lost)
         with _way_past(self.store):
-            for found in scan(self.store, self.state.entries, lost):
+            for found in scan(self.store, self.state.entries, self.state.lost):
                 if isinstance(found, Flaw):
                     raise Damaged(found.problem)
                 yield found
@@ -155,9 +154,10 @@ class RunLog:
 
     def records(self, slots: Iterable[int]) -> Iterator[Record]:
         """The entries in some slots, but for lost ones. Seals are checked, the chain is not."""
-        lost = {gap.index for gap in self.state.lost}
+        gaps = [range(gap.index, gap.index + gap.count) for gap in self.state.lost]
+        kept = (index for index in slots if not any(index in gap for gap in gaps))
         with _way_past(self.store):
-            yield from (read_record(self.store, index) for index in slots if index not in lost)
+            yield from (read_record(self.store, index) for index in kept)
 
     def _read_tail(self) -> None:
         self.state = RunState()
@@ -206,8 +206,8 @@ def survey(store: Store) -> list[Record | Flaw]:
     entries = last_index(store) + 1
     if not entries:
         raise no_run(store)
-    found = list(scan(store, entries, frozenset()))
-    lost = frozenset(gap.index for gap in last_good_state(found).lost if gap.index < entries - 1)
+    found = list(scan(store, entries))
+    lost = [gap for gap in last_good_state(found).lost if gap.index + gap.count < entries]
     return list(scan(store, entries, lost)) if lost else found
 
 
@@ -238,9 +238,9 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
     if not state.entries:
         raise Damaged(f"{flaws[0].problem} No entry that describes the run is left.")
     # Any of the unreadable entries may have begun a generation, and a number is never used twice.
-    unknown = sum(flaw.index >= state.entries for flaw in flaws)
+    unknown = sum(flaw.count for flaw in flaws if flaw.index >= state.entries)
     state = replace(state, entries=entries, generation=state.generation + unknown)
-    gaps = tuple(Lost(flaw.index, flaw.previous) for flaw in flaws)
+    gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)
     head = found[-1].hash if isinstance(found[-1], Record) else ""
     entry = Rewound(state.step, "damaged entries were skipped", gaps)
     if not (_stands(store, state, head) and _claim(store, state, head, os.urandom(8).hex(), entry)):

@@ -1,19 +1,20 @@
 """How an entry is stored: numbered, sealed, chained to the one before, and found again."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Annotated
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits.errors import Damaged
-from samebits.store.entries import Entry, Illegal, Number, RunState, fold
+from samebits.store.entries import Entry, Illegal, Lost, Number, RunState, fold
 from samebits.store.files import Store
 from samebits.store.sealed import unseal
 
 FOLDER_ENTRIES = 1000
-MOST_DAMAGED = 1000
+MOST_DAMAGED = 1000  # A row of missing entries counts once.
+MOST_MISSING = 10**7  # in a row: a month of training writes about as many
 _READ_AHEAD = 256
 
 
@@ -33,11 +34,15 @@ class Record(Struct, frozen=True, omit_defaults=True):
 
 
 class Flaw(Struct, frozen=True):
-    """An entry that can't be believed, and the hash of the intact one just before it, if any."""
+    """An entry that can't be believed, and the hash of the intact one just before it, if any.
+
+    `count` entries that are missing in a row are one flaw.
+    """
 
     index: int
     previous: str
     problem: str
+    count: int = 1
 
 
 def entry_name(index: int) -> str:
@@ -50,13 +55,30 @@ def last_index(store: Store) -> int:
     It takes two short listings. A search by halving would take a deleted entry for the end of the
     log, and the next writer would then start a second history in the gap.
     """
-    for folder in reversed(store.list("log")):
-        if re.fullmatch(r"[0-9]{6}", folder):
-            for name in reversed(store.files(f"log/{folder}")):
-                found = re.fullmatch(r"([0-9]{9})\.json", name)
-                if found and entry_name(int(found[1])) == f"log/{folder}/{name}":
-                    return int(found[1])
+    for folder in reversed(_folders(store)):
+        if taken := _taken_in(store, folder):
+            return taken[-1]
     return -1
+
+
+def _folders(store: Store) -> list[str]:
+    return [folder for folder in store.list("log") if re.fullmatch(r"[0-9]{6}", folder)]
+
+
+def _taken_in(store: Store, folder: str) -> list[int]:
+    names = (re.fullmatch(r"([0-9]{9})\.json", name) for name in store.files(f"log/{folder}"))
+    indices = [int(found[1]) for found in names if found]
+    return [index for index in indices if index // FOLDER_ENTRIES == int(folder)]
+
+
+def _empty_from(store: Store, first: int) -> int:
+    """How many slots are empty from `first` on, before one that is taken."""
+    for folder in _folders(store):
+        if int(folder) >= first // FOLDER_ENTRIES:
+            for index in _taken_in(store, folder):
+                if index >= first:
+                    return index - first
+    return 0
 
 
 def parse(store: Store, index: int, data: bytes | None) -> Record:
@@ -93,7 +115,7 @@ def _without_retention(state: RunState) -> RunState:
     return replace(state, current=current, damaged=())
 
 
-def scan(store: Store, entries: int, lost: frozenset[int]) -> Iterator[Record | Flaw]:
+def scan(store: Store, entries: int, lost: Iterable[Lost] = ()) -> Iterator[Record | Flaw]:
     """Every entry but the `lost` ones, checked, from the first.
 
     After a gap the fold starts again at the next entry that carries its state.
@@ -101,9 +123,10 @@ def scan(store: Store, entries: int, lost: frozenset[int]) -> Iterator[Record | 
     state: RunState | None = RunState()
     head: str | None = ""
     damaged = 0
-    for index, found in enumerate(_read_all(store, entries)):
+    gaps = {gap.index: gap.count for gap in lost}
+    for index, count, found in _read_all(store, entries, gaps):
         try:
-            if index in lost:
+            if index in gaps:
                 state = head = None
                 continue
             if isinstance(found, Damaged):
@@ -120,19 +143,37 @@ def scan(store: Store, entries: int, lost: frozenset[int]) -> Iterator[Record | 
         except Damaged as error:
             if (damaged := damaged + 1) > MOST_DAMAGED:
                 raise Damaged(f"{error} Over {MOST_DAMAGED} entries are damaged.") from None
-            yield Flaw(index, head or "", str(error))
+            yield Flaw(index, head or "", str(error), count)
             state = head = None
 
 
-def _read_all(store: Store, entries: int) -> Iterator[Record | Damaged]:
+def _read_all(
+    store: Store, entries: int, gaps: Mapping[int, int]
+) -> Iterator[tuple[int, int, Record | Damaged]]:
+    """Each slot, how many slots it stands for, and what it holds. A gap is passed in one stride."""
+
     def read(index: int) -> Record | Damaged:
         try:
             return read_record(store, index)
         except Damaged as error:
             return error
 
-    for first in range(0, entries, _READ_AHEAD):
-        yield from store.each(read, range(first, min(first + _READ_AHEAD, entries)))
+    at = 0
+    while at < entries:
+        slots = range(at, min(at + _READ_AHEAD, entries))
+        for index, found in zip(slots, store.each(read, slots), strict=True):
+            if index < at:
+                continue
+            count = gaps.get(index, 1)
+            if index not in gaps and isinstance(found, Damaged):
+                count = max(1, _empty_from(store, index))
+                if count > MOST_MISSING:
+                    stray = store.path(entry_name(index + count))
+                    raise Damaged(f"{found} The next, {stray}, is too far on to be this run's.")
+                if count > 1:
+                    found = Damaged(f"{found} So are the {count - 1:,} after it.")
+            yield index, count, found
+            at = index + count
 
 
 def _where(store: Store, index: int) -> str:
