@@ -5,13 +5,16 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
 import samebits
+from samebits import job as jobs
+from samebits.cli import main
 from samebits.errors import Refused
-from samebits.store import RunLog
+from samebits.store import RunLog, open_store
 from tests import needs
 from tests.data.tokenizers import TEXT, byte_level, sentence_piece
-from tests.models.folders import saved
+from tests.models.folders import edit_config, saved
 
 NAME, FIRST, SECOND = "lab/model", "a" * 40, "b" * 40
 FIRST_RULES = Path(__file__).parent / "data/first_rules"  # stopped at step 2 of 4 by b7f91ac
@@ -111,3 +114,25 @@ def test_a_run_that_began_under_the_first_rules_keeps_its_tokens(tmp_path):
     assert samebits.replay(home / "run", ranks=1, overrides=moved).difference is None
     samebits.train_reference(home / "job.toml", home / "new")
     assert digests(home / "new")[-1] != ITS_LAST_DIGEST
+
+
+def test_a_first_release_run_goes_on_without_the_output_layer_that_it_dropped(tmp_path):
+    edit_config(saved(tmp_path / "base", "llama3"), tie_word_embeddings=True)
+    path = config(tmp_path, 'pretrained = "base"\n', 'tokenizer = "bytes"\n')
+    job, _ = jobs.load(path, ['model.ignore=["lm_head.weight"]'])
+    sources = {"model": {"pretrained": str(tmp_path / "base")}, "data": job.sources["data"]}
+    RunLog(open_store(tmp_path / "run")).start(job.spec.encode(), sources)
+    samebits.train_reference(path, tmp_path / "run")
+    assert samebits.replay(tmp_path / "run", ranks=1).difference is None
+    with pytest.raises(Refused, match="differs from the embedding"):
+        samebits.train_reference(path, tmp_path / "new")
+
+
+def test_prepare_takes_a_revision_and_passes_it_on(tmp_path, hub):
+    hub("main", SECOND)
+    (tmp_path / "a.txt").write_text(TEXT)
+    command = ["prepare", f"{tmp_path}/a.txt", "-o", f"{tmp_path}/a.npy", "--tokenizer", NAME]
+    result = CliRunner().invoke(main, [*command, "--revision", FIRST])
+    assert f'tokenizer_revision = "{FIRST}"' in result.output
+    expected = byte_level(tmp_path / "again").encode(TEXT).ids
+    assert np.load(tmp_path / "a.npy").tolist()[:-1] == expected

@@ -18,9 +18,12 @@ from samebits.exporting import export
 @click.option(
     "--dtype", type=click.Choice(["float32", "bfloat16"]), default="float32", show_default=True
 )
-@click.option("--overwrite", is_flag=True, help="Write into a folder that is not empty.")
+@click.option("--overwrite", is_flag=True, help="Replace the model in a folder that is not empty.")
 def command(run: str, out_dir: Path, **options: Any) -> None:
-    """Write a run's weights as a folder that transformers loads."""
+    """Write a run's weights as a folder that transformers loads.
+
+    For the weights before step 1, pass --step 0, or a config in place of RUN.
+    """
     with progress("Exporting") as on_progress:
         done = export(run, out_dir, on_progress=on_progress, **options)
     click.echo(f"Wrote step {done.step} to {out_dir}: {', '.join(p.name for p in done.files)}.")

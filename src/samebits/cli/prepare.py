@@ -25,6 +25,7 @@ from samebits.data.prepare import prepare
     show_default=True,
     help="A Hugging Face name, a folder, a tokenizer.json, or bytes.",
 )
+@click.option("--revision", help="The tokenizer's commit, tag or branch on the hub.")
 @click.option("--field", help="Read the files as JSON Lines, and this field. [default: text]")
 @click.option("--prompt-field", help="A JSON field that goes first and is left out of the loss.")
 @click.option("--seq", type=options.COUNT, help="Make each document one row, padded or cut to fit.")
@@ -33,6 +34,7 @@ def command(
     inputs: tuple[str, ...],
     out: Path,
     tokenizer: str,
+    revision: str | None,
     field: str | None,
     prompt_field: str | None,
     seq: int | None,
@@ -44,6 +46,7 @@ def command(
             inputs,
             out,
             tokenizer=tokenizer,
+            revision=revision,
             field=field,
             prompt_field=prompt_field,
             seq=seq,
@@ -55,6 +58,7 @@ def command(
         click.echo(f"{done.cut:,} documents were longer than a row, and lost their ends.")
     click.echo(f"Train on it with a vocabulary of at least {done.vocab}, and:\n\n[data]")
     keys = {"kind": "tokens", "files": out, "mask": done.mask, "tokenizer": tokenizer}
+    keys["tokenizer_revision"] = revision
     for key, value in keys.items():
         if value:
             click.echo(f"{key} = {json.dumps(str(value), ensure_ascii=False)}")

@@ -36,6 +36,7 @@ def prepare(
     out: str | os.PathLike[str],
     *,
     tokenizer: str | os.PathLike[str] | Tokenizer = BYTES,
+    revision: str | None = None,
     field: str | None = None,
     prompt_field: str | None = None,
     seq: int | None = None,
@@ -47,6 +48,7 @@ def prepare(
     A text file is one document, and so is each line of a `.jsonl` file: its `field`, by default
     "text". With `prompt_field`, that field goes first and is no target. With `seq`, each document
     is a row of its own, padded or cut. Either of those two also writes a mask beside `out`.
+    `revision` is the tokenizer's commit, tag or branch on the hub.
     `on_progress` gets the bytes read so far and their total.
     """
     if seq is not None and not 1 <= seq <= MAX_SEQ:
@@ -58,7 +60,11 @@ def prepare(
             raise Refused(f"{path} is one of the inputs. Choose another name for the output.")
         if path.exists() and not overwrite:
             raise Refused(f"{path} exists. Choose another name, or pass --overwrite.")
-    encoder = load_tokenizer(tokenizer) if isinstance(tokenizer, str | os.PathLike) else tokenizer
+    encoder = (
+        load_tokenizer(tokenizer, revision)
+        if isinstance(tokenizer, str | os.PathLike)
+        else tokenizer
+    )
     total = sum(path.stat().st_size for path in paths)
     row_shape = (seq + 1,) if seq else ()
     documents = tokens = cut = told = 0

@@ -79,11 +79,16 @@ def resolve(table: Table, base: Path) -> Table:
 
 
 def as_recorded(table: Table, recorded: Table) -> Table:
-    """A resolved `table`, with the hub commits that a run recorded in its own."""
-    if "pretrained" not in table or "commits" not in recorded:
+    """A resolved `table`, with the hub commits that a run recorded, and what it ignored."""
+    if "pretrained" not in table:
         return table
-    given = convert({"commits": table.get("commits", {})}, _Found, "model").commits
-    return table | {"commits": given | recorded["commits"]}
+    if "commits" in recorded:
+        given = convert({"commits": table.get("commits", {})}, _Found, "model").commits
+        table = table | {"commits": given | recorded["commits"]}
+    if "ignore" in recorded and isinstance(ignored := table.get("ignore", ()), list | tuple):
+        more = [key for key in recorded["ignore"] if key not in ignored]
+        table = table | {"ignore": [*ignored, *more]} if more else table
+    return table
 
 
 def _build(table: Table) -> LanguageModel:

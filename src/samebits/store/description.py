@@ -33,6 +33,10 @@ def read_sources(store: Store, start: Start) -> dict[str, Any]:
     data = sources.get("data")
     if isinstance(data, dict) and data.get("tokenizer", BYTES) != BYTES:
         data.setdefault("tokenizer_rules", 1)  # They were first recorded when there were two.
+    model = sources.get("model")
+    if "edition" not in sources and isinstance(model, dict) and "pretrained" in model:
+        # Such a run compared only the start of a tied output layer, and began without the rest.
+        model["ignore"] = [*model.get("ignore", ()), "lm_head.weight"]
     return sources
 
 

@@ -180,10 +180,12 @@ class Published:
                 )
         unused = self._tensors.keys() - {place.tensor for place in self._places.values()}
         # A tied model may have been saved with a second copy of its embedding.
-        if _HEAD in unused and not self._is_copy(_HEAD, self._places[_EMBEDDING].tensor):
+        compared = _HEAD in unused and _HEAD not in self.origin.get("ignore", ())
+        if compared and not self._is_copy(_HEAD, self._places[_EMBEDDING].tensor):
             raise Refused(
                 f"{_HEAD} in {folder} differs from the embedding, but tie_word_embeddings says "
-                "that they are one. Set model.tied = false to keep both."
+                "that they are one. Set model.tied = false to keep both, or drop it with "
+                f'model.ignore = ["{_HEAD}"].'
             )
         for name in sorted(unused.intersection(zeros)):
             if (
