@@ -1,3 +1,4 @@
+import math
 import struct
 import sys
 
@@ -10,19 +11,31 @@ from tests import jobs, needs
 event_pb2 = needs.module("tensorboardX.proto.event_pb2")
 
 
-def curves(folder):
-    """What TensorBoard shows: every start marker but the first drops its step and later ones."""
-    shown, starts = [], 0
-    for path in sorted(folder.iterdir()):
+def events(folder):
+    for path in sorted(folder.glob("*tfevents*")):
         raw = path.read_bytes()
-        while raw:
-            (size,) = struct.unpack_from("<Q", raw)
-            event, raw = event_pb2.Event.FromString(raw[12 : 12 + size]), raw[16 + size :]
-            if event.session_log.status == event_pb2.SessionLog.START:
-                starts += 1
-                shown = [point for point in shown if starts == 1 or point[1] < event.step]
-            shown += [(value.tag, event.step, value.simple_value) for value in event.summary.value]
-    return {tag: [(s, v) for t, s, v in shown if t == tag] for tag, _, _ in shown}
+        while len(raw) >= 16 and len(raw) >= 16 + (size := struct.unpack_from("<Q", raw)[0]):
+            yield event_pb2.Event.FromString(raw[12 : 12 + size])
+            raw = raw[16 + size :]
+
+
+def curves(folder):
+    """What TensorBoard shows, on which its two readers must agree.
+
+    For one, every start marker but the first drops its step and later ones. For the other, a point
+    drops those of its own curve from its step on.
+    """
+    marked, starts, cut = [], 0, []
+    for event in events(folder):
+        if event.session_log.status == event_pb2.SessionLog.START:
+            starts += 1
+            marked = [point for point in marked if starts == 1 or point[1] < event.step]
+        for value in event.summary.value:
+            cut = [point for point in cut if point[0] != value.tag or point[1] < event.step]
+            marked.append((value.tag, event.step, value.simple_value))
+            cut.append(marked[-1])
+    assert marked == [point for point in cut if not math.isnan(point[2])]
+    return {tag: [(s, v) for t, s, v in marked if t == tag] for tag, _, _ in marked}
 
 
 def record(step, loss, **more):
@@ -52,6 +65,52 @@ def test_a_skipped_step_has_no_loss_and_an_evaluated_one_has_two(tmp_path):
     assert shown["train/skipped"] == [(1, 1), (2, 0)]
     assert (shown["train/loss"], shown["eval/loss"]) == ([(2, 3)], [(2, 4)])
     assert shown["speed/tokens_per_second"] == [(1, 200), (2, 200)]
+
+
+@pytest.mark.parametrize(("again", "left"), [(8, [(3, 3), (6, 6)]), (4, [(3, 3)]), (2, None)])
+def test_a_rewind_voids_held_out_losses_before_the_next_one_comes(tmp_path, again, left):
+    with TensorBoard(tmp_path) as board:
+        for step in range(1, 11):
+            board(record(step, 1, eval_loss=None if step % 3 else step))
+    with TensorBoard(tmp_path) as board:
+        board(record(again, 2))
+    shown = curves(tmp_path)
+    assert shown.get("eval/loss") == left
+    assert shown["train/loss"] == [*((step, 1) for step in range(1, again)), (again, 2)]
+
+
+def test_hosts_that_share_a_folder_keep_one_file_going_whichever_leaves(tmp_path):
+    hosts = [TensorBoard(tmp_path) for _ in range(3)]
+    for step in range(1, 10):
+        for host in hosts:
+            host(record(step, step))
+        if step % 3 == 0:
+            hosts.pop().close()
+            assert curves(tmp_path)["train/loss"] == [(n, n) for n in range(1, step + 1)]
+    assert len(list(tmp_path.glob("*tfevents*"))) == 1
+
+
+def test_a_file_that_a_crash_cut_short_is_followed_by_a_new_one(tmp_path):
+    with TensorBoard(tmp_path) as board:
+        board(record(1, 1))
+        board(record(2, 2))
+    (torn,) = tmp_path.glob("*tfevents*")
+    torn.write_bytes(torn.read_bytes()[:-9])
+    with TensorBoard(tmp_path) as board:
+        board(record(2, 2))
+    assert curves(tmp_path)["train/loss"] == [(1, 1), (2, 2)]
+
+
+def test_a_folder_that_fails_is_a_warning_and_is_caught_up_later(tmp_path):
+    said, folder = [], tmp_path / "board"
+    with TensorBoard(folder, warn=said.append) as board:
+        folder.rename(tmp_path / "away")
+        folder.touch()
+        board(record(1, 1))
+        board(record(2, 2))
+        folder.unlink()
+    assert len(said) == 1 and "Can't write scalars" in said[0]
+    assert curves(folder)["train/loss"] == [(1, 1), (2, 2)]
 
 
 def test_the_command_shows_the_logs_history_after_a_rewind(tmp_path):
