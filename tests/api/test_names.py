@@ -24,9 +24,7 @@ def test_type_checkers_see_exactly_the_public_names():
 
 
 def test_importing_samebits_loads_nothing_else():
-    script = (
-        "import sys, samebits; print([name for name in sys.modules if 'samebits' in name])"
-    )
+    script = "import sys, samebits; print([name for name in sys.modules if 'samebits' in name])"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "['samebits']\n"
 
 

@@ -76,9 +76,11 @@ def test_training_finishes_with_a_closed_or_full_output(training, command, redir
     assert training.state.latest.step == 12
 
 
+@pytest.mark.parametrize("command", [("train", "--ranks=2"), ("reference",)], ids=" ".join)
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
-def test_a_signal_that_ends_the_pipes_reader_too_saves(training, number):
-    process = training.start(*ENDLESS, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+def test_a_signal_that_ends_the_pipes_reader_too_saves(training, command, number):
+    pipe = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    process = training.start(*ENDLESS, command=command, **pipe)
     training.reach(1)
     process.stdout.close()
     os.killpg(process.pid, number)
@@ -156,6 +158,25 @@ def test_sigterm_saves_while_a_callback_is_stuck(training, caller):
     wait_for(lambda: samebits.status(training.run).condition == "stopped", "the job to stop")
     assert training.saved_all()
     assert (process.communicate()[0], process.returncode) == (b"", 0)
+
+
+def test_the_reference_saves_before_a_callbacks_exception_goes_on(training):
+    with pytest.raises(ZeroDivisionError):
+        job = jobs.small_job(train__steps=10**6)
+        samebits.train_reference(job, training.run, on_step=lambda _: 1 / 0)
+    assert training.saved_all()
+
+
+def test_sigterm_ends_a_script_once_the_reference_has_saved(training):
+    script = (
+        "import sys, samebits; from tests.jobs import small_job; "
+        "samebits.train_reference(small_job(train__steps=10**6), sys.argv[1])"
+    )
+    process = training.adopt([sys.executable, "-c", script, training.run], cwd=jobs.ROOT)
+    training.reach(1)
+    process.terminate()
+    assert process.wait(PATIENCE) == -signal.SIGTERM
+    assert training.saved_all()
 
 
 def test_sigterm_ends_process_1_while_it_starts(training, tmp_path):

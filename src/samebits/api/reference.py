@@ -1,6 +1,7 @@
 """The reference trainer's steps and checkpoints, kept as an ordinary run."""
 
 import math
+import signal
 import socket
 import time
 from functools import partial
@@ -20,7 +21,7 @@ from samebits.api.training import (
 )
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
-from samebits.cluster.launch import Outcome
+from samebits.cluster.launch import ECHO_SECONDS, Interrupted, Outcome
 from samebits.cluster.lease import require_idle
 from samebits.config import Checkpoints, Evaluation, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
@@ -30,11 +31,14 @@ from samebits.spec import Spec, differences
 from samebits.state import held_out
 from samebits.state.record import StepRecord
 from samebits.store.checkpoints import none_whole
+from samebits.transport.processes import Guard
+from samebits.transport.signals import STOP_SIGNALS, fatal_by_default, handled
 
 _LOG_SECONDS = 0.25
 _SAVE_SECONDS = 300.0
 
 
+@fatal_by_default()
 def train_reference(
     job: Job | str | PathLike[str],
     run: str | PathLike[str],
@@ -45,7 +49,10 @@ def train_reference(
     on_step: OnStep | None = None,
     on_event: OnEvent | None = None,
 ) -> Outcome:
-    """Start or resume `job` in this process alone. The arguments are as in `train`."""
+    """Start or resume `job` in this process alone. The arguments are as in `train`.
+
+    A stop signal takes its usual effect once a checkpoint is saved, and a second Ctrl-C at once.
+    """
     require_counts(threads=threads, until=until)
     job, settings = resolve(job, overrides, partial(recorded_sources, run))
     place, deliver = store.open_store(run), listener(on_step, on_event)
@@ -56,14 +63,42 @@ def train_reference(
     selftest.check()
     writer = _Writer(job, place, settings.checkpoint, settings.eval)
     reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
+    stop = _Stop()
+    guard = Guard(deliver, stop.ask)
     if reference.steps < last:
-        deliver(writer.begin(last))
-        while reference.steps < last:
-            for event in writer.step(final=reference.steps + 1 == last):
-                deliver(event)
-        writer.end("finished" if last == spec.train.steps else "stopped")
-    finished = reference.steps == spec.train.steps
-    return Outcome(reference.steps, reference.steps, "finished" if finished else "until")
+        with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
+            guard(writer.begin(last))
+            final = False
+            while not final:
+                final = stop.asked or reference.steps + 1 == last
+                for event in writer.step(final):
+                    guard(event)
+            writer.end("finished" if reference.steps == spec.train.steps else "stopped")
+    outcome = Outcome(reference.steps, reference.steps, "until")
+    if reference.steps == spec.train.steps or reference.steps < last:
+        outcome = replace(outcome, reason="stopped" if reference.steps < last else "finished")
+    guard.reraise()
+    if stop.signal == signal.SIGINT:
+        raise Interrupted(outcome)
+    if stop.signal:
+        signal.raise_signal(stop.signal)
+    return outcome
+
+
+class _Stop:
+    """A request to save and stop, and the signal that made it, if one did."""
+
+    def __init__(self) -> None:
+        self.asked = False
+        self.signal: int | None = None
+        self._since = 0.0
+
+    def ask(self, number: int | None = None) -> None:
+        if number == self.signal == signal.SIGINT and time.monotonic() > self._since + ECHO_SECONDS:
+            raise KeyboardInterrupt
+        self.asked = True
+        if number and not self.signal:
+            self.signal, self._since = number, time.monotonic()
 
 
 class _Writer:

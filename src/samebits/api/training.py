@@ -19,6 +19,7 @@ from samebits.state.record import StepRecord
 from samebits.store import RunLog, Store, open_store
 from samebits.store.memo import StoreMemo
 from samebits.transport.processes import default_ranks
+from samebits.transport.signals import fatal_by_default
 
 OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]
@@ -29,6 +30,7 @@ _RETRACED = (
 )
 
 
+@fatal_by_default()
 def train(
     job: Job | str | PathLike[str],
     run: str | PathLike[str],
@@ -47,6 +49,7 @@ def train(
     `ranks` processes in all, by default one for each core, are spread over `hosts` agents on this
     machine. `on_step` gets each committed step, and again if a recovery redoes it. `on_event`
     also gets checkpoints, new generations and notices. Ctrl-C saves, and then raises `Interrupted`.
+    An exception from a callback saves too, and is then raised again.
     """
     require_counts(ranks=ranks, hosts=hosts, until=until)
     named = _named_keys(job, overrides)
@@ -65,6 +68,7 @@ def train(
     )
 
 
+@fatal_by_default()
 def join(
     job: Job | str | PathLike[str],
     run: str | PathLike[str],

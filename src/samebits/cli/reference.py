@@ -7,6 +7,7 @@ import click
 from samebits.api.reference import train_reference
 from samebits.cli import options
 from samebits.cli.display import show
+from samebits.transport.signals import last_job
 
 
 @click.command("reference")
@@ -17,4 +18,5 @@ from samebits.cli.display import show
 @options.overrides
 def command(config: Path, **arguments: Any) -> None:
     """Train in one process, with no sharding code."""
-    show(partial(train_reference, config, **arguments))
+    with last_job():
+        show(partial(train_reference, config, **arguments))
