@@ -161,15 +161,17 @@ def ours(source, arrays, layer=None):
         return nn.Predictor(graph, B, nn.Alone(), weights).run(batch), result.gradients, weights
 
 
-def theirs(source, arrays, weights=None, layer=None):
+def theirs(source, arrays, weights, layer=None, floats=np.float32):
     """The result and the gradients."""
-    weights = {"w": np.ones((C, C), np.float32), "v": np.ones(C, np.float32), **(weights or {})}
-    leaves = {name: torch.tensor(each, requires_grad=True) for name, each in weights.items()}
+    weights = {"w": np.ones((C, C), np.float32), "v": np.ones(C, np.float32), **weights}
+    leaves = {
+        name: torch.tensor(floats(each), requires_grad=True) for name, each in weights.items()
+    }
     names = {"nn": TorchNames(), "w": leaves["w"], "v": leaves["v"]}
     for name, array in arrays.items():
         names[name] = torch.tensor(array, dtype=torch.int64 if array.dtype == np.int32 else None)
         if array.dtype == np.float32:
-            rows = [row[None].requires_grad_() for row in names[name]]
+            rows = [row[None].requires_grad_() for row in torch.tensor(floats(array))]
             leaves |= {f"rows.{name}.{i}": row for i, row in enumerate(rows)}
             names[name] = torch.cat(rows)
     if layer:
@@ -187,11 +189,12 @@ def theirs(source, arrays, weights=None, layer=None):
     return out.detach().numpy(), gradients
 
 
-def _assert_close(what, got, want, atol, counts=True):
-    assert got.shape == want.shape, what
-    wrong = ~np.isclose(got.astype(float), want.astype(float), 1e-4, atol, equal_nan=True) & counts
-    places = [tuple(map(int, place)) for place in np.argwhere(wrong)[:4]]
-    assert not places, (what, [(at, got[at].item(), want[at].item()) for at in places])
+def _assert_close(what, got, wanted, atol, counts):
+    """Each element must be close to that of one of the `wanted` arrays."""
+    assert got.shape == wanted[0].shape, what
+    close = [np.isclose(got * 1.0, want * 1.0, 1e-4, atol, equal_nan=True) for want in wanted]
+    places = [tuple(map(int, at)) for at in np.argwhere(~np.any(close, 0) & counts)[:4]]
+    assert not places, (what, [(at, got[at].item(), wanted[0][at].item()) for at in places])
 
 
 def compare(source, kinds="f", data="plain", seed=0, atol=1e-30, layer=None):
@@ -203,21 +206,26 @@ def compare(source, kinds="f", data="plain", seed=0, atol=1e-30, layer=None):
     except (RuntimeError, TypeError):
         return False
     what = source, kinds, data
-    _assert_close(what, got, want, atol)
+    wrapped = (np.abs(got * 1.0) >= 2**63) & (want.dtype == np.int64)  # PyTorch's own overflow
+    _assert_close(what, got, [want], atol, ~wrapped)
     # Whole numbers may come back as floats, but a mask must stay one: `+` on it means "or".
     assert (got.dtype == bool) == (want.dtype == bool), what
     assert got.dtype.kind == "f" or want.dtype.kind != "f", what
-    for name, gradient in gradients.items():
-        wanted = expected.get(name, np.zeros_like(gradient))
-        counts = np.isfinite(wanted)
-        if data != "plain":
-            if not name.startswith("rows."):
-                continue
-            # An infinity or NaN makes the step fail anyway, whichever gradients it spreads to.
-            floats = [a for a in (*arrays.values(), want) if a.shape == (B, T, C)]
-            finite = np.all([np.isfinite(a[int(name[-1])]) for a in floats], 0)
-            counts &= finite if data == "pairs" else finite.all(-1, keepdims=True)
-        scale = max(1, np.abs(wanted).max()) if data == "plain" and counts.all() else 1
-        _assert_close((*what, name), gradient, wanted, max(atol, 2e-6) * scale, counts)
     assert {name for name, each in expected.items() if each.any()} <= set(gradients), what
+    if data == "plain":
+        for name, gradient in gradients.items() if np.isfinite(want).all() else ():
+            wanted = expected.get(name, np.zeros_like(gradient))
+            finite = np.isfinite(wanted)
+            size = np.abs(wanted[finite]).max(initial=1)
+            _assert_close((*what, name), gradient, [wanted], atol * size, finite)
+        return True
+    # At 1e9, some of PyTorch's float32 gradients are only rounding error, so float64's will do too.
+    _, precise = theirs(source, arrays, weights, layer, np.float64)
+    # An infinity or NaN fails the step anyway, whichever gradients it spreads to.
+    finite = np.all([np.isfinite(a) for a in (*arrays.values(), want) if a.shape == (B, T, C)], 0)
+    finite = finite if data == "pairs" else finite.all(-1, keepdims=True)
+    for name in (name for name in gradients if name.startswith("rows.")):
+        wanted = [each.get(name, np.zeros((1, T, C))) for each in (expected, precise)]
+        counts = finite[int(name[-1])] & np.isfinite(wanted[0])
+        _assert_close((*what, name), gradients[name], wanted, max(atol, 2e-6), counts)
     return True

@@ -59,6 +59,12 @@ def own_attention(f, x, y, p):
     return (scores.softmax(-1) @ k).transpose(1, 2).reshape(B, T, C)
 
 
+def without_gradient(f, x, y, p):
+    with torch.no_grad():
+        fixed = (x * p.gain).softmax(-1) + y
+    return fixed * x + y
+
+
 SHAPES = {
     "one": (1,),
     "head": (4,),
@@ -77,6 +83,9 @@ CASES = {
     "divide": lambda f, x, y, p: x / (y * y + 1) + 1 / (2 + x.sin()),
     "powers": lambda f, x, y, p: x**3 + (y**2 + 1) ** 0.5 + (x.square() + 1) ** -1.5,
     "more powers": lambda f, x, y, p: x**0 + x.tanh() ** 19 + y.relu() ** 1.5 + 2 ** x.tanh(),
+    "tensor powers": lambda f, x, y, p: (x.abs() + 1) ** y.tanh() + (y * y + 1) ** p.gain,
+    "whole numbers": lambda f, x, y, p: x * (((x > 0) + (y > 0)) * 3 - (y > 1) * 2 + 1),
+    "no_grad": without_gradient,
     "softplus": lambda f, x, y, p: f.softplus(x * 50) / 50 + f.logsigmoid(y) + abs(x),
     "std, norm": lambda f, x, y, p: x.std(-1) + y.norm(dim=-1) + (0 * x).norm(dim=2),
     "bool": lambda f, x, y, p: x.masked_fill(f.positions(x).bool()[..., None], 2),
@@ -179,7 +188,9 @@ def test_on_tensors_whose_leaves_the_members_divide(name):
     check(CASES[name], nn.RowLinear)
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if name not in ("relu", "where", "max")])
+@pytest.mark.parametrize(
+    "name", [name for name in CASES if name not in ("relu", "where", "max", "whole numbers")]
+)
 def test_in_bf16(name):
     check(CASES[name], nn.ColumnLinear, tolerance=0.06, precision="bf16")
 

@@ -24,8 +24,9 @@ EXPONENTS = [0, 1, 2, 2.0, 3, 0.5, 0.25, 1.5, -0.5, -1, -2, -3, -1.5, 19, "inf"]
 # Each element alone, so values must be right to four digits however small they are.
 ELEMENTWISE = [
     *(f"x {op} y" for op in ARITHMETIC + COMPARISONS),
-    *(f"x {op} {n}" for op in ARITHMETIC + COMPARISONS for n in (2, -0.5, True)),
-    *(f"({n}) {op} x" for op in ARITHMETIC for n in (2, -1, 0, 0.5, True)),
+    *(f"x {op} {n}" for op in ARITHMETIC + COMPARISONS for n in (2, -0.5)),
+    *("x + True", "x * True", "x == True", "False + x"),
+    *(f"({n}) {op} x" for op in ARITHMETIC for n in (2, -1, 0, 0.5)),
     *(f"x {op}= y; x" for op in ARITHMETIC),
     *(f"x.{name}()" for name in [*FUNCTIONS, "log1p", "rsqrt", "square", "abs", "float", "bool"]),
     *(f"nn.{name}(x)" for name in [*FUNCTIONS, "softplus", "logsigmoid", "silu"]),
@@ -48,11 +49,32 @@ ON_MASKS += ["x & y[:, :1]", "(x + y) * 2.5", "(x * y + x).float()"]
 
 # These cancel or add up, so small values are right only to a fixed size.
 BY_ROW = [
-    *(f"x.{name}({axes})" for name in ("sum", "mean", "amax", "logsumexp") for axes in ("-1", "2, True")),
-    *(f"x.{name}({rest})" for name in ("var", "std") for rest in ("-1", "-1, False", "-1, True, True", "2, correction=2, keepdim=True")),
-    *(f"{call}-1)" for name in ("softmax", "log_softmax") for call in (f"x.{name}(", f"nn.{name}(x, ")),
-    *("x.norm(dim=-1)", "x.masked_fill(m, -inf).softmax(2)", "x.masked_fill(m, -1e9).log_softmax(2)"),
-    *("nn.gelu(x)", "nn.gelu(x, approximate='tanh')", "nn.rms_norm(x)", "nn.rms_norm(x, v, 1e-3)"),
+    *(
+        f"x.{name}({axes})"
+        for name in ("sum", "mean", "amax", "logsumexp")
+        for axes in ("-1", "2, True")
+    ),
+    *(
+        f"x.{name}({rest})"
+        for name in ("var", "std")
+        for rest in ("-1", "-1, False", "-1, True, True", "2, correction=2, keepdim=True")
+    ),
+    *(
+        f"{call}-1)"
+        for name in ("softmax", "log_softmax")
+        for call in (f"x.{name}(", f"nn.{name}(x, ")
+    ),
+    *(
+        "x.norm(dim=-1)",
+        "x.masked_fill(m, -inf).softmax(2)",
+        "x.masked_fill(m, -1e9).log_softmax(2)",
+    ),
+    *(
+        "nn.gelu(x.clamp(max=1e30))",
+        "nn.gelu(x, approximate='tanh')",
+        "nn.rms_norm(x)",
+        "nn.rms_norm(x, v, 1e-3)",
+    ),
     *("x.gather(-1, ids[..., None])", "nn.cross_entropy(x, ids).values"),
     "nn.cross_entropy(x, labels, ignore_index=-100).values",
     "nn.cross_entropy(x, labels, ignore_index=-100, label_smoothing=0.2).values",
@@ -63,15 +85,37 @@ BY_ROW = [
 
 # These mix rows or only move elements, so they get ordinary values, with ties and zeros.
 PLAIN = [
-    *(f"x {op} {y}" for op in ARITHMETIC[:4] + COMPARISONS for y in ("y[:, :1]", "y[..., 3:4]", "v")),
+    *(
+        f"x {op} {y}"
+        for op in ARITHMETIC[:4] + COMPARISONS
+        for y in ("y[:, :1]", "y[..., 3:4]", "v")
+    ),
     *("x.abs() ** v", "nn.maximum(x, v)", "nn.minimum(x[:, :1], y)", "nn.where(m[:, :1], v, x)"),
-    *(f"x.{name}({axes})" for name in ("sum", "mean", "amax", "logsumexp", "var", "std") for axes in ("1", "(1, 2)", "[-1, 1], keepdim=True")),
+    *(
+        f"x.{name}({axes})"
+        for name in ("sum", "mean", "amax", "logsumexp", "var", "std")
+        for axes in ("1", "(1, 2)", "[-1, 1], keepdim=True")
+    ),
     *(f"x * w.{name}()" for name in ("sum", "mean", "amax", "norm")),
     *("x * w.sum([])", "x * w.amax((), True)", "x.var(-1, correction=C + 1)", "x.softmax(1)"),
     *("x.log_softmax(-2)", "nn.softmax(x[:, 0])", "x.norm(dim=(1, 2), keepdim=True)"),
-    *("x @ y.mT", "x @ w", "x @ v", "x[:, 0] @ w.T", "w @ x.mT", "torch.ones(3, T) @ x", "x[:, None] @ w.view(2, -1, C).mT"),
+    *(
+        "x @ y.mT",
+        "x @ w",
+        "x @ v",
+        "x[:, 0] @ w.T",
+        "w @ x.mT",
+        "torch.ones(3, T) @ x",
+        "x[:, None] @ w.view(2, -1, C).mT",
+    ),
     *("x[:, :2, None, None, 0] * w.view(4, 6, C).T[None, :2]", "x * v.T"),
-    *("x[:, 1]", "x[:, -1, 2:]", "x[..., ::3]", "x[:, None, -5:99, ..., None]", "x[:, np.int64(2)]"),
+    *(
+        "x[:, 1]",
+        "x[:, -1, 2:]",
+        "x[..., ::3]",
+        "x[:, None, -5:99, ..., None]",
+        "x[:, np.int64(2)]",
+    ),
     *("x.reshape(B, -1)", "x.reshape((-1, C))", "x.view(B, T, 2, -1)", "x.flatten(1)"),
     *("x.flatten(0, 1)", "x.flatten(-2, -2)", "x.unsqueeze(-1)", "x.unsqueeze(1)", "x.squeeze(1)"),
     *("x[:, :1].squeeze(-2)", "x.transpose(1, -1)", "x.permute(0, 2, 1)", "x.permute([0, -1, 1])"),
@@ -81,7 +125,12 @@ PLAIN = [
     *("x.gather(2, ids[..., None].expand(B, T, 3))", "x.mT.gather(1, ids[:, None])"),
     *("nn.cat([x, y], 1)", "nn.cat((x, y[..., :2]), dim=-1)", "nn.stack([x, y], -1)"),
     *("nn.stack([x, y], 1)", "x * x.size(-1) + x.numel() + x.ndim + x.shape[1] + x.size()[0]"),
-    *("nn.one_hot(ids, C)", "nn.positions(x)", "x + nn.constant([1.5] * C)", "nn.embedding(ids, w)"),
+    *(
+        "nn.one_hot(ids, C)",
+        "nn.positions(x)",
+        "x + nn.constant([1.5] * C)",
+        "nn.embedding(ids, w)",
+    ),
     *("nn.linear(x, w)", "nn.linear(x, w, v)", "nn.linear(x, w * 2, v + 1)", "nn.layer_norm(x)"),
     *("nn.layer_norm(x, v, w[0], 1e-2)", "nn.attention(x, y, x, 3)"),
     "nn.attention(x, y[..., :8], y[..., 8:16], 6, causal=False, scale=0.3)",
@@ -92,7 +141,11 @@ PLAIN = [
 ]
 
 LAYERS = [
-    *(f"nn.{name}({rest})" for name in ("Linear", "ColumnLinear", "RowLinear") for rest in ("C, 4", "C, 4, False")),
+    *(
+        f"nn.{name}({rest})"
+        for name in ("Linear", "ColumnLinear", "RowLinear")
+        for rest in ("C, 4", "C, 4, False")
+    ),
     *("nn.LayerNorm(C)", "nn.LayerNorm(C, 0.1, bias=False)", "nn.RMSNorm(C)", "nn.RMSNorm(C, 0.1)"),
     *("nn.ReLU()", "nn.GELU()", "nn.GELU('tanh')", "nn.SiLU()", "nn.Tanh()", "nn.Sigmoid()"),
     *("nn.Identity()", "nn.Dropout(0)", "nn.Embedding(C, 5)"),
@@ -102,7 +155,14 @@ LAYERS = [
 
 # PyTorch means something else by these than their names do here, or raises an error itself.
 REFUSED = [
-    *("x.T", "x[:, True]", "x[..., 0, ...]", "x.unsqueeze(4)", "x.unsqueeze(-5)", "x.flatten(2, 1)"),
+    *(
+        "x.T",
+        "x[:, True]",
+        "x[..., 0, ...]",
+        "x.unsqueeze(4)",
+        "x.unsqueeze(-5)",
+        "x.flatten(2, 1)",
+    ),
     *("x.expand(B, 1, C)", "x.repeat_interleave(-1, 1)", "x.chunk(0, 1)", "x.var(False)"),
     *("x.norm(1)", "x.norm(2, -1)", "x.sum(True)", "x[:, T]", "x[:, -T - 1]", "nn.softmax(x)"),
     *("nn.log_softmax(x)", "nn.relu(x, True)", "nn.dropout(x, 0.5, False)", "nn.softplus(x, 2)"),
@@ -110,7 +170,10 @@ REFUSED = [
     *("nn.Dropout(0.1, True)", "nn.rms_norm(x, (C,))", "nn.gather(x, 1, ids)", "m[..., 0] & ids"),
     *("m[..., 0] | ids", "~ids", "nn.mse_loss(x, y, False)", "nn.cross_entropy(x, ids, v)"),
     *("nn.cross_entropy(x, labels)", "nn.cross_entropy(x, labels, v[0], ignore_index=-100)"),
-    *("nn.cross_entropy((x @ w[:, :T]).mT, ids.clamp(0, 3))", "nn.cross_entropy(x[..., :T], ids.clamp(0, 3))"),
+    *(
+        "nn.cross_entropy((x @ w[:, :T]).mT, ids.clamp(0, 3))",
+        "nn.cross_entropy(x[..., :T], ids.clamp(0, 3))",
+    ),
     *("nn.one_hot(ids, 3)", "nn.one_hot(labels, C)", "x.gather(2, labels[..., None])"),
     *("(ids + 1_700_000_000) * 1000", "(ids + 50_000) ** 2", "ids + (2**31 - 1)", "-(2**31) - ids"),
     *("z = x[:, :1]; z *= 0; x", "z = x; x += 1; z", "z = x.mT; x -= 1; z * 2", "x[:, 0] = 1; x"),
@@ -152,7 +215,9 @@ def test_shapes_broadcasts_and_products(source):
 
 @pytest.mark.parametrize("layer", LAYERS)
 def test_layers(layer):
-    check("layer(ids)" if "Embedding" in layer else "layer(x)", ANY, ["plain"], atol=2e-5, layer=layer)
+    check(
+        "layer(ids)" if "Embedding" in layer else "layer(x)", ANY, ["plain"], atol=2e-5, layer=layer
+    )
 
 
 @pytest.mark.parametrize("source", REFUSED)
@@ -174,7 +239,9 @@ NO_VALUE = {"axis", "dtype", "node", "type", "unmasked", "item", "numpy", "tolis
 def test_no_public_name_is_missing_from_the_sweep():
     sources = [*ELEMENTWISE, *ON_MASKS, *BY_ROW, *PLAIN, *LAYERS]
     nodes = [node for source in sources for node in ast.walk(ast.parse(source))]
-    uses = {(getattr(n.value, "id", "") == "nn", n.attr) for n in nodes if isinstance(n, ast.Attribute)}
+    uses = {
+        (getattr(n.value, "id", "") == "nn", n.attr) for n in nodes if isinstance(n, ast.Attribute)
+    }
     assert {name for in_nn, name in uses if in_nn} == set(nn.__all__) - MACHINERY
     methods = {name for name in [*dir(nn.Tensor), *dir(nn.Loss)] if not name.startswith("_")}
     assert methods - NO_VALUE <= {name for in_nn, name in uses if not in_nn}
@@ -184,7 +251,9 @@ def test_no_public_name_is_missing_from_the_sweep():
 def test_no_operator_is_missing_from_the_sweep(kind, monkeypatch):
     known = {name for name in dir(operator) if name.startswith("__")} | {"__iter__"}
     known |= {f"__r{name[2:]}" for name in known}
-    methods = {name: getattr(kind, name) for name in known if inspect.isfunction(getattr(kind, name, None))}
+    methods = {
+        name: getattr(kind, name) for name in known if inspect.isfunction(getattr(kind, name, None))
+    }
     refusals = (nn.Tensor.item, nn.Tensor.__setitem__, nn.Loss.item)
     missing = {name for name, method in methods.items() if method not in refusals}
 

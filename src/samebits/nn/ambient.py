@@ -3,10 +3,11 @@
 import os
 import random
 import sys
+import traceback
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
-from types import FunctionType
+from types import FrameType, FunctionType
 from typing import Any
 
 import numpy as np
@@ -68,6 +69,12 @@ def _in_reach(modules: Iterable[object]) -> Iterator[tuple[str, object]]:
                     yield from list(function.__globals__.items())
 
 
+def _importing(frame: FrameType) -> bool:
+    """A library that is first imported in forward may seed generators of its own."""
+    names = (each.f_code.co_filename for each, _ in traceback.walk_stack(frame))
+    return "<frozen importlib._bootstrap>" in names
+
+
 @contextmanager
 def without_draws(modules: Iterable[object]) -> Iterator[None]:
     """Refuses code that advances a lasting generator, or seeds a new one from the system."""
@@ -81,8 +88,8 @@ def without_draws(modules: Iterable[object]) -> Iterator[None]:
             readers.append((name, reader))
     before, unseeded = [read() for _, read in readers], []
 
-    def notice(frame: object, event: str, called: object) -> None:
-        if called is os.urandom:
+    def notice(frame: FrameType, event: str, called: object) -> None:
+        if called is os.urandom and not _importing(frame):
             unseeded.append(event)
 
     profiled = sys.getprofile() is not None  # A thread has one profiler, and the user's stays.
