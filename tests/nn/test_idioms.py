@@ -83,6 +83,25 @@ def test_a_generator_that_forward_seeds_gives_a_constant_as_it_would_at_every_st
     assert trained(lambda model, x: x + np.random.default_rng(1).random(3)) == {"student"}
 
 
+def test_a_counter_in_forward_is_refused_and_a_cache_is_not():
+    def counting(model, x):
+        model.step = vars(model).get("step", 0) + 1
+        return x * min(1, model.step / 100)
+
+    def caching(model, x):
+        model.width = x.size(1)
+        return x * model.width
+
+    with pytest.raises(Refused, match=r"Distilled\.step changes each time"):
+        trained(counting)
+    assert trained(caching) == {"student"}
+
+
+def test_freezing_a_layer_for_one_of_its_uses_is_refused():
+    with pytest.raises(Refused, match=r"requires_grad of student\.weight changed"):
+        trained(lambda model, x: model.student.requires_grad_(False)(x))
+
+
 def test_importing_pytorch_in_forward_is_no_draw():
     needs.module("torch")
     script = """
@@ -91,9 +110,10 @@ class Model(samebits.nn.Linear):
     def forward(self, batch):
         import torch
         with torch.no_grad():
-            return super().forward(batch["x"]).mean()
+            y = batch["x"] @ self.weight
+        return (y + self.bias).mean()
 graph = samebits.Job(Model(3, 3), {"x": np.ones((4, 3))}, samebits.Train(1, 4)).graph
-assert not any(info.trainable for info in graph.parameters)
+assert [info.trainable for info in graph.parameters] == [False, True]
 """
     subprocess.run([sys.executable, "-c", script], check=True)
 
@@ -131,5 +151,5 @@ def test_an_overflow_ends_a_job_on_several_ranks_with_its_numbers(tmp_path):
 
     data = {"seconds": np.array([[1]] * 3 + [[1_700_000_000]])}
     job = samebits.Job(Milliseconds(1, 1), data, samebits.Train(2, 4))
-    with pytest.raises(Refused, match="1700000000 and 1000 is 1700000000000, which doesn't fit"):
+    with pytest.raises(Refused, match="multiply gives 1700000000000, which doesn't fit"):
         samebits.train(job, tmp_path, ranks=2)

@@ -85,6 +85,7 @@ CASES = {
     "more powers": lambda f, x, y, p: x**0 + x.tanh() ** 19 + y.relu() ** 1.5 + 2 ** x.tanh(),
     "tensor powers": lambda f, x, y, p: (x.abs() + 1) ** y.tanh() + (y * y + 1) ** p.gain,
     "whole numbers": lambda f, x, y, p: x * (((x > 0) + (y > 0)) * 3 - (y > 1) * 2 + 1),
+    "whole sums": lambda f, x, y, p: x * (y > 0).sum(-1, True) + (2 * (x > 0)).amax(1, True),
     "no_grad": without_gradient,
     "softplus": lambda f, x, y, p: f.softplus(x * 50) / 50 + f.logsigmoid(y) + abs(x),
     "std, norm": lambda f, x, y, p: x.std(-1) + y.norm(dim=-1) + (0 * x).norm(dim=2),
@@ -189,7 +190,8 @@ def test_on_tensors_whose_leaves_the_members_divide(name):
 
 
 @pytest.mark.parametrize(
-    "name", [name for name in CASES if name not in ("relu", "where", "max", "whole numbers")]
+    "name",
+    [name for name in CASES if name not in ("relu", "where", "max", "whole numbers", "whole sums")],
 )
 def test_in_bf16(name):
     check(CASES[name], nn.ColumnLinear, tolerance=0.06, precision="bf16")

@@ -138,6 +138,9 @@ PLAIN = [
     *("x.mean()", "1 - x.mean() * 2 + (x * y).mean() / 3", "-x.mean() - y[:, 0].mean() + v.sum()"),
     "a = 2 * x.mean(); a += y.mean(); a -= 1; a *= 3; a /= 2; 1 + a",
     "a = x.mean(); x += y; a + x.mean()",
+    *("t = ids + 1_700_000_001; t.amax(1, True) - t", "(ids + 2**24).sum(1) - T * 2**24"),
+    *("t = ids + 2**30; t.gather(1, ids.clamp(0, 3)) - t", "x.gather(2, m.sum(2, True))"),
+    "t = ids[..., None] + 2**30; (t * m + m).relu().abs() - t * m",
 ]
 
 LAYERS = [
@@ -155,6 +158,7 @@ LAYERS = [
 
 # PyTorch means something else by these than their names do here, or raises an error itself.
 REFUSED = [
+    "(ids + 2**30).sum(1)",
     *(
         "x.T",
         "x[:, True]",

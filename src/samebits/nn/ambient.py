@@ -4,7 +4,7 @@ import os
 import random
 import sys
 import traceback
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from types import FrameType, FunctionType
@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from samebits.errors import Refused
 from samebits.nn.ops.base import require
 
 _DRAWN_ONCE = (
@@ -103,3 +104,29 @@ def without_draws(modules: Iterable[object]) -> Iterator[None]:
     require(not unseeded, _DRAWN_ONCE.format("a generator without a seed"))
     for (name, read), state in zip(readers, before, strict=True):
         require(read() == state, _DRAWN_ONCE.format(name))
+
+
+def _numbers_in(modules: Sequence[object]) -> dict[tuple[int, str], str]:
+    return {
+        (place, f"{type(module).__name__}.{name}"): repr(value)
+        for place, module in enumerate(modules)
+        for name, value in vars(module).items()
+        if isinstance(value, int | float | np.number)
+    }
+
+
+@contextmanager
+def without_counters(modules: Sequence[object], forward: Callable[[], object]) -> Iterator[None]:
+    """A number that one forward pass changes may be a cache. If the next does too, it counts."""
+    before = _numbers_in(modules)
+    yield
+    if (after := _numbers_in(modules)) == before:
+        return
+    with suppress(Refused):  # as when the cache holds tensors of the first pass
+        forward()
+    for key, value in _numbers_in(modules).items():
+        require(
+            after.get(key) == value,
+            f"{key[1]} changes each time that forward runs. But forward runs once, so every step "
+            "would see its first value. Put what depends on the step in the dataset.",
+        )

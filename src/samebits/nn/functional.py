@@ -15,16 +15,8 @@ from samebits.nn.ops import OPS
 from samebits.nn.ops.base import require
 from samebits.nn.ops.elementwise import Elementwise
 from samebits.nn.parameter import Parameter
-from samebits.nn.tensor import (
-    Fixed,
-    Operand,
-    Tensor,
-    as_tensor,
-    chosen_by,
-    record,
-    shifted_logits,
-    where,
-)
+from samebits.nn.statistics import shifted_logits
+from samebits.nn.tensor import Fixed, Operand, Tensor, as_tensor, chosen_by, record, where
 
 
 def constant(value: ArrayLike) -> Tensor:
@@ -118,7 +110,7 @@ def logsigmoid(x: Tensor) -> Tensor:
 
 def swiglu(gate: Tensor, up: Tensor) -> Tensor:
     """silu(gate) * up, in one pass."""
-    return record("activation", gate, up, name="silu")
+    return record("activation", as_tensor(gate).float(), as_tensor(up).float(), name="silu")
 
 
 def dropout(x: Tensor, p: float = 0.5) -> Tensor:
@@ -145,7 +137,7 @@ def embedding(ids: Operand, weight: Parameter) -> Tensor:
 
 
 def _norm(kind: str, x: Tensor, weight: Tensor | None, bias: Tensor | None, eps: float) -> Tensor:
-    affine = [each for each in (weight, bias) if each is not None]
+    x, affine = as_tensor(x).float(), [each for each in (weight, bias) if each is not None]
     require(
         not any(isinstance(each, int | tuple | list) for each in affine),
         f"{kind}_norm takes no shape: it is over the last axis. Pass x, then any weight and bias.",

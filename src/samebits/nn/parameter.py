@@ -74,7 +74,12 @@ class Parameter(Tensor):
             f"A Parameter of shape {self.shape} is not part of the model. Make parameters and "
             "layers in __init__, and keep them as attributes.",
         )
-        info = on.parameters[on.names[id(self)]] = self._info(on.names[id(self)])
+        info = self._info(on.names[id(self)])
+        require(
+            on.parameters.setdefault(info.name, info).trainable == info.trainable,
+            f"requires_grad of {info.name} changed between two uses in forward, but a parameter is "
+            "frozen for all of a run or none. For one use without a gradient, use its detach().",
+        )
         return on.append(Node("parameter", name=info.name, layer=on.layer), parameter_type(info))
 
 

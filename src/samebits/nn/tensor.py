@@ -8,18 +8,16 @@ from typing import Any, Self, TypeGuard, overload
 import numpy as np
 from numpy.typing import ArrayLike
 
-from samebits.nn import ambient, editions, ops, tape
+from samebits.nn import ambient, editions, ops, statistics, tape
 from samebits.nn.nodes import DTYPES, Constant, Node, Type
 from samebits.nn.ops.base import require
 from samebits.nn.shaping import Shaped, whole
+from samebits.nn.statistics import Axes
 from samebits.nn.tape import Tape
 from samebits.nn.traced import MEAN_USED, BatchMean
 
 Flag = bool  # Inside Tensor, `bool` is a method.
-Axes = int | Sequence[int] | None
 _Operator = Callable[["Tensor", "Operand"], "Tensor"]
-# Up to this size, adding the largest logit back costs a log-probability under 1e-6.
-_SMALL_LOGIT = 16.0
 
 
 def _in_place(operator: _Operator) -> _Operator:
@@ -155,7 +153,8 @@ class Tensor(Shaped):
             f"gather needs integers of shape {self.shape}, but for any size on axis {dim}.",
         )
         chosen = chosen_by("gather", index, x.size(-1))
-        return self._keeping_bool(where(chosen, x.unsqueeze(-2), 0.0).sum(-1).transpose(dim, -1))
+        rest = 0.0 if x.dtype == "float32" or editions.before(2) else 0
+        return self._keeping_bool(where(chosen, x.unsqueeze(-2), rest).sum(-1).transpose(dim, -1))
 
     def contiguous(self) -> Self:
         return self
@@ -194,10 +193,14 @@ class Tensor(Shaped):
         return self.reshape(*(size for axis, size in enumerate(self.shape) if axis not in axes))
 
     def _reduce(self, op: str, dim: Axes, keepdim: Flag) -> "Tensor":
-        x, axes = self.float(), self._axes(dim)
+        exact = self.dtype != "float32" and not editions.before(2)
+        x, axes = self._counted() if exact else self.float(), self._axes(dim)
         for axis in axes:
             x = record(op, x, ints=(axis,))
         return x if keepdim else x._without(axes)
+
+    def _counted(self) -> "Tensor":
+        return where(self, 1, 0) if self.dtype == "bool" else self
 
     def _keeping_bool(self, result: "Tensor") -> "Tensor":
         return result.bool() if self.dtype == "bool" and not editions.before(2) else result
@@ -220,63 +223,14 @@ class Tensor(Shaped):
             from samebits.nn.loss import Loss  # It is made of tensors.
 
             return Loss(self)
-        total = self.sum(dim, keepdim)
+        total = self.float().sum(dim, keepdim)
         return total / (self.type.size // total.type.size)
 
-    def var(
-        self,
-        dim: Axes,
-        unbiased: Flag | None = None,
-        keepdim: Flag = False,
-        *,
-        correction: int | None = None,
-    ) -> "Tensor":
-        if unbiased is not None and editions.before(2):  # The order was dim, keepdim, correction.
-            return self.var(
-                dim, keepdim=unbiased, correction=correction if keepdim is False else keepdim
-            )
-        axes = self._axes(dim)
-        squares = (self - self.mean(axes, keepdim=True)).square().sum(axes, keepdim)
-        lost = int(unbiased is None or unbiased) if correction is None else correction
-        return squares / max(self.numel() // squares.numel() - lost, 0)
-
-    def std(
-        self,
-        dim: Axes,
-        unbiased: Flag | None = None,
-        keepdim: Flag = False,
-        *,
-        correction: int | None = None,
-    ) -> "Tensor":
-        """Where all elements are equal it is 0, and so is its gradient."""
-        variance = self.var(dim, unbiased, keepdim, correction=correction)
-        if editions.before(2):
-            return variance.sqrt()
-        x = self.detach()  # A rounded mean leaves equal elements a tiny variance.
-        equal = (x.amax(dim, keepdim) + (-x).amax(dim, keepdim) == 0) & (variance < np.inf)
-        zero = equal | (variance == 0)
-        return where(zero, 0.0, where(zero, 1.0, variance).sqrt())
-
-    def norm(self, *, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
-        """The Euclidean length. Its gradient at 0 is 0."""
-        squares = self.square().sum(dim, keepdim)
-        return where(squares == 0, 0.0, where(squares == 0, 1.0, squares).sqrt())
+    var, std, norm = statistics.var, statistics.std, statistics.norm
+    logsumexp, log_softmax = statistics.logsumexp, statistics.log_softmax
 
     def softmax(self, dim: int = -1) -> "Tensor":
         return record("softmax", self.float().transpose(dim, -1)).transpose(dim, -1)
-
-    def logsumexp(self, dim: Axes = -1, keepdim: Flag = False) -> "Tensor":
-        top = self.detach().amax(dim, keepdim=True)
-        if not editions.before(2):
-            top = where(top.abs() == np.inf, 0.0, top)
-        total = (self - top).exp().sum(dim, keepdim=True).log() + top
-        return total if keepdim else total._without(self._axes(dim))
-
-    def log_softmax(self, dim: int = -1) -> "Tensor":
-        if editions.before(2):
-            return self - self.logsumexp(dim, keepdim=True)
-        shifted, total = shifted_logits(self, dim)
-        return shifted - total
 
     def exp(self) -> "Tensor":
         return record("activation", self.float(), name="exp")
@@ -399,7 +353,7 @@ def _alike(x: Operand, y: Operand) -> tuple[Tensor, Tensor]:
     left, right = as_tensor(x), as_tensor(y)
     dtypes = {left.dtype, right.dtype}
     if dtypes == {"bool", "int32"} and not editions.before(2):
-        left, right = (where(x, 1, 0) if x.dtype == "bool" else x for x in (left, right))
+        left, right = left._counted(), right._counted()
     return (left, right) if left.dtype == right.dtype else (left.float(), right.float())
 
 
@@ -444,14 +398,6 @@ def chosen_by(what: str, index: Tensor, count: int) -> Tensor:
     """A mask with a new last axis of length `count`, which is true at `index` alone."""
     index = index if editions.before(2) else record("index", index, ints=(count,), name=what)
     return index.unsqueeze(-1) == np.arange(count)
-
-
-def shifted_logits(x: Tensor, dim: int) -> tuple[Tensor, Tensor]:
-    """`x` and its logsumexp, both less the largest logit if that would drown their difference."""
-    top = x.detach().amax(dim, keepdim=True)
-    shift = where(top.abs() > _SMALL_LOGIT, top, 0.0)
-    total = (x - top).exp().sum(dim, keepdim=True).log() + (top - shift)
-    return x - shift, total
 
 
 def where(condition: Operand, x: Operand, y: Operand) -> Tensor:

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Mapping
+from functools import partial
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -42,16 +43,10 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
             f"Two parameters are named {name}. Published parameters keep their names, even when "
             "they are moved or copied, so put new layers under an attribute of their own.",
         )
-    tape = Tape({id(part): name for name, part in model.named_parts()})
     modules = [model, *(part for _, part in model.named_parts() if isinstance(part, Module))]
-    with tape.recording(), ambient.as_in_training():
-        batch = _Batch()
-        for name in sorted(fields):
-            index = tape.append(Node("input", name=name), input_type(fields[name], train.batch))
-            batch[name] = Tensor(tape, index)
-        with ambient.without_draws(modules):
-            result = model(batch)
-        loss, mask = (x.node(tape) for x in _masked(result))
+    forward = partial(_forward, model, fields, train.batch)
+    with ambient.without_counters(modules, forward), ambient.without_draws(modules):
+        tape, loss, mask = forward()
     kept = needed_nodes(tape.nodes, [loss, mask])
     number = {old: new for new, old in enumerate(kept)}
     types = [tape.types[i] for i in kept]
@@ -73,6 +68,18 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
         mask=number[mask],
         output=None if tape.output is None else number.get(tape.output),
     )
+
+
+def _forward(model: Module, fields: Mapping[str, Field], rows: int) -> tuple[Tape, int, int]:
+    """The tape of one forward pass, and the nodes of its losses and its mask."""
+    tape = Tape({id(part): name for name, part in model.named_parts()})
+    with tape.recording(), ambient.as_in_training():
+        batch = _Batch()
+        for name in sorted(fields):
+            index = tape.append(Node("input", name=name), input_type(fields[name], rows))
+            batch[name] = Tensor(tape, index)
+        loss, mask = (x.node(tape) for x in _masked(model(batch)))
+    return tape, loss, mask
 
 
 def _masked(loss: object) -> tuple[Tensor, Tensor]:

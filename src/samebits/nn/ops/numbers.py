@@ -61,14 +61,18 @@ class Power(Elementwise):
         return b.map(_power, x, y), backward
 
 
-def _exact(node: Node, x: Array, y: Array, out: Array) -> None:
-    wide = getattr(np, node.name)(x, y, dtype=np.int64)
+def narrow(node: Node, wide: Array, out: Array) -> None:
+    """Writes int64 results as int32, unless that would change one."""
     out[...] = wide
     if (lost := out != wide).any():
         raise Refused(
-            f"In {node.layer or 'the model'}: the {node.name} of {x[lost][0]} and {y[lost][0]} is "
-            f"{wide[lost][0]}, which doesn't fit in 32 bits. Call .float() on one of them first."
+            f"In {node.layer or 'the model'}: an integer {node.name or node.op} gives "
+            f"{wide[lost][0]}, which doesn't fit in 32 bits. Call .float() on its input first."
         )
+
+
+def _exact(node: Node, x: Array, y: Array, out: Array) -> None:
+    narrow(node, getattr(np, node.name)(x, y, dtype=np.int64), out)
 
 
 class Integer(Elementwise):

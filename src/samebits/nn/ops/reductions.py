@@ -18,12 +18,13 @@ from samebits.nn.ops.base import (
     require_dtype,
     require_inner_axis,
 )
+from samebits.nn.ops.numbers import narrow
 from samebits.nn.views import View
 
 
 def _reduced(what: str, node: Node, types: Sequence[Type]) -> Type:
     (x,), (axis,) = types, node.ints
-    require_dtype(f"The input of {node.op}", "float32", x)
+    require(x.dtype != "bool", f"The input of {node.op} must be float32 or int32, not bool.")
     require_inner_axis(what, x, axis)
     shape = (*x.shape[:axis], 1, *x.shape[axis + 1 :])
     return Type(shape, x.dtype, x.batch, None if x.split == axis else x.split)
@@ -33,11 +34,22 @@ def _split_unless(kind: Type, axis: int) -> int | None:
     return None if kind.split == axis else kind.even_split
 
 
+def _exact(node: Node, x: Array, out: Array) -> None:
+    narrow(node, getattr(x.astype(np.int64), node.op)(node.ints[0] + 1, keepdims=True), out)
+
+
+def _of_integers(b: Builder, site: Site) -> Lowered:
+    out = b.new(b.shape(site.type), np.int32)
+    b.call(_exact, site.node, site.inputs[0], out.written)
+    return out, None
+
+
 class Sum(Op):
     """The axis stays, with size 1."""
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
-        return [kind.even_split for kind in types]
+        (x,) = types
+        return [x.even_split if x.dtype == "float32" else _split_unless(x, node.ints[0])]
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
         return _reduced("Summing over", node, types)
@@ -46,6 +58,8 @@ class Sum(Op):
         return node.ints[0] != 1
 
     def lower(self, b: Builder, site: Site) -> Lowered:
+        if site.type.dtype == "int32":
+            return _of_integers(b, site)
         (x,), split = site.inputs, site.types[0].split
         out = b.total(site.label, x, [site.node.ints[0] + 1], None if split is None else split + 1)
         return out, lambda dy: [dy.stretch(x.shape)]
@@ -69,6 +83,8 @@ class Max(Op):
         return node.ints[0] != 1
 
     def lower(self, b: Builder, site: Site) -> Lowered:
+        if site.type.dtype == "int32":
+            return _of_integers(b, site)
         (x,), axis = site.inputs, site.node.ints[0] + 1
         out = b.new(b.shape(site.type))
         b.call(_largest, out.written, x, axis)
