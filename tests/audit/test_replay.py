@@ -212,3 +212,11 @@ def test_across_a_rewind_and_two_forks_with_other_data(run, config, tmp_path):
     with pytest.raises(Refused, match="not the parent run"):
         samebits.replay(grandchild, 11, parents=[run])
     assert samebits.replay(grandchild, 8, parents=[moved]).equal == 10
+
+
+def test_a_replay_takes_the_layouts_settings(run):
+    sets = "--set=layout.isa=plain", "--set=layout.recompute=true", "--set=layout.micro_batch=1"
+    done = command("replay", run, "--ranks=2", *sets)
+    assert done.returncode == 0 and "are equal" in done.stdout, done.stderr
+    with pytest.raises(Refused, match="can't run 'mmx' kernels"):
+        samebits.replay(run, ranks=2, overrides={"layout.isa": "mmx"})

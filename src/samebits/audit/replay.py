@@ -5,6 +5,7 @@ from os import PathLike
 from typing import Any, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits import config
 from samebits import data as datasets
@@ -73,10 +74,10 @@ def replay(
     read from where the run recorded it, with `overrides` such as `data.files=...`, unless `data` or
     a `job` brings it. A job's spec is compared with the run's, which checks its model code.
     Steps before a fork are replayed in its parent; `parents` are their places if they have moved,
-    nearest first. `on_step` gets each step that matched.
+    nearest first. `on_step` gets each step that matched. `overrides` may set `layout.*` too.
     """
-    wishes = config.convert({"tp": tp, "threads": threads}, config.LayoutWishes, "layout")
-    ranks = processes.default_ranks(tp, threads) if ranks is None else ranks
+    wishes, overrides = _split_layout(overrides, tp=tp, threads=threads)
+    ranks = processes.default_ranks(wishes.tp, wishes.threads) if ranks is None else ranks
     processes.require_ranks(ranks)
     log = RunLog.open(run)
     first = log.state.first_step + 1 if first is None else first
@@ -108,6 +109,22 @@ def replay(
     except Mismatch as found:
         return Replay(first, last, equal, Difference(found.kind, found.step, found.detail))
     return Replay(first, last, equal, None)
+
+
+def _split_layout(
+    overrides: config.Overrides, **options: int | None
+) -> tuple[config.LayoutWishes, config.Overrides]:
+    """The layout that `overrides` and `options` ask for, and the other overrides."""
+    tables = config.override({}, overrides)
+    wishes = config.convert(tables.pop("layout", {}), config.LayoutWishes, "layout")
+    given = {name: value for name, value in options.items() if value is not None}
+    others: config.Table = {}
+    for section, table in tables.items():
+        if isinstance(table, dict):
+            others |= {f"{section}.{key}": value for key, value in table.items()}
+        else:
+            others[section] = table
+    return config.convert(replace(wishes, **given), config.LayoutWishes, "layout"), others
 
 
 def _stretches(

@@ -45,9 +45,9 @@ def command(
     **rest: Any,
 ) -> None:
     """Compute steps of RUN again, and compare each digest with its log."""
-    if script and (config or data or overrides):
+    if script and (config or data or not all(key.startswith("layout.") for key in overrides)):
         raise click.UsageError(
-            "--script brings everything, so leave out --config, --data and --set."
+            "--script brings the job, so leave out --config and --data, and --set only layout.*."
         )
     if data:
         files = json.dumps([str(Path(path).absolute()) for path in data], ensure_ascii=False)
