@@ -21,7 +21,7 @@ demo: .venv/installed
 	$(BIN)/python examples/demo.py
 
 test: .venv/installed-test
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=12 --dist=worksteal
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=worksteal
 
 lint: .venv/installed-lint .venv/installed-test
 	$(BIN)/ruff check .
