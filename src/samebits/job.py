@@ -16,6 +16,7 @@ from samebits import config, models, nn
 from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Settings, Train
+from samebits.data.formats import require_apart
 from samebits.errors import Refused
 from samebits.nn import editions
 from samebits.nn.targets import any_target
@@ -130,6 +131,7 @@ class Job:
             # replace. Rows that were held out of the training files are sealed by now.
             if self.held_out is not None:
                 self.held_out_fingerprint = self.held_out.seal()
+                self.sources = self.sources | {"held_out": self.held_out_fingerprint}
             self._sealed = True
         return self._spec
 
@@ -202,6 +204,8 @@ class Job:
                     f"optimizer.groups: {group.match!r} matches no parameter. "
                     f"Their names look like {', '.join(names[:4])}."
                 )
+        if isinstance(self.data, datasets.Tokens) and isinstance(self.held_out, datasets.Tokens):
+            require_apart(self.data.paths, self.held_out.paths)
         if self.held_out is not None and self.held_out.fields != self.data.fields:
             raise Refused(
                 f"The held-out data has the fields {dict(self.held_out.fields)}, "

@@ -1,5 +1,6 @@
 """A model to run or export: a checkpoint of a run, or published weights."""
 
+import math
 import os
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -44,6 +45,7 @@ class Trained:
     table: Table | None
     sources: Table
     weights: Rows
+    data: str = ""  # the fingerprint of a run's training data
     memo: Memo | None = None
 
     @staticmethod
@@ -73,7 +75,9 @@ class Trained:
         )
         sources = log.sources()
         known = checkpoint.step, spec.train, spec.graph, _built_in(spec), sources
-        return Trained(os.fspath(run), *known, weights, StoreMemo(log.store, read_only=True))
+        return Trained(
+            os.fspath(run), *known, weights, spec.data, StoreMemo(log.store, read_only=True)
+        )
 
     @staticmethod
     def from_config(path: str | os.PathLike[str]) -> "Trained":
@@ -86,7 +90,8 @@ class Trained:
         name: str | os.PathLike[str], spec: Spec, sources: Table, weights: models.Weights | None
     ) -> "Trained":
         rows = _Initial({info.name: info for info in spec.graph.parameters}, spec.train, weights)
-        return Trained(os.fspath(name), 0, spec.train, spec.graph, _built_in(spec), sources, rows)
+        known = spec.train, spec.graph, _built_in(spec), sources
+        return Trained(os.fspath(name), 0, *known, rows, spec.data)
 
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else models.from_table(self.table, Path())[0]
@@ -116,9 +121,9 @@ class Trained:
     def vocab(self) -> int:
         output = self.graph.output
         shape = () if output is None else self.graph.types[output].shape
-        if len(shape) != 3 or shape[1] != self.seq:
+        if math.prod(shape[:-1]) != self.graph.batch * self.seq:  # its loss may flatten them
             raise Refused(f"{self.name} is not a language model: it has no logits for each token.")
-        return shape[2]
+        return shape[-1]
 
     @property
     def tokenizer(self) -> Named | None:

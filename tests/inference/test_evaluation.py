@@ -5,10 +5,12 @@ import numpy as np
 import pytest
 from click.testing import CliRunner
 
-from samebits import evaluate
+import samebits
+from samebits import evaluate, nn
 from samebits.cli import main
 from samebits.data.tokenizer import load_tokenizer
 from samebits.errors import Refused
+from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
 from tests.data.tokenizers import TEXT
 from tests.data.writers import npy, some_tokens
@@ -63,3 +65,48 @@ def test_data_that_does_not_fit_is_refused(published, tmp_path):
     with pytest.raises(Refused, match="every one is masked"):
         mask = npy(tmp_path, np.zeros(9, bool), "mask")
         evaluate(published, npy(tmp_path, np.arange(9)), seq=8, mask=mask)
+
+
+def run_on_files(folder, held_out):
+    npy(folder, some_tokens(90, 50), "train")
+    npy(folder, some_tokens(41, 50), "val")
+    (folder / "job.toml").write_text(
+        '[model]\nkind = "llama"\ndim = 8\nlayers = 1\nheads = 2\nffn = 8\nvocab = 50\n'
+        f'[data]\nfiles = "train.npy"\nseq = 8\nheld_out = {held_out}\n'
+        "[train]\nsteps = 1\nbatch = 2\n"
+    )
+    return folder / "job.toml", folder / "run"
+
+
+@pytest.mark.parametrize("train", [samebits.train, samebits.train_reference])
+@pytest.mark.parametrize(
+    ("held_out", "name"), [("0", "train"), ("2", "train"), ('"val.npy"', "val")]
+)
+def test_changed_files_are_not_scored_as_the_runs_own(tmp_path, train, held_out, name):
+    job, run = run_on_files(tmp_path, held_out)
+    train(
+        job, run, overrides={"layout.threads": 1}, **{"ranks": 1} if train is samebits.train else {}
+    )
+    assert evaluate(run, ranks=1).data in ("training data", "held-out data")
+    if name == "val":
+        assert evaluate(run, seq=4, ranks=1).rows == 10
+    path = npy(tmp_path, np.load(tmp_path / f"{name}.npy")[::-1].copy(), name)
+    with pytest.raises(Refused, match="has changed since the run began"):
+        evaluate(run, ranks=1)
+    assert evaluate(run, path, ranks=1).data == path.name
+
+
+class Flattened(Llama):
+    def forward(self, batch):
+        logits = self.logits(batch["inputs"]).reshape(-1, 50)
+        return nn.cross_entropy(logits, batch["targets"].reshape(-1))
+
+
+def test_a_model_that_flattens_its_logits_is_scored_on_files(tmp_path):
+    model = Flattened(LlamaConfig(dim=8, layers=1, heads=2, ffn=8, vocab=50))
+    tokens = samebits.Tokens(path := npy(tmp_path, some_tokens(90, 50)), seq=8, vocab=50)
+    samebits.train_reference(samebits.Job(model, tokens, samebits.Train(1, 2)), tmp_path / "run")
+    score = evaluate(tmp_path / "run", path, ranks=1)
+    assert (score.tokens, score.perplexity) == (88, pytest.approx(math.exp(score.loss)))
+    with pytest.raises(Refused, match="among the training files"):
+        samebits.Job(model, tokens, samebits.Train(1, 2), held_out=tokens)

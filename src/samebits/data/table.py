@@ -96,7 +96,7 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
             train = Tokens(data.files, mask=data.mask, **common)
             if not isinstance(data.held_out, int):
                 held_out = Tokens(data.held_out, mask=data.held_out_mask, **common)
-                require_apart(find(data.files), find(data.held_out))
+                require_apart(train.paths, held_out.paths)
                 return train, held_out
             if data.held_out_mask is not None:
                 raise Refused("data.held_out_mask needs data.held_out to name token files.")

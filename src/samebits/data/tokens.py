@@ -45,6 +45,7 @@ class Tokens(Dataset):
         self.fields = token_fields(seq)
         self._seq = seq
         arrays = [open_tokens(path, dtype) for path in find(files)]
+        self.paths = [array.extent.path for array in arrays]
         _check_not_masks(arrays, masked=mask is not None)
         self._tokens = _Stream(arrays, vocab, "token")
         self._mask = None if mask is None else _Stream(_masks(mask, arrays), 2, "mask value")

@@ -69,7 +69,7 @@ def evaluate(
     with tempfile.TemporaryDirectory(prefix="samebits-") as scratch:
         if data is None:
             dataset, name = _own_data(trained, seq)
-            rows = SAMPLE_ROWS if rows is None and name == "training data" else rows
+            rows = SAMPLE_ROWS if rows is None and name.startswith("training") else rows
         elif _names_files(data):
             paths = find(data)  # type: ignore[arg-type]
             name = ", ".join(path.name for path in paths[:3]) + ", ..." * (len(paths) > 3)
@@ -130,13 +130,25 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
     table = trained.sources.get("data")
     if table is None:
         raise Refused(f"{trained.name} names no data of its own. Give it some to evaluate on.")
-    if seq is not None and not isinstance(table.get("held_out"), list):
+    apart = isinstance(table.get("held_out"), list)
+    if seq is not None and not apart:
         raise Refused("--seq needs files: the run's own rows have the length that it trained on.")
-    table = table | {"seq": seq or table["seq"]}
-    train, held_out = datasets.from_table(table, Path(), trained.vocab)
-    if not isinstance(table.get("held_out"), list):  # The memo knows only the training files.
-        train.seal(trained.memo)
-    return (train, "training data") if held_out is None else (held_out, "held-out data")
+    train, kept = datasets.from_table(table, Path(), trained.vocab)
+    name = "training data" if kept is None else "held-out data"
+    if apart and kept is not None:  # The memo knows only the training files.
+        found, recorded = kept.seal(), trained.sources.get("held_out")
+    else:
+        found, recorded = train.seal(trained.memo), trained.data
+    if not recorded:
+        name += ", which the run has no fingerprint of"
+    elif found != recorded:
+        raise Refused(
+            f"The {name} of {trained.name} has changed since the run began: its fingerprint is "
+            f"{found[:16]}, not {recorded[:16]}. Restore it, or name the files to score."
+        )
+    if seq is not None:
+        train, kept = datasets.from_table(table | {"seq": seq}, Path(), trained.vocab)
+    return train if kept is None else kept, name
 
 
 def _names_files(data: object) -> bool:

@@ -16,8 +16,7 @@ from samebits.nn.group import Array, Group, Seat
 from samebits.nn.lowering import Lowering
 from samebits.nn.nodes import padded_size
 from samebits.nn.ops import OPS
-from samebits.nn.ops.base import require, same_at_every_position
-from samebits.nn.ops.elementwise import Elementwise
+from samebits.nn.ops.base import require
 from samebits.nn.program import Bound, working_copy
 from samebits.nn.views import View
 
@@ -179,7 +178,4 @@ def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:
     node, kind = graph.nodes[index], graph.types[index]
     if kind.shape[:2] != tokens or kind.split == 1:
         return False
-    op, types = OPS[node.op], [graph.types[i] for i in node.inputs]
-    if isinstance(op, Elementwise):
-        return same_at_every_position(types, kind)
-    return op.is_local(node, types, kind)
+    return OPS[node.op].is_local(node, [graph.types[i] for i in node.inputs], kind)

@@ -10,7 +10,15 @@ from samebits.errors import Refused
 from samebits.nn.builder import Builder, Run
 from samebits.nn.group import Array
 from samebits.nn.nodes import Node, Type
-from samebits.nn.ops.base import Gradient, Lowered, Op, Site, require, require_dtype
+from samebits.nn.ops.base import (
+    Gradient,
+    Lowered,
+    Op,
+    Site,
+    require,
+    require_dtype,
+    same_at_every_position,
+)
 from samebits.nn.views import View
 
 
@@ -73,6 +81,9 @@ def unbroadcast(b: Builder, site: Site, index: int, gradient: View, keep: int = 
 class Elementwise(Op):
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         return broadcast_splits(types)
+
+    def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
+        return same_at_every_position(types, result)
 
     @staticmethod
     def stretched(b: Builder, site: Site) -> list[View]:
