@@ -76,10 +76,12 @@ class Schedule(Section, frozen=True):
 
 
 class Checkpoints(Section, frozen=True):
+    """Where `keep` or `keep_every` is None, the run's own value holds."""
+
     every: Count | None = None
     seconds: Positive | None = None
-    keep: Annotated[int, Meta(ge=2)] = 3
-    keep_every: Whole = 1000
+    keep: Annotated[int, Meta(ge=2, lt=2**31)] | None = None
+    keep_every: Whole | None = None
 
 
 class LayoutWishes(Section, frozen=True):

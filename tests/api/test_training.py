@@ -65,7 +65,8 @@ def test_callbacks_get_committed_steps_and_a_finished_run_stays_finished(tmp_pat
         outcome = function(job, tmp_path, **options)
         assert (outcome.step, outcome.saved, outcome.reason) == (12, 12, "finished")
     assert seen == samebits.committed_steps(tmp_path)
-    assert len(list((tmp_path / "checkpoints").iterdir())) == 3
+    names = sorted(path.name[:14] for path in (tmp_path / "checkpoints").iterdir())
+    assert names == [f"step-{step:09}" for step in (5, 8, 10, 12)]
 
 
 @pytest.mark.parametrize("command", [["train", "--ranks=2"], ["reference"]], ids=" ".join)
@@ -82,7 +83,9 @@ def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_pa
     names, done = damage(sorted((tmp_path / "checkpoints").iterdir())[1:]), resume(8)
     assert done.returncode == 0 and "step 3/8" in done.stdout, done.stderr
     assert names[0] in done.stdout and jobs.samebits("verify", tmp_path).returncode == 0
-    names, done = damage(sorted((tmp_path / "checkpoints").iterdir())), resume(10)
+    kept = [f for f in sorted((tmp_path / "checkpoints").iterdir()) if f.name not in names]
+    assert all((tmp_path / "checkpoints" / name / "manifest.json").exists() for name in names)
+    names, done = damage(kept), resume(10)
     assert done.returncode == 3 and "No whole checkpoint is left" in done.stderr
     assert len(names) == 2 and all(name in done.stderr for name in names)
 

@@ -4,6 +4,7 @@ import pytest
 
 import samebits
 from samebits.cluster.lease import Lease, read_lease, write_lease
+from samebits.cluster.terms import PROTOCOL
 from samebits.store import RunLog, Store
 from tests.store.writer import Writer
 
@@ -13,7 +14,7 @@ def leader(tmp_path, monkeypatch):
     """Commits a step before each of our reads and writes of the log, while it has the lease."""
     near = Store(str(tmp_path / "run"))
     writer = Writer(near).save(5, 10)
-    write_lease(near, Lease(1, "a", "127.0.0.1:1"))
+    write_lease(near, Lease(1, "a", "127.0.0.1:1", protocol=PROTOCOL))
 
     def overtaken(real):
         def call(store, name, *rest):

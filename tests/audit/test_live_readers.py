@@ -2,12 +2,13 @@
 
 import shutil
 from contextlib import suppress
+from unittest import mock
 
 import pytest
 
 import samebits
 from samebits.audit import replay
-from samebits.store import RunLog, contents
+from samebits.store import RunLog, Steps, contents
 from tests.audit.runs import CONFIG, command
 from tests.audit.runs import contents as files_of
 
@@ -24,12 +25,13 @@ class Live:
         self.train(12)
 
     def train(self, step):
-        def crash(record):
-            if record.step == step:
+        def append(log, entry, real=RunLog.append):
+            if isinstance(entry, Steps) and entry.records[-1].step > step:
                 raise Crash
+            return real(log, entry)
 
-        with suppress(Crash):
-            samebits.train_reference(self.config, self.url, on_step=crash)
+        with suppress(Crash), mock.patch.object(RunLog, "append", append):
+            samebits.train_reference(self.config, self.url)
 
     def overtake(self, monkeypatch, module, function, call=1):
         """Replaces every checkpoint just before the reader's `call`th call of `function`."""
@@ -51,7 +53,7 @@ def live(request, config, tmp_path):
     return Live(url, tmp_path / "job.toml")
 
 
-@pytest.mark.parametrize("moment", ["read_manifest", "read_shard"])
+@pytest.mark.parametrize("moment", ["read_manifest", "read_blocks"])
 def test_export_moves_on_to_the_next_checkpoint(live, monkeypatch, tmp_path, moment):
     live.overtake(monkeypatch, contents, moment)
     assert samebits.export(live.url, tmp_path / "a").step == 24
@@ -62,7 +64,7 @@ def test_export_moves_on_to_the_next_checkpoint(live, monkeypatch, tmp_path, mom
 
 
 def test_a_step_that_was_asked_for_and_has_gone_is_no_damage(live, monkeypatch, tmp_path):
-    live.overtake(monkeypatch, contents, "read_shard")
+    live.overtake(monkeypatch, contents, "read_blocks")
     with pytest.raises(samebits.Refused, match=r"no checkpoint of step 12.*16, 20, 24"):
         samebits.export(live.url, tmp_path / "a", step=12)
 

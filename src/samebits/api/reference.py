@@ -129,8 +129,18 @@ class _Writer:
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
+        retention = store.retention_for(self._log.state, self._policy, last)
+        self._policy = store.in_force(self._policy, retention)
         self._append(
-            store.Generation(self._generation, host.name, (host,), self._checkpoint, {}, cause)
+            store.Generation(
+                self._generation,
+                host.name,
+                (host,),
+                self._checkpoint,
+                {},
+                cause,
+                retention=retention,
+            )
         )
         if damage:
             self._append(store.Retired(tuple(self._damaged), damage))
@@ -188,7 +198,7 @@ class _Writer:
         self._append(
             store.Saved(store.write_manifest(self._store, spec, *name, record.digest, shards))
         )
-        if old := store.to_retire(self._log.state, self._policy):
+        if old := store.to_retire(self._log.state):
             self._append(store.Retired(old))
         store.sweep(self._store, self._log.state)
         self._saved_at = time.monotonic()

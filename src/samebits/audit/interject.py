@@ -6,14 +6,15 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from samebits.cluster.lease import read_lease, write_lease
+from samebits.cluster.lease import Lease, read_lease, write_lease
+from samebits.cluster.terms import PROTOCOL
 from samebits.errors import Unavailable
 from samebits.store import Entry, RunLog, RunState, Store
 
 Written = TypeVar("Written", bound=Entry)
 
 _RACES = 3  # that may be lost before the job is made to pause
-_ATTEMPTS = 200
+_ATTEMPTS = 100
 
 
 def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[RunState, Written]:
@@ -22,15 +23,15 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
     A leader near the store takes every next slot before a writer far from it can. So such a writer
     takes the lease: the leader resigns, and no host leads until the lease is released or lapses.
     """
-    holder = f"(a command, {os.urandom(4).hex()})"
+    holder = f"command-{os.urandom(4).hex()}"
     try:
         for attempt in range(_ATTEMPTS):
             log = RunLog.open(store.url)
             if log.append(entry := entry_for(log)):
                 return log.state, entry
-            if attempt + 1 >= _RACES and (lease := read_lease(store)).address:
-                # The address stays: hosts would take a refused connection for the holder's death.
-                write_lease(store, replace(lease, number=lease.number + 1, holder=holder))
+            # Hosts of another release may not know what a holder with no address is.
+            if attempt + 1 >= _RACES and (lease := read_lease(store)).protocol == PROTOCOL:
+                write_lease(store, Lease(lease.number + 1, holder, protocol=PROTOCOL))
     finally:
         if (lease := read_lease(store)).holder == holder:
             write_lease(store, replace(lease, number=lease.number + 1, released=True))

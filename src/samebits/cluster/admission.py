@@ -2,6 +2,8 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from samebits.cluster import messages as m
 from samebits.cluster.clerk import TakeProofs
 from samebits.cluster.context import Context
@@ -9,6 +11,7 @@ from samebits.cluster.roster import Roster, some
 from samebits.cluster.terms import conflicts, refusal
 from samebits.errors import Refused
 from samebits.store.entries import RunState
+from samebits.store.retention import retention_of
 
 CHALLENGES = 3  # One miss could be a passing fault of the store.
 
@@ -67,7 +70,9 @@ class Admission:
         names = sorted(n for n in self._unreviewed if n in seats and not seats[n].pong.spec)
         if not names or not (incumbent := self._incumbent()):
             return
-        job = self._terms_of(incumbent)
+        job, kept = self._terms_of(incumbent), retention_of(self._state or RunState())
+        recorded = {"checkpoint.keep": kept.keep, "checkpoint.keep_every": kept.keep_every}
+        job = replace(job, given=recorded | job.given)
         for name in names:
             self._unreviewed.remove(name)
             if name != incumbent and (lines := [*conflicts(job, self._terms[name], True)]):

@@ -147,6 +147,9 @@ class Election:
         One that was in the job waits longer, since a stray holder gives way to the job's hosts.
         """
         context = self._context
+        if not lease.address:  # A command such as `rewind` holds it, so there is nobody to call.
+            self._member.unfollow()
+            return
         self.same_protocol = lease.protocol == context.terms.protocol
         self._member.follow(lease.holder, lease.address)
         patience = 2 * context.timeout if context.generation else 0.0

@@ -19,7 +19,7 @@ from samebits.cluster.roster import Roster, some
 from samebits.cluster.watch import Watch
 from samebits.errors import Refused
 from samebits.store import entries as log
-from samebits.store.retention import to_retire
+from samebits.store.retention import in_force, retention_for, to_retire
 
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 
@@ -209,6 +209,7 @@ class Leader:
         number, checkpoint = state.generation + 1, self._policy.checkpoint(state)
         hosts, layout, ranks = placed
         until, settings = min(pong.until for pong in pongs if pong.host in hosts), setup.settings
+        retention = retention_for(state, settings.checkpoint, until)
         plan = m.Plan(
             number,
             hosts,
@@ -216,14 +217,14 @@ class Leader:
             layout,
             checkpoint,
             until,
-            settings.checkpoint,
+            in_force(settings.checkpoint, retention),
             settings.eval,
             cause,
         )
         named = tuple(log.Host(h.name, len(h.ports), h.address, h.machine) for h in hosts)
         out = self._policy.quarantine.entries([*self.roster.seats, *self.roster.absent])
         entry = log.Generation(
-            number, setup.me.name, named, checkpoint, layout, cause, setup.versions, quarantined=out
+            number, setup.me.name, named, checkpoint, layout, cause, setup.versions, retention, out
         )
         begin = m.Begin(plan, self._admission.given())
         self._ask(
@@ -369,7 +370,7 @@ class Leader:
         books.on_saved(parts, self._context.now)
         self._policy.on_saved(books.workers)
         self.roster.tell_all(m.Committed(books.plan.generation, books.orders, saved=books.saved))
-        if old := to_retire(self._state, books.plan.saving):
+        if old := to_retire(self._state):
             self._append(log.Retired(old), self._on_retired)
         else:
             self._unswept = True  # This save may have overtaken a failed one.

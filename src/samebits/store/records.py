@@ -104,14 +104,14 @@ def follow(store: Store, state: RunState, head: str, record: Record) -> RunState
         state = fold(state, record.entry)
     except Illegal as error:
         raise Damaged(f"{where} breaks the rules of the log: {error}.") from None
-    if record.state not in (None, state) and record.state != _without_retention(state):
+    if record.state not in (None, state) and record.state != _as_first_release(state):
         raise Damaged(f"{where} holds a state that the entries before it don't add up to.")
     return record.state or state
 
 
-def _without_retention(state: RunState) -> RunState:
+def _as_first_release(state: RunState) -> RunState:
     """The state as samebits 0.1.0 writes it, which ignores these keys and may write at any time."""
-    current = state.current and replace(state.current, retention=None)
+    current = state.current and replace(state.current, retention=None, quarantined=())
     return replace(state, current=current, damaged=())
 
 

@@ -5,7 +5,10 @@ from msgspec.structs import replace
 from samebits.config import Checkpoints
 from samebits.store.entries import Checkpoint, Retention, RunState
 
-_FOR_A_NEW_RUN = Retention(keep=3, keep_every=1000)
+
+def retention_of(state: RunState) -> Retention:
+    """The run's retention, or that of a new run."""
+    return state.retention or Retention(keep=3, keep_every=1000)
 
 
 def retention_for(state: RunState, wishes: Checkpoints, until: int) -> Retention:
@@ -13,7 +16,7 @@ def retention_for(state: RunState, wishes: Checkpoints, until: int) -> Retention
 
     A new `keep_every` is for new checkpoints. What the old one kept is pinned, and so is `until`.
     """
-    old = state.retention or _FOR_A_NEW_RUN
+    old = retention_of(state)
     every = old.keep_every if wishes.keep_every is None else wishes.keep_every
     kept = {checkpoint.step for checkpoint in kept_for_good(state)}
     if state.retention and every == old.keep_every:
@@ -50,12 +53,9 @@ def kept_for_good(state: RunState) -> set[Checkpoint]:
     return {*earliest.values(), *pinned, *(c for c in state.checkpoints if c == state.origin)}
 
 
-def to_retire(state: RunState, policy: Checkpoints | None = None) -> tuple[Checkpoint, ...]:
+def to_retire(state: RunState) -> tuple[Checkpoint, ...]:
     """The checkpoints that are neither kept for good, nor among the last `keep` in log order."""
-    if policy and state.current and not state.retention:
-        retention = Retention(policy.keep, policy.keep_every)
-        state = replace(state, current=replace(state.current, retention=retention))
-    lasting, keep = kept_for_good(state), (state.retention or _FOR_A_NEW_RUN).keep
+    lasting, keep = kept_for_good(state), retention_of(state).keep
     return tuple(c for c in state.checkpoints[:-keep] if c not in lasting)
 
 
