@@ -17,6 +17,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inh
 from samebits.cli import main
 from samebits.errors import Damaged
 from samebits.job import Job
+from samebits.parallel.owned import Owned
 from samebits.state import optimizer
 from samebits.store.directory import Directory
 from samebits.userfiles import opened
@@ -80,7 +81,14 @@ def install(traps):
             return "shard" if name.endswith(".shard") else "manifest"
         return "log" if name.startswith("log/") else None
 
+    def flip_a_moment(owned, *_):
+        if (trap := traps / f"flip.{os.getsid(0)}").exists():
+            trap.unlink()
+            _, (_, moment, *_) = owned.blocks()[0]
+            moment.reshape(-1).view("u4")[0] ^= 1
+
     hook(Job, "batch", batch)
+    hook(Owned, "check_frozen", flip_a_moment)
     hook(optimizer, "decide", lambda *_, **__: "vote")
     hook(optimizer, "update", lambda *_, **__: "update")
     hook(Directory, "create", create)
