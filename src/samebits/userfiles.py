@@ -50,6 +50,7 @@ def written(path: Path) -> Iterator[BinaryIO]:
     """A file to write, which takes the name `path` once it is complete and on the disk."""
     partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
     try:
+        _require_plain(path)
         path.parent.mkdir(parents=True, exist_ok=True)
         with partial.open("wb", buffering=1 << 20) as file:
             yield file
@@ -61,3 +62,10 @@ def written(path: Path) -> Iterator[BinaryIO]:
     finally:
         with suppress(OSError):
             partial.unlink()
+
+
+def _require_plain(path: Path) -> None:
+    """A rename would put a file in the place of a device or a pipe, for every other program too."""
+    stream = path.is_symlink() and os.readlink(path).startswith("/proc/")  # as /dev/stdout is
+    if stream or (path.exists() and not path.is_file()):
+        raise Refused(f"Can't write {path}: it is not a regular file. Name a file on a disk.")

@@ -35,10 +35,9 @@ def report(
         _require_replaceable(page.with_suffix(".json"), _JSON_MARK)
     facts = gather(run, head)
     if page:
-        with written(page) as file:
-            file.write(render(facts).encode())
-        with written(page.with_suffix(".json")) as file:
-            file.write(msgspec.json.encode(facts) + b"\n")
+        with written(page) as html, written(page.with_suffix(".json")) as json:
+            html.write(render(facts).encode())
+            json.write(msgspec.json.encode(facts) + b"\n")
     return facts
 
 
