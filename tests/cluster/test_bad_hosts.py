@@ -9,6 +9,7 @@ from click.testing import CliRunner
 
 from samebits.cli.status import command as status
 from samebits.store import Retired
+from tests.cluster.real import kill, ranks_of
 
 
 def left_out(run):
@@ -49,6 +50,22 @@ def test_one_passing_error_ends_no_host(run, hosts, action):
     generation = run.goes_on(hosts).generation
     run.arm("batch", action)
     run.goes_on(hosts, after=generation)
+    run.stop()
+
+
+def test_a_rank_that_keeps_being_stopped_for_less_than_the_timeout_is_replaced(run):
+    launcher = run.train(1, 2, cluster__timeout=2)
+    run.goes_on()
+    rank = ranks_of(launcher.pid)[0]
+
+    def freeze():
+        kill(rank, number=signal.SIGSTOP)
+        time.sleep(1.2)
+        kill(rank, number=signal.SIGCONT)
+        time.sleep(0.1)
+        return run.causes[1:]
+
+    assert "was stopped again and again" in run.wait(freeze, "a new generation")[0]
     run.stop()
 
 

@@ -188,7 +188,7 @@ def test_a_rewind_fences_the_running_generation():
 
 @seeds
 @pytest.mark.parametrize(
-    ("error", "tries"), [(SamebitsError("Traceback: ..."), 3), (NonFinite("Step 20 is NaN."), 1)]
+    ("error", "tries"), [(SamebitsError("Traceback: ..."), 3), (NonFinite("Step 20 is NaN."), 4)]
 )
 def test_an_error_that_would_repeat_ends_every_host_after_the_steps_before_it(seed, error, tries):
     world = training(seed=seed)

@@ -3,8 +3,10 @@
 from functools import cache
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.cluster import messages as m
+from samebits.cluster.agent import Agent
 from samebits.config import Cluster
 from samebits.errors import Damaged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired
@@ -153,18 +155,52 @@ def test_a_host_in_quarantine_is_used_if_the_job_does_not_fit_without_it():
     assert goes_on_undisturbed(world, 5 * TIMEOUT) and len(last_hosts(world)) == 3
 
 
-def test_a_step_that_is_not_finite_only_with_a_joiner_leaves_the_joiner_out():
-    world = training(2)
-    joiner = Host(world)
+@pytest.mark.parametrize("role", ["leader", "member", "joiner"])
+@pytest.mark.parametrize(("kind", "error"), [("error", NonFinite), ("damaged", Damaged)])
+def test_a_host_that_spoils_a_total_of_all_ranks_is_found_by_halving(role, kind, error):
+    world = training(4)
+    bad = Host(world) if role == "joiner" else pick(world, role)
 
     def spoil(ranks, step):
-        if hit := joiner.name in ranks.plan.workers:
-            ranks.trouble("error", f"Step {step} is NaN.", NonFinite.exit_code)
+        if hit := bad.name in ranks.plan.workers:
+            failure = m.Failure("The total is wrong.", error.exit_code)
+            trouble = m.Trouble(ranks.plan.generation, kind, failure, ranks.step)
+            ranks.host.deliver(replace(trouble, shared=kind == "damaged"))
         return hit
 
     world.sabotage = spoil
-    world.run(TIMEOUT)
-    assert left_out(world) == {joiner.name} and goes_on_undisturbed(world, TIMEOUT)
+    others = names(world.hosts) - {bad.name}
+    assert world.run(40 * TIMEOUT, lambda: left_out(world) and last_hosts(world) == others)
+    assert goes_on_undisturbed(world, 2 * TIMEOUT)
+
+
+def test_a_host_that_was_away_when_the_only_other_one_failed_does_not_share_its_end():
+    world = training(2)
+    bad, (sound,) = world.leader, members(world)
+    bad.excused, bad.illness = True, ILLNESSES["raises"]
+    sound.pause(2 * TIMEOUT)
+    world.run(4 * TIMEOUT)
+    assert bad.result and last_hosts(world) == {sound.name}
+
+
+def test_a_joiner_whose_memory_is_too_small_for_any_layout_is_left_out():
+    def needs_memory(hosts, resizing):
+        if min(host.memory for host in hosts) < 2**30:
+            raise Refused("The job doesn't fit in memory.")
+        return place(hosts, resizing)
+
+    def start(memory):
+        host = Host(world)
+        setup = host.agent._context.setup
+        host.agent = Agent(replace(setup, me=replace(setup.me, memory=memory)))
+        return host
+
+    world = World(steps=ENDLESS, place=needs_memory)
+    start(2**31)
+    world.run(5)
+    small = start(2**29)
+    assert recovery_time(world) < 3 and left_out(world) == {small.name}
+    assert goes_on_undisturbed(world, 3 * TIMEOUT)
 
 
 @seeds

@@ -109,7 +109,7 @@ class Host:
         self._ports = [listen(Address(ip, first and first + slot)) for slot in slots]
         fds = [port.fileno() for port in self._ports]
         # The whole job waits while a rank retries, so it gets no longer than a silent host.
-        store = Store(launch.store.url, min(launch.store.patience, self._timeout))
+        store = launch.store.known_to_work(min(launch.store.patience, self._timeout))
         serve = partial(forkserver.serve, launch.job, store, launch.settings.cluster, fds)
         self._respawn = partial(processes.spawn, "sb-forks", serve, fds)
         self._adopt(processes.fork("sb-forks", serve))

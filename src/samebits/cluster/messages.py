@@ -145,6 +145,8 @@ class Trouble(Struct, frozen=True, tag=True):
     - "paused": it was stopped for longer than the time-out;
     - "link": it lost its connection to rank `peer`;
     - "stuck": the leader's watchdog found that all are alive and none gets on.
+
+    A `shared` trouble is with a total over all ranks, so all have it, whichever caused it.
     """
 
     generation: int
@@ -152,6 +154,7 @@ class Trouble(Struct, frozen=True, tag=True):
     failure: Failure
     step: int = 0
     peer: int = -1
+    shared: bool = False
 
     @property
     def order(self) -> int:

@@ -17,10 +17,11 @@ class Placement(NamedTuple):
 def choose(
     setup: Setup, lineups: Sequence[tuple[m.Peer, ...]], resizing: bool
 ) -> Placement | m.Failure:
-    """The first of `lineups` that can hold the job, or why the last can't."""
+    """The first of `lineups` that can hold the job, or why the largest can't."""
+    failures = {}
     for hosts in lineups:
         try:
             return Placement(hosts, *setup.place(hosts, resizing))
         except Refused as error:
-            failure = m.Failure.of(error)
-    return failure
+            failures[len(hosts)] = m.Failure.of(error)
+    return failures[max(failures)]

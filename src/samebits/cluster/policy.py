@@ -7,6 +7,7 @@ a host gets that host quarantined. One that stays with the work, whoever does it
 from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from statistics import median_high
 
 from msgspec import Struct
 
@@ -38,14 +39,21 @@ RULES = {
     "corrupt": Rule(allowed=0, tries=1),
     "unavailable": Rule(allowed=0, tries=3, until_saved=True),  # It has been retried already.
     "damaged": Rule(allowed=1, tries=2, groups=2, until_saved=True),
+    "not finite": Rule(allowed=1, tries=2),
     "crashed": Rule(allowed=1, tries=3),
     "stuck": Rule(allowed=1, tries=3),
     # SIGKILL is usually preemption, so only a long streak suggests the out-of-memory killer.
     "killed": Rule(allowed=4, tries=20),
 }
-ERRORS = {Diverged.exit_code: "corrupt", Unavailable.exit_code: "unavailable"}
+ERRORS = {
+    Diverged.exit_code: "corrupt",
+    NonFinite.exit_code: "not finite",
+    Unavailable.exit_code: "unavailable",
+}
 ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never end it.
 TRIES_WHILE_NEEDED = 3
+MOST_TRIALS = 8  # generations spent on finding the source of a failure that all hosts share
+SMALL = 0.8  # of the usual host's memory
 
 
 class Verdict(Struct, frozen=True):
@@ -98,10 +106,20 @@ class FailurePolicy:
         A host in quarantine is used only if there would be no training without it.
         """
         held = [entry.name for entry in self.quarantine.entries(host.name for host in hosts)]
-        short = self._context.setup.settings.cluster.min_hosts - len(hosts) + len(held)
-        out = held[max(0, short) :]
+        needed = self._context.setup.settings.cluster.min_hosts
+        out = held[max(0, needed - len(hosts) + len(held)) :]
         best = [host for host in hosts if host.name not in out]
-        return [self._turned(lineup) for lineup in ([best, hosts] if out else [hosts])]
+        usual = median_high(host.memory for host in hosts)
+        large = [host for host in hosts if host.memory >= SMALL * usual]
+        lineups = [best, hosts, large] if len(large) >= needed else [best, hosts]
+        return list(dict.fromkeys(map(self._turned, lineups)))
+
+    def on_placed(self, offered: Iterable[m.Peer], hosts: Collection[m.Peer]) -> None:
+        """A host that was passed over for its memory is left out like any other."""
+        for host in offered:
+            if host not in hosts and host.name not in self.quarantine:
+                memory = f"{host.memory / 2**30:.1f} GiB"
+                self.quarantine.add(host.name, f"the job doesn't fit with its memory, {memory}")
 
     def leave_out(self, names: list[str], reason: str, cost: float = 0.0) -> str:
         """Quarantine hosts. Returns the words that say so, to follow the reason."""
@@ -115,6 +133,17 @@ class FailurePolicy:
         again = [name for name in names if self.quarantine.strike(name, "absent", ABSENCES_ALLOWED)]
         return self.leave_out(again, reason)
 
+    def patience(self, troubles: dict[str, m.Trouble]) -> float:
+        """How long to wait for a second opinion, when only hosts that said so before say so."""
+        heard = {name for case in self._cases.values() for name in case.witnesses}
+        told = {name: t.kind for name, t in troubles.items() if t.kind != "link"}
+        if not told or told.keys() - heard or set(told.values()) - {"damaged", "error"}:
+            return 0.0
+        if told.keys() >= self._roster.seats.keys():
+            return 0.0
+        needed = any(name in self.quarantine for name in told)
+        return self._context.timeout if needed else self._context.beat
+
     def judge(self, plan: m.Plan, troubles: dict[str, m.Trouble], state: RunState) -> Verdict:
         """`troubles` are by host. The one under "" is the leader's, and points at no host."""
         host, trouble = min(troubles.items(), key=lambda item: (item[1].order, item[1].step))
@@ -127,15 +156,13 @@ class FailurePolicy:
             return Verdict(cause + self._on_link(ends, plan, text))
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
-        if failure.exit_code == NonFinite.exit_code:
-            # Every host reports it, whichever computed it. Only a new host is a reason for doubt.
-            new = [name for name in self._newcomers(plan) if name not in self.quarantine]
-            return Verdict(cause + self.leave_out(new, text), None if new else failure)
         case = self._case(trouble, plan, state)
+        if trouble.shared or way[0] == "not finite" or (trouble.kind == "stuck" and not alike):
+            return self._judge_shared(case, plan, trouble, state)
         if not alike:
-            return self._judge_unplaced(case, plan, trouble, state)
+            return Verdict(failure.text, failure if case.tries >= RULES[way[0]].tries else None)
         self._turn += 1
-        if self._confirms(case, alike, RULES[way[0]]):
+        if self._confirms(case, plan, alike, RULES[way[0]]):
             self.quarantine.acquit(case.witnesses.keys() | case.on_trial)
             return self._on_confirmed(case, plan, trouble, cause, state)
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
@@ -153,11 +180,11 @@ class FailurePolicy:
         case.tries += 1
         return case
 
-    def _confirms(self, case: _Case, names: list[str], rule: Rule) -> bool:
+    def _confirms(self, case: _Case, plan: m.Plan, names: list[str], rule: Rule) -> bool:
         """Hosts that have yet to make a checkpoint can't outvote those that have made one."""
         case.groups += case.witnesses.keys().isdisjoint(names)
         case.witnesses.update(names)
-        hosts = self._roster.seats.keys()
+        hosts = self._roster.seats.keys() | plan.workers  # One just lost has yet to agree.
         proven = self._proven & hosts
         trusted = not proven or not proven.isdisjoint(case.witnesses)
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
@@ -197,23 +224,26 @@ class FailurePolicy:
             out.update(self._newcomers(plan))
         return Verdict(cause + self.leave_out(sorted(out), text, self._cost(first)))
 
-    def _judge_unplaced(
+    def _judge_shared(
         self, case: _Case, plan: m.Plan, trouble: m.Trouble, state: RunState
     ) -> Verdict:
-        """A hang shows on every host, so its source is found by leaving hosts out in turn."""
-        text, rule = trouble.failure.text, RULES[_way(trouble)[0]]
-        if trouble.kind != "stuck":
-            return Verdict(text, trouble.failure if case.tries >= rule.tries else None)
+        """A hang or a bad total shows on every host. Its source is found by leaving some out."""
+        text, rule = summary(trouble.failure.text), RULES[_way(trouble)[0]]
         workers, hosts = set(plan.workers), len(self._roster.seats)
         common = workers if case.common is None else workers & case.common
         if common != case.common:
             case.common, case.narrowed_at = common, case.tries
         self.quarantine.acquit(case.on_trial - common)
-        if not common or case.tries - case.narrowed_at + 1 >= rule.tries:
-            failure = _lasting(trouble, case.tries, state.step, text)
-            if common and hosts > 1:  # None could be spared, so it may be a single host's fault.
-                failure = m.Failure(failure.text, Unavailable.exit_code)
-            return Verdict(end=failure)
+        # The first retry leaves nobody out, so it doesn't count against narrowing it down.
+        patience = max(rule.tries - 1, 1 + (case.narrowed_at == 1 and self.spare_hosts(hosts) > 0))
+        futile = case.tries - case.narrowed_at >= patience or case.tries >= MOST_TRIALS
+        if not common or futile or (hosts == len(workers) == 1 and trouble.kind == "error"):
+            self.quarantine.acquit(case.on_trial)
+            verdict = self._on_confirmed(case, plan, trouble, text, state)
+            if verdict.end and trouble.kind == "stuck" and common and hosts > 1:
+                # Too few hosts could be spared to rule out that it is one host's fault.
+                return Verdict(end=m.Failure(verdict.end.text, Unavailable.exit_code))
+            return verdict
         suspects = [name for name in self._newcomers(plan) if name in common]
         if not suspects and case.tries == 1:
             return Verdict(text)
@@ -253,7 +283,7 @@ class FailurePolicy:
 
 def summary(text: str) -> str:
     """One line for a failure. That of a traceback is its last."""
-    return text.rstrip().rpartition("\n")[2]
+    return text.rstrip().rpartition("\n")[2].removesuffix(".")
 
 
 def _way(trouble: m.Trouble) -> tuple[str, int]:

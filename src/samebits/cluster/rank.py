@@ -27,7 +27,7 @@ from samebits.job import Job
 from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.snapshot import Snapshot
-from samebits.parallel.worker import Worker
+from samebits.parallel.worker import Worker, WrongDigest
 from samebits.state.record import StepRecord
 from samebits.store import Store, read_manifest
 from samebits.transport import machine, processes
@@ -188,4 +188,5 @@ class Rank:
     def _fail(self, error: BaseException, kind: str = "error") -> None:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
-        self._report(Trouble(self._duty.plan.generation, kind, failure, self._step, peer))
+        shared = isinstance(error, WrongDigest)
+        self._report(Trouble(self._duty.plan.generation, kind, failure, self._step, peer, shared))

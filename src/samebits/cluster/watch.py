@@ -26,7 +26,7 @@ class Watch:
         new = {name for name, seat in roster.seats.items() if not seat.pong.veteran}
         self._joiners = new if set(books.workers) - new else set()
         self._before_halt: dict[str, m.Trouble] = {}
-        self._halt_at: float | None = None
+        self._troubled_at: float | None = None
         self._stalls = Stalls(context, roster, books)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
@@ -80,7 +80,8 @@ class Watch:
         if self._own_trouble:
             troubles = dict.fromkeys(self._stuck or [""], self._own_trouble) | troubles
         for name, trouble in troubles.items():
-            if trouble.kind == "error" and name in self._joiners - books.loaded:
+            lasting = trouble.kind == "error" and trouble.failure.exit_code != Unavailable.exit_code
+            if lasting and name in self._joiners - books.loaded:
                 cause = f"host {name} could not join: {trouble.failure.text}"
                 return Verdict(cause, dismissed={name: trouble.failure})
         if troubles:
@@ -119,8 +120,11 @@ class Watch:
         troubles = self._before_halt.values()
         if not troubles:
             return False
-        self._halt_at = self._halt_at or self._context.now + self._context.beat
-        return self._context.now >= self._halt_at or not all(
+        self._troubled_at = self._troubled_at or self._context.now
+        waited = self._context.now - self._troubled_at
+        if waited < self._policy.patience(self._before_halt):
+            return False
+        return waited >= self._context.beat or not all(
             t.kind == "link" or (t.kind in ("error", "crashed") and t.step > self.books.whole_step)
             for t in troubles
         )

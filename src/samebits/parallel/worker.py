@@ -36,6 +36,10 @@ from samebits.transport import shared
 from samebits.transport.mesh import Mesh
 
 
+class WrongDigest(Damaged):
+    """What the ranks loaded doesn't add up to the digest. Any of them may be the cause."""
+
+
 class StepPart(NamedTuple):
     """A step as one rank saw it. Only `lanes`, its blocks' part of the digest, is its own."""
 
@@ -91,7 +95,7 @@ class Worker:
         total = self._poll.vote(Ballot(subject, self.rank, lanes=lanes.tobytes()))
         found = digest.finish(np.frombuffer(total.lanes, "<u2"))
         if expected not in (None, found):
-            raise Damaged(
+            raise WrongDigest(
                 f"The checkpoint of step {step} holds state with the digest {found[:16]}, "
                 f"but that step's digest is {expected}."
             )

@@ -41,6 +41,12 @@ class Store:
     def __reduce__(self) -> tuple[type["Store"], tuple[str, float], dict[str, set[str]]]:
         return Store, (self.url, self.patience), {"_accepted": set(self._accepted)}
 
+    def known_to_work(self, patience: float) -> "Store":
+        """This store for a process that starts after its host has used it. Rejections may pass."""
+        store = Store(self.url, patience)
+        store._accepted = {"read", "write", "list"}
+        return store
+
     @cached_property
     def backend(self) -> Backend:
         """Opened at first use, so that a process can hold a store and still fork."""

@@ -120,7 +120,8 @@ class Minder:
     """Tells of a child's death, and of a stop that lasts `timeout`. Call `check` on SIGCHLD.
 
     The kernel reports stops, so a child that is merely starved of CPU is never suspected. A stop
-    is timed in ticks, which don't pass while this process is stopped too.
+    is timed in ticks, which don't pass while this process is stopped too. Shorter stops add up,
+    less a third of the time between them, and are told of at twice `timeout`.
     """
 
     TICK = 0.25
@@ -131,6 +132,7 @@ class Minder:
         """`on_end(how)` is called once, unless the child was ended on purpose."""
         self._loop, self._child, self._timeout, self._on_end = loop, child, timeout, on_end
         self._stops = 0
+        self._held = self._last_tick = 0.0
 
     def check(self) -> None:
         child = self._child
@@ -145,8 +147,13 @@ class Minder:
     def _tick(self, stop: int, waited: float) -> None:
         if stop != self._stops or self._child.code is not None:
             return
+        now = time.monotonic()
+        self._held += self.TICK if waited else -min(self._held, (now - self._last_tick) / 3)
+        self._last_tick = now
         if waited >= self._timeout:
             self._on_end(f"was stopped for more than {self._timeout:g} s")
+        elif self._held >= 2 * self._timeout:
+            self._on_end("was stopped again and again")
         else:
             self._loop.later(self.TICK, partial(self._tick, stop, waited + self.TICK))
 
