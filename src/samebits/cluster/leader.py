@@ -208,6 +208,7 @@ class Leader:
             return
         number, checkpoint = state.generation + 1, self._policy.checkpoint(state)
         hosts, layout, ranks = placed
+        self._policy.on_placed((pong.host for pong in pongs), hosts)
         until, settings = min(pong.until for pong in pongs if pong.host in hosts), setup.settings
         retention = retention_for(state, settings.checkpoint, until)
         plan = m.Plan(
