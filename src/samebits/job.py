@@ -35,6 +35,8 @@ class Job:
     """
 
     held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
+    # Why this release refuses a model that an earlier one took. Only a stored run can still use it.
+    outdated: str | None = None
 
     def __init__(
         self,
@@ -56,13 +58,14 @@ class Job:
         sources = sources or ({"model": weights.origin} if weights else {})
         self.sources = sources | {"edition": editions.LATEST}
         train = config.convert(train, Train, "train")
-        self._graphs = editions.in_each(lambda: nn.trace(model, self.data.fields, train))
+        self._graphs, refusal = editions.in_each(lambda: nn.trace(model, self.data.fields, train))
+        self.outdated = str(refusal) if refusal else None
         self._spec = Spec(
             ARITHMETIC,
             train,
             config.convert(optimizer or {}, Optimizer, "optimizer"),
             config.convert(schedule or {}, Schedule, "schedule"),
-            self._graphs[editions.LATEST],
+            self._graphs[max(self._graphs)],
             data="",
             model=model_table(model),
         )
@@ -95,11 +98,15 @@ class Job:
         It takes the run's place in the data, and the graph that its own model traces to in the
         edition that began the run. The caller compares the specs.
         """
-        graph = self.graph
-        if graph != stored.graph and len(set(map(id, self._graphs.values()))) > 1:
+        spec = msgspec.structs.replace(self.seal(), start=stored.start)
+        if self.outdated or self.graph != stored.graph:
             edition = sources().get("edition", 1)
-            graph = next((g for number, g in self._graphs.items() if number == edition), graph)
-        return self.with_spec(msgspec.structs.replace(self.spec, graph=graph, start=stored.start))
+            for number, graph in self._graphs.items():
+                if number == edition:
+                    job = self.with_spec(msgspec.structs.replace(spec, graph=graph))
+                    job.outdated = None
+                    return job
+        return self.with_spec(spec)
 
     def with_spec(self, spec: Spec) -> "Job":
         """The same data and starting weights under another spec."""
@@ -114,11 +121,14 @@ class Job:
     @property
     def draft(self) -> Spec:
         """The spec, perhaps still without its fingerprints, which can take long to compute."""
+        if self.outdated:
+            raise Refused(self.outdated)
         return self._spec
 
     @property
     def spec(self) -> Spec:
-        return self.seal()
+        self.seal()
+        return self.draft
 
     def seal(self, memo: datasets.Memo | None = None) -> Spec:
         """Complete the spec with fingerprints. A `memo` spares reading large files twice."""
@@ -166,7 +176,7 @@ class Job:
 
     def require_targets(self, after: int = 0, evaluation: Evaluation | None = None) -> None:
         """Refuses data in which the steps `after` one, or the held-out loss, would find nothing."""
-        spec, train = self._spec, self._spec.train
+        spec, train = self.draft, self.draft.train
         first, end = spec.rows(after + 1).lo, spec.rows(train.steps).hi
         most = min(2 * len(self.data), max(_ROWS_SEARCHED, train.batch))  # at least a whole epoch
         positions = Span(first, min(end, first + most))

@@ -184,7 +184,7 @@ def _built_in(spec: Spec) -> Table | None:
         return None
     try:
         model = models.from_table(spec.model, Path())[0]
-        plain = editions.in_each(lambda: nn.trace(model, spec.graph.fields, spec.train))
+        plain, _ = editions.in_each(lambda: nn.trace(model, spec.graph.fields, spec.train))
     except Refused:
         return None
     return spec.model if _structure(spec.graph) in map(_structure, plain.values()) else None

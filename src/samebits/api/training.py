@@ -167,6 +167,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         job.require_targets(evaluation=settings.eval)
         return job
     resumed = job.resuming(Spec.decode(log.spec()), log.sources)
-    if on_event and resumed.graph != job.graph and resumed.spec.hash == log.state.start.spec:
+    retraced = job.outdated or resumed.graph != job.graph
+    if resumed.spec.hash == log.state.start.spec and retraced and on_event:
         on_event(Notice(_RETRACED))
     return resumed

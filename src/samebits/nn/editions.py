@@ -11,6 +11,8 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import TypeVar
 
+from samebits.errors import Refused
+
 LATEST = 2
 
 Traced = TypeVar("Traced")
@@ -34,9 +36,13 @@ def before(edition: int) -> bool:
     return False
 
 
-def in_each(trace: Callable[[], Traced]) -> dict[int, Traced]:
-    """What `trace` gives in each edition that accepts it. It runs again only if it may differ."""
+def in_each(trace: Callable[[], Traced]) -> tuple[dict[int, Traced], Refused | None]:
+    """What `trace` gives in each edition that accepts it, and why the latest doesn't, if so.
+
+    It runs again only if it may differ. What no edition accepts is refused at once.
+    """
     found: dict[int, Traced] = {}
+    refusal = None
 
     def attempt(tracing: _Tracing) -> None:
         token = _TRACING.set(tracing)
@@ -46,9 +52,14 @@ def in_each(trace: Callable[[], Traced]) -> dict[int, Traced]:
             _TRACING.reset(token)
         found.update(dict.fromkeys(range(tracing.changed, tracing.edition + 1), traced))
 
-    attempt(tracing := _Tracing(LATEST))
+    try:
+        attempt(tracing := _Tracing(LATEST))
+    except Refused as error:
+        refusal = error
     while tracing.changed > 1:
         # A user's code may raise anything when it runs again. That must not bar a new run.
         with suppress(Exception):
             attempt(tracing := _Tracing(tracing.changed - 1))
-    return found
+    if refusal and not found:
+        raise refusal
+    return found, refusal
