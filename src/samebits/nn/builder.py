@@ -168,6 +168,19 @@ class Builder:
         yield
         self.common = before
 
+    @contextmanager
+    def one_leaf(self) -> Iterator[None]:
+        leaves, self.leaves = self.leaves, 1
+        yield
+        self.leaves = leaves
+
+    @contextmanager
+    def aside(self) -> Iterator[list[Call]]:
+        """Collects calls for another call to make. Each member does all of their work."""
+        before, self.calls, self.shares = (self.calls, self.shares), [], False
+        yield self.calls
+        self.calls, self.shares = before
+
     def cheap_call(self, function: Function, out: View, *args: Any, **options: Any) -> None:
         """A call whose inputs backward keeps anyway, and whose result isn't worth keeping too."""
         self.rowwise(function, out, *args, **options)

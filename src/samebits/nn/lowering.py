@@ -4,13 +4,14 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from functools import reduce
 from itertools import groupby
+from typing import cast
 
 import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.errors import Refused
+from samebits.nn import penalties
 from samebits.nn.builder import Builder, Call, Decoding, Run, call
 from samebits.nn.graph import Graph, learning_nodes, needed_nodes
 from samebits.nn.group import Array, GradientSink, Seat
@@ -21,10 +22,13 @@ from samebits.nn.ops.base import (
     ColumnTerm,
     DenseGradient,
     Gradient,
+    ProductTerm,
     Site,
+    SliceTerm,
     SparseGradient,
 )
-from samebits.nn.ops.products import split_product
+from samebits.nn.ops.products import split_product, tree_of_products
+from samebits.nn.planning import needed_calls
 from samebits.nn.views import View
 
 
@@ -52,6 +56,7 @@ class Lowering:
             decoding=decoding,
         )
         self._parameters = {info.name: info for info in graph.parameters}
+        self._penalties = penalties.find(graph)
         self._values: dict[int, View] = {}
         self._backwards: dict[int, Backward | None] = {}
 
@@ -88,14 +93,19 @@ class Lowering:
                 value = b.repeated(b.fixed(graph.constants[node.ints[0]].array()))
             elif node.op == "parameter":
                 value = b.repeated(self._weight(node.name))
-            else:
-                value = self._operation(index)
+            elif kind.batch or (kind.learns and index not in self._penalties):
+                value = self._operation(index, [self._values[i] for i in node.inputs])
+            else:  # the same in every leaf, and no gradient needs a copy for each
+                with b.one_leaf():
+                    value = self._operation(
+                        index, [self._values[i].cut(0, 0, 1) for i in node.inputs]
+                    )
+                value = b.repeated(value.at(0, 0))
             self._values[index] = value
 
-    def _operation(self, index: int) -> View:
+    def _operation(self, index: int, inputs: list[View]) -> View:
         b, node, kind = self.b, self.graph.nodes[index], self.graph.types[index]
         types = [self.graph.types[i] for i in node.inputs]
-        inputs = [self._values[i] for i in node.inputs]
         site = Site(index, node, kind, types, inputs, self._known_gradient(index))
         with b.in_common(self._is_unsplit(index, *node.inputs)):
             value, self._backwards[index] = OPS[node.op].lower(b, site)
@@ -138,36 +148,87 @@ class Lowering:
         blocks = _blocks(graph) if recompute else {}
         pending: dict[int, list[Gradient]] = defaultdict(list)
         pending[graph.loss].append(b.filled(b.shape(graph.types[graph.loss]), 1.0))
+        seeds: dict[int, View] = {}  # each penalty's gradient
         use, fresh = 0, range(0)
         for index in learning_nodes(graph.nodes, graph.types, graph.loss):
-            node, gradients = graph.nodes[index], pending.pop(index)
             if index in blocks and index not in fresh:
                 # The backward calls will read these new values, so the first ones needn't be kept.
                 fresh = blocks[index]
                 self.forward(i for i in fresh if i in self._values)
-            if (backward := self._backwards.get(index)) is None:
-                self._deliver(use, index, gradients)
+            penalty = self._penalties.get(index)
+            if graph.nodes[index].op == "parameter":
+                if penalty:
+                    self._deliver_penalty(use, index, penalty, seeds[penalty[0]])
+                else:
+                    self._deliver(use, index, pending.pop(index))
                 use += 1
-                continue
-            dy = self._sum(index, gradients)
-            with b.in_common(self._is_unsplit(index, *node.inputs)):
-                results = backward(dy)
-            for source, gradient in zip(node.inputs, results, strict=True):
-                if graph.types[source].learns:
-                    pending[source].append(gradient)
+            elif not penalty:
+                self._pass_back(index, pending)
+            elif index == penalty[0]:
+                seeds[index] = b.packed(self._sum(index, pending.pop(index)))
+
+    def _pass_back(self, index: int, pending: dict[int, list[Gradient]]) -> None:
+        """Turns a node's pending gradients into its inputs'."""
+        node, gradients, backward = (
+            self.graph.nodes[index],
+            pending.pop(index),
+            self._backwards[index],
+        )
+        results: Sequence[Gradient]
+        match gradients:
+            case [ProductTerm() as term] if node.op == "transpose" and len(set(node.ints)) == 2:
+                results = [term.transposed()]
+            case _:
+                dy = self._sum(index, gradients)
+                with self.b.in_common(self._is_unsplit(index, *node.inputs)):
+                    results = cast(Backward, backward)(dy)
+        for source, gradient in zip(node.inputs, results, strict=True):
+            if self.graph.types[source].learns:
+                pending[source].append(gradient)
 
     def _sum(self, index: int, gradients: Sequence[Gradient]) -> View:
         """One product for all column-parallel readers, then the others' gradients as they came."""
         b, label = self.b, f"{self.graph.nodes[index].label(index)}.backward"
-        terms = [each for each in gradients if isinstance(each, View)]
+        shape = b.shape(self.graph.types[index])
+        total = None
         if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
-            product = split_product(b, label, columns)
-            terms.insert(0, product.reshape(*b.shape(self.graph.types[index])))
-        with b.in_common(self._is_unsplit(index)):
-            return reduce(b.add, terms)
+            total = split_product(b, label, columns).reshape(*shape)
+        in_place = False
+        for each in gradients:
+            if isinstance(each, SliceTerm):
+                if total is None or not in_place:
+                    before, total, in_place = total, b.new(shape), True
+                    b.call(np.add, 0.0 if before is None else before, 0.0, total.written)
+                # The rest would only get +0, which changes nothing that has had +0 added.
+                b.call(_add_to, total.cut(each.axis, *each.where).written, each.dy)
+            elif isinstance(each, View | ProductTerm):
+                term = each if isinstance(each, View) else each.by_leaf
+                with b.in_common(self._is_unsplit(index)):
+                    total, in_place = term if total is None else b.add(total, term), False
+        return cast(View, total)
+
+    def _deliver_penalty(
+        self, use: int, index: int, penalty: penalties.Penalty, seeds: View
+    ) -> None:
+        b = self.b
+        seed = b.new((1, *seeds.shape[1:]))
+        pending: dict[int, list[Gradient]] = defaultdict(list, {penalty[0]: [seed]})
+        with b.one_leaf(), b.aside() as calls:
+            for other in penalty:
+                if other > index and self.graph.nodes[other].op != "parameter":
+                    self._pass_back(other, pending)
+            gradient = self._sum(index, pending[index])
+        *calls, _ = needed_calls([*calls, call(_report, b.run, gradient)])
+        total = b.new(gradient.shape)
+        b.call(penalties.tree_of_leaves, total.written, seeds, seed.written, calls, gradient)
+        b.calls.append(
+            Call(_deliver_dense, (b.run, use, _tree_of_rows(total), (-1,)), {}, patient=True)
+        )
 
     def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
         b, first, shape = self.b, gradients[0], self._values[index].shape[1:]
+        if isinstance(first, ProductTerm):  # a use has one reader
+            first = DenseGradient(tree_of_products(b, first.left, first.right))
         if isinstance(first, SparseGradient):
             b.calls.append(Call(_deliver_sparse, (b.run, use, first.call), {}, patient=True))
             return
@@ -200,6 +261,10 @@ def _load(out: Array, run: Run, name: str, field: Field) -> None:
         found = "none" if given is None else f"{given.dtype} of shape {given.shape}"
         raise Refused(f"The model needs {name} as {field.dtype} of shape {shape}, but got {found}.")
     out[...] = given.reshape(out.shape)
+
+
+def _add_to(total: Array, term: Array) -> None:
+    total += term
 
 
 def _announce(run: Run, name: str) -> None:

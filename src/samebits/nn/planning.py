@@ -28,7 +28,7 @@ class Plan(NamedTuple):
 
 
 def plan(b: Builder) -> Plan:
-    calls = _needed(b.calls)
+    calls = needed_calls(b.calls)
     calls = _merged(sharing.reordered(calls) if b.shares else calls)
     if b.bf16:
         _narrow(_touches(calls))
@@ -44,7 +44,7 @@ def plan(b: Builder) -> Plan:
     return Plan(calls, offsets | shared_offsets, arena_bytes, shared_bytes)
 
 
-def _needed(calls: Sequence[Call]) -> list[Call]:
+def needed_calls(calls: Sequence[Call]) -> list[Call]:
     """The calls that have an effect, and those that they depend on."""
     wanted: set[Buffer] = set()
     kept = []

@@ -44,7 +44,29 @@ class SparseGradient(NamedTuple):
     call: Call
 
 
-Gradient = View | ColumnTerm | DenseGradient | SparseGradient | None
+class SliceTerm(NamedTuple):
+    """A gradient that is `dy` in one slice of an axis, and zero elsewhere."""
+
+    dy: View
+    axis: int
+    where: tuple[int, ...]
+
+
+class ProductTerm(NamedTuple):
+    """A matrix's gradient `by_leaf`, which is `left.T @ right` over each leaf's rows.
+
+    If it goes straight to a parameter, one product takes the tree, and `by_leaf` is never made.
+    """
+
+    by_leaf: View
+    left: View
+    right: View
+
+    def transposed(self) -> "ProductTerm":
+        return ProductTerm(self.by_leaf.T, self.right, self.left)
+
+
+Gradient = View | SliceTerm | ProductTerm | ColumnTerm | DenseGradient | SparseGradient | None
 Backward = Callable[[View], Sequence[Gradient]]
 Lowered = tuple[View, Backward | None]
 

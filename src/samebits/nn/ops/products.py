@@ -1,5 +1,6 @@
 """Matrix products, and the lookup that stands for one."""
 
+import math
 from collections.abc import Sequence
 from functools import cache, partial
 
@@ -17,6 +18,7 @@ from samebits.nn.ops.base import (
     Gradient,
     Lowered,
     Op,
+    ProductTerm,
     Site,
     SparseGradient,
     require,
@@ -83,10 +85,15 @@ def _whole(weight: View) -> View:
     return View.of(weight.buffer, (weight.buffer.size // weight.shape[1], weight.shape[1]))
 
 
+def tree_of_products(b: Builder, left: View, right: View) -> Call:
+    """The tree over the batch's leaves of `left.T @ right`."""
+    return call(kernels.matmul, left.T.operand, right.operand, leaves=b.leaves, bf16=b.bf16)
+
+
 def _parameter_gradients(
     b: Builder, site: Site, left: View, right: View, dy: View
 ) -> list[Gradient]:
-    weight = call(kernels.matmul, left.T.operand, right.operand, leaves=b.leaves, bf16=b.bf16)
+    weight = tree_of_products(b, left, right)
     bias = call(kernels.column_sums, dy, leaves=b.leaves)
     return [DenseGradient(each) for each in (weight, bias)[: len(site.inputs) - 1]]
 
@@ -211,7 +218,14 @@ class Matmul(Op):
 
         def backward(dy: View) -> list[Gradient]:
             gradients = multiply(dy, y.T), multiply(x.T, dy)
-            return [unbroadcast(b, site, i, each, keep=2) for i, each in enumerate(gradients)]
+            dx, dw = (unbroadcast(b, site, i, each, keep=2) for i, each in enumerate(gradients))
+            if (
+                len(site.types[1].shape) == 2
+                and math.prod(leading) == b.leaves
+                and site.type.split is None
+            ):
+                return [dx, ProductTerm(dw, b.rows(x), b.rows(dy))]
+            return [dx, dw]
 
         return multiply(x, y), backward
 

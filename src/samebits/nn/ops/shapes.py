@@ -13,18 +13,12 @@ from samebits.nn.ops.base import (
     Lowered,
     Op,
     Site,
+    SliceTerm,
     require,
     require_dtype,
     require_inner_axis,
 )
 from samebits.nn.views import View
-
-
-def _among_zeros(b: Builder, x: View, shape: Shape, axis: int, *where: int) -> View:
-    out = b.new(shape)
-    b.call(np.copyto, out.written, 0.0)
-    b.call(np.copyto, out.cut(axis, *where).written, x)
-    return out
 
 
 class Reshape(Op):
@@ -106,7 +100,7 @@ class Slice(Op):
 
     def lower(self, b: Builder, site: Site) -> Lowered:
         (x,), (axis, *where) = site.inputs, site.node.ints
-        return x.cut(axis + 1, *where), lambda dy: [_among_zeros(b, dy, x.shape, axis + 1, *where)]
+        return x.cut(axis + 1, *where), lambda dy: [SliceTerm(dy, axis + 1, tuple(where))]
 
 
 class Concatenate(Op):
@@ -163,7 +157,9 @@ class Gather(Op):
 
         def backward(dy: View) -> list[Gradient]:
             if padded_size(size, b.grain) != size:
-                dy = _among_zeros(b, dy, whole.shape, axis, 0, size)
+                real, dy = dy, b.new(whole.shape)
+                b.call(np.copyto, dy.written, 0.0)
+                b.call(np.copyto, dy.cut(axis, 0, size).written, real)
             return [b.own(dy, axis)]
 
         return whole.cut(axis, 0, size), backward
