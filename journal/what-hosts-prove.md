@@ -24,6 +24,12 @@ in the log's open generation have been proved, so only newcomers are challenged,
 checks their files in batches. The simulator's limits for losing the leader of 256 hosts still
 hold: under 1 s, and under 8 store calls a host.
 
+One proof for a host's whole life was too few. With three real hosts, one's path was pointed at a copy in
+mid-run. No bad checkpoint was committed, but three saves failed, and all three hosts ended with code 75.
+So a missing shard now makes every host prove the store again: that host left, and the other two went on.
+If it is the leader's path that comes to point at an up-to-date copy, all still end with 75, since steps
+that they were shown are not in their log. The run itself stays whole.
+
 On a copy, `train` goes on alone, since all of its hosts are on this machine and the user named this
 folder. `join` is refused: there, a wrong mount would start a second job that nobody knows about.
 

@@ -6,19 +6,19 @@ from types import SimpleNamespace
 import pytest
 
 from samebits.cluster import messages as m
-from samebits.cluster.clerk import PROOFS, Clerk
+from samebits.cluster.clerk import PROOFS
 from samebits.cluster.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.store import RunLog
-from tests.cluster.simulation.disk import Disk, Mount
-from tests.cluster.simulation.ranks import BLOCKS
+from tests.cluster.simulation.disk import Disk
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
     errors,
     goes_on_undisturbed,
     last_hosts,
+    members,
     names,
     recovery_time,
     seeds,
@@ -120,11 +120,22 @@ def test_a_joiner_may_leave_a_setting_out_or_repeat_it_but_not_change_it():
 def test_a_joiner_on_a_copy_of_the_store_gets_no_seat(seed):
     world = training(3, seed)
     joiner = Host(world, joining=True)
-    joiner.store = Mount(copy_of(world.disk), lambda _: False, world.rng).store
-    joiner.clerk = Clerk(joiner.store, world.spec, {}, BLOCKS)
+    joiner.store.backend.disk = copy_of(world.disk)
     text = refusal_of(world, joiner)
     assert "don't share a store" in text and joiner.name in text and world.leader.name in text
     assert len(world.promises.generations) == 1 and goes_on_undisturbed(world, 10)
+
+
+@seeds
+def test_a_host_whose_folder_becomes_a_copy_in_mid_run_leaves_alone(seed):
+    world = training(4, seed)
+    world.excuses.add(Unavailable)
+    odd = members(world)[0]
+    odd.store.backend.disk = copy_of(world.disk)
+    world.run(TIMEOUT)
+    assert isinstance(odd.result.error(), Unavailable) and "don't share" in odd.result.text
+    assert last_hosts(world) == names(world.hosts) - {odd.name} and goes_on_undisturbed(world, 10)
+    assert max(world.promises.saved)[1] > world.promises.step - 10
 
 
 def test_a_joiner_that_can_only_read_the_store_gets_no_seat():

@@ -9,7 +9,7 @@ from samebits.cluster.clerk import TakeProofs
 from samebits.cluster.context import Context
 from samebits.cluster.roster import Roster, some
 from samebits.cluster.terms import conflicts, refusal
-from samebits.errors import Refused
+from samebits.errors import Refused, Unavailable
 from samebits.store.entries import RunState
 from samebits.store.retention import retention_of
 
@@ -37,6 +37,9 @@ class Admission:
         self._checking = False
         self._unreviewed: set[str] = set()
         self._strangers: list[str] = []  # of another protocol, before the run had started
+        self._doubted: set[str] = set()  # seated, but asked to prove the store again
+        self._doubt_ends = 0.0
+        self._elsewhere: set[str] = set()  # those of them that failed
         self.own_refusal: m.Failure | None = None
 
     def on_log(self, state: RunState) -> None:
@@ -62,6 +65,21 @@ class Admission:
             self._check()
         elif name not in self._answers:
             self._challenge(name, address)
+
+    def doubt(self) -> None:
+        """A shard is missing, so some host's path may lead to another folder than it did."""
+        context, seats = self._context, self._roster.seats
+        self._doubted, self._elsewhere = seats.keys() - {context.name}, set()
+        self._doubt_ends = context.now + context.timeout
+        self._proved = {context.name}
+        for name in sorted(self._doubted):
+            self._challenge(name, seats[name].pong.host.address)
+
+    @property
+    def in_doubt(self) -> bool:
+        """Whether the next generation should wait for proofs."""
+        waiting = self._doubted & self._roster.seats.keys()
+        return bool(waiting) and self._context.now < self._doubt_ends
 
     def review(self) -> None:
         """Refuse each seated host whose terms don't fit those of a job that is under way."""
@@ -165,11 +183,27 @@ class Admission:
         self._misses[name] = self._misses.get(name, 0) + (not found)
         if found:
             self._proved.add(name)
+            self._doubted.discard(name)
+            del self._misses[name]
             self._admit(name, address)
         elif self._misses[name] < CHALLENGES:
             self._challenge(name, address)
         else:
             context.send(name, address, m.OtherStore(context.setup.store))
+            if name in self._doubted:
+                self._on_elsewhere(name)
+
+    def _on_elsewhere(self, name: str) -> None:
+        """If most hosts write somewhere else, it is this one's store that has changed."""
+        self._doubted.remove(name)
+        self._elsewhere.add(name)
+        self._roster.remove(name, "no longer shares the store")
+        if len(self._elsewhere) > len(self._roster.seats):
+            text = (
+                f"What {some(sorted(self._elsewhere))} write no longer appears in"
+                f" {self._context.setup.store} on this host. Check its mount, and run it again."
+            )
+            self.own_refusal = m.Failure(text, Unavailable.exit_code)
 
 
 def _refused(text: str) -> m.Failure:

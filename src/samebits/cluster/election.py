@@ -12,7 +12,7 @@ from samebits.cluster.leader import Leader
 from samebits.cluster.lease import Lease
 from samebits.cluster.member import Member
 from samebits.cluster.terms import conflicts, refusal
-from samebits.errors import Refused
+from samebits.errors import Refused, Unavailable
 from samebits.store.entries import RunState
 
 
@@ -60,17 +60,22 @@ class Election:
         context = self._context
         text = (
             f"Host {context.name} and the leader {holder} don't share a store: a file written to"
-            f" {context.setup.store} here did not appear in {url} there. This one is a copy of the"
+            f" {context.setup.store} here did not appear in {url} there. One is a copy of the"
             " run, or a mount that lags behind it."
         )
-        if context.setup.joining:
+        if context.generation:  # They did share one, and either's may be the one that changed.
+            advice = "Check both mounts, and run the same command again."
+            context.finish(m.Failure(f"{text} {advice}", Unavailable.exit_code))
+        elif context.setup.joining:
             advice = (
                 "To join that job, give every host the same store. To train the copy as a run of"
                 " its own, delete its cluster/leases folder."
             )
             context.finish(m.Failure(f"{text} {advice}", Refused.exit_code))
         else:
-            context.actions.append(m.Show(m.Notice(f"{text} It is trained as a run of its own.")))
+            context.actions.append(
+                m.Show(m.Notice(f"{text} This one is trained as a run of its own."))
+            )
             self.vacate(holder, m.Resign(f"the store is a copy of {url}"))
 
     def look_now(self) -> None:

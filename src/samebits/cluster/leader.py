@@ -150,7 +150,7 @@ class Leader:
         if refusal := self._admission.own_refusal:
             self._leave({context.name: refusal})
             return
-        if self._release_hosts() or context.name not in roster.seats:
+        if self._release_hosts() or context.name not in roster.seats or self._admission.in_doubt:
             return
         context.adopt(self._admission.given())
         pongs = [seat.pong for _, seat in sorted(roster.seats.items())]
@@ -364,6 +364,7 @@ class Leader:
     ) -> None:
         if isinstance(answer, m.Failure):
             watch.on_lost_save(parts[0].step, answer)
+            self._admission.doubt()
         else:
             self._append(log.Saved(answer), lambda: self._on_saved(watch.books, parts))
 
