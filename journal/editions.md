@@ -44,7 +44,8 @@ traced differently once the fixes were in, and all 213 give the stored hash in e
   in the sources, because in the spec it would change the hash of models that no fix touched.
 - It assumed that whatever edition 1 traced, the latest does too. `y * x.var(-1, True)` doesn't: the
   second argument was `keepdim`, and now the shapes don't fit. So a `Job` holds that refusal back
-  until it is clear that no stored run is being resumed.
+  until it is clear that no stored run is being resumed. New refusals, such as that of `x.T` on a
+  batch, are made with `editions.require_since`, and are held back in the same way.
 
-Code that every edition now refuses can't be compared at all. `stored_job` resumes such a run from
+Code that every edition now refuses, such as a `forward` that draws random numbers, can't be compared at all. `stored_job` resumes such a run from
 its graph alone, and is the user's word that this is what they want.

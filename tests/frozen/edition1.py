@@ -53,6 +53,14 @@ nn.binary_cross_entropy_with_logits(x, y); nn.binary_cross_entropy_with_logits(x
 nn.Loss(x, m) - nn.Loss(y, m); 1 - x.mean(); x.mean() + y[:, 0].mean(); x.mean() + p.square().sum()
 """
 TRACED = [each.strip() for each in EXPRESSIONS.replace("\n", ";").split(";") if each.strip()]
+# These are refused now, in a new run. refused.txt has their hashes.
+REFUSED = [
+    "x @ y.T",
+    "nn.softmax(x)",
+    "nn.cross_entropy(x.transpose(1, 2), i[..., 0])",
+    "scaled(x[:, 1:]).sum(1) + x.sum(1)",
+    "scaled(p) * x",
+]
 
 _GRID = np.arange(12 * 4 * 4).reshape(12, 4, 4)
 DATA = {
@@ -65,13 +73,18 @@ DATA = {
 CHANGED = "nn.softplus(x).log_softmax(-1) * y.var(-1, True) * {}"
 
 
+def scaled(x):
+    x *= 2
+    return x
+
+
 class Model(nn.Module):
     def __init__(self, expression):
         self.expression, self.p = expression, nn.Parameter(4, 0.5)
         self.x, self.y, self.w = nn.Linear(4, 4), nn.Linear(4, 4), nn.ColumnLinear(4, 4)
 
     def forward(self, batch):
-        names = {**batch, "p": self.p, "nn": nn, "np": np}
+        names = {**batch, "p": self.p, "nn": nn, "np": np, "scaled": scaled}
         names |= {name: getattr(self, name)(batch["x"]) for name in "xyw"}
         result = eval(self.expression, names)
         return result if isinstance(result, nn.Loss) else (result.float() * self.p[0]).mean()
@@ -86,8 +99,9 @@ def steps_of(run):
 
 
 def freeze(folder, scratch):
-    lines = [f"{job_of(each).spec.hash[:16]} {each}\n" for each in TRACED]
-    (folder / "traces.txt").write_text("".join(lines))
+    for name, expressions in (("traces", TRACED), ("refused", REFUSED)):
+        lines = [f"{job_of(each).spec.hash[:16]} {each}\n" for each in expressions]
+        (folder / f"{name}.txt").write_text("".join(lines))
     job, forked = job_of(CHANGED.format(2.0)), job_of(CHANGED.format(2.0), batch=3)
     for place, ends in ((folder, (3, 4)), (scratch, (6, 6))):
         samebits.train(job, place / "run", ranks=1, until=2)

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.cluster.events import Notice
-from tests.frozen.edition1 import CHANGED, DATA, job_of, steps_of
+from tests.frozen.edition1 import CHANGED, DATA, REFUSED, job_of, steps_of
 
 STORED = Path(__file__).parent / "first_release"
-TRACES = [line.split(" ", 1) for line in (STORED / "traces.txt").read_text().splitlines()]
+LINES = (STORED / "traces.txt").read_text() + (STORED / "refused.txt").read_text()
+TRACES = [line.split(" ", 1) for line in LINES.splitlines()]
 SAME = CHANGED.format(2.0)  # Its shapes no longer fit, as var's second argument has changed.
 MENDED = SAME.replace("True", "keepdim=True")  # This one traces, but to other nodes than it did.
 TRAINERS = {
@@ -32,7 +33,8 @@ def run(tmp_path):
 @pytest.mark.parametrize(("hash", "expression"), TRACES, ids=[each for _, each in TRACES])
 def test_the_first_edition_traces_as_the_first_release_did(hash, expression):
     job = job_of(expression)
-    assert replace(job.spec, graph=job._graphs[1]).hash[:16] == hash
+    assert bool(job.outdated) == (expression in REFUSED)
+    assert replace(job.seal(), graph=job._graphs[1]).hash[:16] == hash
 
 
 @pytest.mark.parametrize("train", TRAINERS.values(), ids=TRAINERS)

@@ -36,6 +36,12 @@ def before(edition: int) -> bool:
     return False
 
 
+def require_since(edition: int, condition: object, message: str) -> None:
+    """A refusal that is new in `edition`, of code that a stored run may have."""
+    if not condition and not before(edition):
+        raise Refused(message)
+
+
 def in_each(trace: Callable[[], Traced]) -> tuple[dict[int, Traced], Refused | None]:
     """What `trace` gives in each edition that accepts it, and why the latest doesn't, if so.
 

@@ -73,7 +73,8 @@ def minimum(x: Tensor, y: Operand) -> Tensor:
 
 
 def _softmax_axis(x: Tensor, dim: int | None) -> int:
-    require(
+    editions.require_since(
+        2,
         dim is not None or x.ndim <= 2,
         f"Give the softmax of shape {x.shape} its dim, such as -1. PyTorch's default isn't that.",
     )
@@ -235,7 +236,8 @@ def cross_entropy(
 ) -> Loss:
     """Classes are on the last axis of the logits. Targets outside the mask may be anything."""
     _require_mask("cross_entropy", mask)
-    require(
+    editions.require_since(
+        2,
         logits.ndim <= 2 or len(set(logits.shape[1:])) > 1 or _ends_in_classes(logits),
         f"In logits of shape {logits.shape}, the classes could be on axis 1, as in PyTorch, or on "
         "the last, as here. Put them last, and pass logits.flatten(0, -2) and targets.flatten().",

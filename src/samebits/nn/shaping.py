@@ -95,7 +95,9 @@ class Shaped(Traced):
     @property
     def T(self) -> "Tensor":
         """With all axes in reverse order."""
-        require(not self.type.batch or self.ndim == 1, "x.T would mix rows of the batch. Try x.mT.")
+        editions.require_since(
+            2, not self.type.batch or self.ndim == 1, "x.T would mix rows of the batch. Try x.mT."
+        )
         if self.ndim == 2 or (self.ndim > 2 and editions.before(2)):
             return self.mT
         return self.permute(range(self.ndim)[::-1])

@@ -22,7 +22,8 @@ _Operator = Callable[["Tensor", "Operand"], "Tensor"]
 
 def _in_place(operator: _Operator) -> _Operator:
     def assign(x: "Tensor", other: "Operand") -> "Tensor":
-        require(
+        editions.require_since(
+            2,
             ambient.gradients_on() or not x.type.learns,
             "Under torch.no_grad(), PyTorch hides `+=`, `*=` and the like from the gradient. "
             "Write `x = x + (y - x).detach()` to change x to y in that way.",
