@@ -28,6 +28,7 @@ from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.snapshot import Snapshot
 from samebits.parallel.worker import Worker, WrongDigest
+from samebits.state import held_out
 from samebits.state.record import StepRecord
 from samebits.store import Store, read_manifest
 from samebits.transport import machine, processes
@@ -167,7 +168,7 @@ class Rank:
 
     def _evaluate(self, worker: Worker, step: int) -> float | None:
         job, evaluation = self._duty.job, self._duty.plan.evaluation
-        if job.held_out is None or (step % evaluation.every and step != job.spec.train.steps):
+        if job.held_out is None or not held_out.is_due(evaluation, step, job.spec.train.steps):
             return None
         loss = worker.evaluate(job.held_out, evaluation.batches)
         return loss if math.isfinite(loss) else None
