@@ -38,7 +38,8 @@ proxy that added 100 ms to MinIO's answers, `rewind` had not won after 60 s. Now
 
 The first try kept the leader's address in that lease, so that hosts would need no change. It passed a unit test, and failed
 on a real job: the host took the unknown holder for dead at once, and began 16 generations in a minute. A holder with no
-address is now one that hosts wait for.
+address is now one that hosts wait for. With that, seven of eight rewinds took 9 to 14 s. One, on an overloaded machine, had
+not taken the lease after 60 s. The cause was not found; a lost race with a renewal is now retried at once.
 
 ## Slow uploads
 

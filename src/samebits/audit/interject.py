@@ -29,9 +29,8 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
             log = RunLog.open(store.url)
             if log.append(entry := entry_for(log)):
                 return log.state, entry
-            # Hosts of another release may not know what a holder with no address is.
-            if attempt + 1 >= _RACES and (lease := read_lease(store)).protocol == PROTOCOL:
-                write_lease(store, Lease(lease.number + 1, holder, protocol=PROTOCOL))
+            if attempt + 1 >= _RACES:
+                _take_lease(store, holder)
     finally:
         if (lease := read_lease(store)).holder == holder:
             write_lease(store, replace(lease, number=lease.number + 1, released=True))
@@ -39,3 +38,14 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
         f"Something wrote to {store.url} first, {_ATTEMPTS} times, so nothing was changed. "
         "Stop it, and try again."
     )
+
+
+def _take_lease(store: Store, holder: str) -> None:
+    """A write that loses to a renewal is tried again at once, before the next renewal is due."""
+    lease = read_lease(store)
+    for _ in range(_RACES):
+        if lease.protocol != PROTOCOL:  # Its hosts may not know a holder with no address.
+            return
+        lease = write_lease(store, Lease(lease.number + 1, holder, protocol=PROTOCOL))
+        if lease.holder == holder:
+            return
