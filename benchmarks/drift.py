@@ -14,7 +14,7 @@ from matplotlib.figure import Figure
 from benchmarks.fleet import EXAMPLES, Fleet, Oracle
 from samebits import job as jobs
 from samebits.arithmetic.tree import Span
-from samebits.reference import Reference
+from samebits.reference.trainer import Reference
 
 CONFIG = EXAMPLES / "tiny.toml"
 

@@ -22,7 +22,7 @@ from benchmarks.peer.setup import Setup
 from samebits.arithmetic.tree import Span
 from samebits.data import Tokens, batch_rows
 from samebits.state.blocks import blocks_of
-from samebits.transport import machine
+from samebits.system import machine
 
 TEXT = "".join(topics.values())
 TINY = Path(__file__).parents[1] / "examples" / "tiny.toml"

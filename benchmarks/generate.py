@@ -18,7 +18,7 @@ from pathlib import Path
 import click
 
 from benchmarks.peer.setup import Setup
-from samebits.transport import machine
+from samebits.system import machine
 
 SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 SAMPLING = {"temperature": 0.8, "top_p": 0.9, "top_k": 0}

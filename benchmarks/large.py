@@ -21,8 +21,8 @@ import numpy as np
 
 from benchmarks import storage, watch
 from samebits import job as jobs
-from samebits.parallel.estimates import Estimates, checkpoint_bytes
-from samebits.parallel.layout import Layout
+from samebits.layout.costs import CostModel, checkpoint_bytes
+from samebits.layout.layout import Layout
 from samebits.store import Generation, RunLog, Saved, Steps
 
 GIB = 2**30
@@ -99,7 +99,7 @@ def main(folder: Path, config: Path, first: str, second: str, overrides: tuple[s
     }
     for start, peak in zip(starts, peaks, strict=True):
         layout = msgspec.convert(start.entry.layout, Layout)
-        estimates = Estimates(spec, layout)
+        estimates = CostModel(spec, layout)
         estimate = sum(estimates.memory(host).total for host in range(len(layout.ranks)))
         click.echo(f"{layout.describe()}: {peak / GIB:.1f} GiB, estimated {estimate / GIB:.1f}")
     seconds = saves[0].time - steps[1, SAVED][0]

@@ -21,12 +21,12 @@ from benchmarks.watch import first_cores
 from benchmarks.workload import Workload
 from samebits.cluster.events import Saved
 from samebits.job import load
-from samebits.parallel.choose import choose_layout
-from samebits.parallel.layout import HostShape
-from samebits.parallel.run import with_worker
-from samebits.parallel.worker import Worker
+from samebits.layout.choose import choose_layout
+from samebits.layout.layout import HostShape
 from samebits.store import open_store
-from samebits.transport import machine
+from samebits.system import machine
+from samebits.training.local import with_worker
+from samebits.training.worker import Worker
 
 REPEATS = 3
 

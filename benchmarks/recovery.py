@@ -12,7 +12,7 @@ import click
 
 from benchmarks.fleet import EXAMPLES, Fleet, Oracle
 from benchmarks.watch import family
-from samebits.transport import machine
+from samebits.system import machine
 
 
 class Trial:

@@ -14,11 +14,11 @@ import msgspec
 from benchmarks.fleet import EXAMPLES, Fleet, Oracle
 from benchmarks.watch import family, memory
 from samebits import job as jobs
-from samebits.parallel.layout import Layout
-from samebits.parallel.run import with_worker
-from samebits.parallel.worker import Worker
+from samebits.layout.layout import Layout
 from samebits.store import Saved
-from samebits.transport import machine
+from samebits.system import machine
+from samebits.training.local import with_worker
+from samebits.training.worker import Worker
 
 CONFIG = EXAMPLES / "demo.toml"
 JOB = ["train.batch=64", "data.seq=16", "train.steps=100000"]

@@ -31,9 +31,9 @@ from samebits.audit.page import render
 from samebits.spec import Spec, differences
 from samebits.store import Checkpoint, Entry, Illegal, RunLog, RunState, fold
 from samebits.store.contents import Contents
+from samebits.system.loop import Loop
 from samebits.transport import frames
 from samebits.transport.link import Link
-from samebits.transport.loop import Loop
 from tests.audit.runs import contents, make_run
 from tests.data import writers
 

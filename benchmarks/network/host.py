@@ -11,7 +11,7 @@ import samebits
 from benchmarks import options
 from samebits.cluster.events import Event, Started
 from samebits.job import load
-from samebits.parallel.estimates import checkpoint_bytes
+from samebits.layout.costs import checkpoint_bytes
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 

@@ -22,7 +22,7 @@ from benchmarks.network.report import WARM_UP, check, spread
 from samebits.job import load
 from samebits.state.record import StepRecord
 from samebits.store import RunLog, open_store
-from samebits.transport import machine
+from samebits.system import machine
 from tests.cluster.network import Network
 
 

@@ -18,7 +18,7 @@ from benchmarks.fleet import Fleet, Oracle
 from benchmarks.network.report import Timeline
 from benchmarks.watch import family
 from samebits.job import load
-from samebits.transport import machine
+from samebits.system import machine
 
 
 @click.command(help=__doc__)

@@ -19,7 +19,7 @@ _HOMES = {
     "audit.report": ["report"],
     "audit.status": ["committed_steps", "status"],
     "audit.verify": ["verify"],
-    "cluster.launch": ["Interrupted"],
+    "cluster.host.launch": ["Interrupted"],
     "config": ["DecayGroup", "Optimizer", "Schedule", "Train"],
     "data": ["Arrays", "Tokens", "hold_out"],
     "data.prepare": ["prepare"],
@@ -28,7 +28,7 @@ _HOMES = {
     "inference": ["evaluate", "generate", "predict"],
     "job": ["Job"],
     "models": ["pretrained"],
-    "planning": ["plan"],
+    "layout.plan": ["plan"],
     "state.record": ["StepRecord"],
     "tracking": ["TensorBoard"],
 }

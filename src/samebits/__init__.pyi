@@ -18,7 +18,7 @@ from samebits.audit.report import report as report
 from samebits.audit.status import committed_steps as committed_steps
 from samebits.audit.status import status as status
 from samebits.audit.verify import verify as verify
-from samebits.cluster.launch import Interrupted as Interrupted
+from samebits.cluster.host.launch import Interrupted as Interrupted
 from samebits.config import DecayGroup as DecayGroup
 from samebits.config import Optimizer as Optimizer
 from samebits.config import Schedule as Schedule
@@ -38,8 +38,8 @@ from samebits.inference import evaluate as evaluate
 from samebits.inference import generate as generate
 from samebits.inference import predict as predict
 from samebits.job import Job as Job
+from samebits.layout.plan import plan as plan
 from samebits.models import pretrained as pretrained
-from samebits.planning import plan as plan
 from samebits.state.record import StepRecord as StepRecord
 from samebits.tracking import TensorBoard as TensorBoard
 

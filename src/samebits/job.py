@@ -18,6 +18,8 @@ from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Settings, Train
 from samebits.data.formats import require_apart
 from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import ParameterInfo
 from samebits.nn import editions
 from samebits.nn.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
@@ -115,7 +117,7 @@ class Job:
         return job
 
     @property
-    def graph(self) -> nn.Graph:
+    def graph(self) -> Graph:
         return self._spec.graph
 
     @property
@@ -159,7 +161,7 @@ class Job:
         job.sources, job._sealed = self.sources | {"model": origin}, False
         return job
 
-    def initial_rows(self, info: nn.ParameterInfo, start: int, stop: int) -> NDArray[np.float32]:
+    def initial_rows(self, info: ParameterInfo, start: int, stop: int) -> NDArray[np.float32]:
         """Rows of a stored parameter before the first step. Padding is zero."""
         if self.weights is None or info.name not in self.weights:
             return nn.initial_rows(info, self._spec.train.seed, start, stop)

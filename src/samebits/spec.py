@@ -16,8 +16,9 @@ from msgspec.structs import asdict, replace
 from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer, Schedule, Section, Table, Train, Whole
 from samebits.errors import Damaged, Refused
+from samebits.graph.graph import Graph
 from samebits.models import to_table
-from samebits.nn import Graph, Module
+from samebits.nn import Module
 
 ARITHMETIC = 1
 

@@ -15,9 +15,11 @@ from samebits.config import Precision, Table, Train, convert
 from samebits.data import Memo, token_fields, tokenizer_of
 from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import Field, ParameterInfo
 from samebits.nn import editions
+from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
-from samebits.state.optimizer import Floats
 from samebits.store import RunLog
 from samebits.store.masters import open_masters
 from samebits.store.memo import StoreMemo
@@ -41,7 +43,7 @@ class Trained:
     name: str
     step: int | None
     train: Train
-    graph: nn.Graph
+    graph: Graph
     table: Table | None
     sources: Table
     weights: Rows
@@ -96,7 +98,7 @@ class Trained:
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else models.from_table(self.table, Path())[0]
 
-    def graph_for(self, fields: Mapping[str, nn.Field], precision: Precision | None) -> nn.Graph:
+    def graph_for(self, fields: Mapping[str, Field], precision: Precision | None) -> Graph:
         """The graph for such rows. Only a built-in model can be traced again for other ones."""
         train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
         train, needs = convert(train, Train), self.graph.fields
@@ -152,7 +154,7 @@ class Trained:
 class _Initial:
     """The weights before step 1. No checkpoint holds them, since the spec gives them again."""
 
-    parameters: Mapping[str, nn.ParameterInfo]
+    parameters: Mapping[str, ParameterInfo]
     train: Train
     published: models.Weights | None
 
@@ -190,5 +192,5 @@ def _built_in(spec: Spec) -> Table | None:
     return spec.model if _structure(spec.graph) in map(_structure, plain.values()) else None
 
 
-def _structure(graph: nn.Graph) -> object:
+def _structure(graph: Graph) -> object:
     return graph.nodes, graph.constants, [info.shape for info in graph.parameters]

@@ -3,8 +3,8 @@
 import pytest
 
 import samebits
-from samebits.cluster.lease import Lease, read_lease, write_lease
-from samebits.cluster.terms import PROTOCOL
+from samebits.cluster.protocol.lease import Lease, read_lease, write_lease
+from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.store import RunLog, Store
 from tests.store.writer import Writer
 

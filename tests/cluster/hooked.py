@@ -17,10 +17,10 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inh
 from samebits.cli import main
 from samebits.errors import Damaged
 from samebits.job import Job
-from samebits.parallel.owned import Owned
-from samebits.state import optimizer
+from samebits.optim import optimizer
 from samebits.store.directory import Directory
 from samebits.userfiles import opened
+from samebits.zero.sharded_optimizer import ShardedOptimizer
 
 PAUSE = 0.01  # in each batch: steps then take time, but hardly any CPU
 
@@ -88,7 +88,7 @@ def install(traps):
             moment.reshape(-1).view("u4")[0] ^= 1
 
     hook(Job, "batch", batch)
-    hook(Owned, "check_frozen", flip_a_moment)
+    hook(ShardedOptimizer, "check_frozen", flip_a_moment)
     hook(optimizer, "decide", lambda *_, **__: "vote")
     hook(optimizer, "update", lambda *_, **__: "update")
     hook(Directory, "create", create)

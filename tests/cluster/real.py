@@ -9,7 +9,7 @@ from functools import cache
 from pathlib import Path
 
 from samebits import job as jobs
-from samebits.reference import Reference
+from samebits.reference.trainer import Reference
 from samebits.store import Generation, RunLog, Steps, open_store
 from tests.processes import alive, descendants, wait_for
 

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from samebits.cluster import messages as m
-from samebits.cluster.clerk import PROOFS
-from samebits.cluster.terms import PROTOCOL, with_given
+from samebits.cluster.host.store_client import PROOFS
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.store import RunLog

@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.cluster import messages as m
+from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Refused
 from samebits.store import Ended, RunLog

@@ -5,8 +5,8 @@ from functools import cache
 import pytest
 from msgspec.structs import replace
 
-from samebits.cluster import messages as m
-from samebits.cluster.agent import Agent
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.agent import Agent
 from samebits.config import Cluster
 from samebits.errors import Damaged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired

@@ -2,7 +2,7 @@
 
 import os
 
-from samebits.transport import machine
+from samebits.system import machine
 from tests.cluster.real import agent_of, kill, ranks_of
 
 

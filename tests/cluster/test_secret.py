@@ -4,7 +4,7 @@ import tempfile
 
 import pytest
 
-from samebits.cluster.secret import NAME, agree_on_secret
+from samebits.cluster.host.secret import NAME, agree_on_secret
 from samebits.errors import Refused
 from samebits.store import open_store
 from tests import needs

@@ -2,13 +2,13 @@
 
 import pytest
 
-from samebits.cluster import clerk
-from samebits.cluster import messages as m
-from samebits.cluster.books import Books
-from samebits.cluster.election import Election
-from samebits.cluster.leader import Leader
-from samebits.cluster.policy import FailurePolicy
-from samebits.cluster.roster import Roster
+from samebits.cluster.host import store_client
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.commit_tracker import CommitTracker
+from samebits.cluster.protocol.election import Election
+from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.leader import Leader
+from samebits.cluster.protocol.membership import Membership
 from samebits.store import RunLog, Steps, checkpoints, entries, fold
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.schedules import make_world, run
@@ -45,15 +45,15 @@ def test_the_schedules_reach_every_kind_of_recovery():
 
 def no_fence(patch):
     """A leader that finds its slot taken moves on to the next, and the fold lets it."""
-    answer = clerk.Clerk._answer
+    answer = store_client.StoreClient._answer
 
     def push_in(self, request):
-        if isinstance(request, clerk.Append) and isinstance(request.entry, Steps):
+        if isinstance(request, store_client.Append) and isinstance(request.entry, Steps):
             self._log = RunLog(self._store)
-            request = clerk.Append(self._log.state.entries, request.entry)
+            request = store_client.Append(self._log.state.entries, request.entry)
         return answer(self, request)
 
-    patch(clerk.Clerk, "_answer", push_in)
+    patch(store_client.StoreClient, "_answer", push_in)
     patch(entries, "_require", lambda holds, problem: None)
 
 
@@ -63,14 +63,14 @@ def a_lost_slot_counts_as_won(patch):
             self._state = state or fold(self._state, entry)
             then()
 
-        self._ask(clerk.Append(self._state.entries, entry), written)
+        self._ask(store_client.Append(self._state.entries, entry), written)
 
     patch(Leader, "_append", append)
 
 
 def commit_at_the_first_part(patch):
     """Even with the right digest, as when a step is redone."""
-    add = Books.add
+    add = CommitTracker.add
 
     def eager(self, host, report, now):
         step = self.whole_step + 1
@@ -79,7 +79,7 @@ def commit_at_the_first_part(patch):
             self.whole_step, self.digests[step] = step, self._logged[step]
         add(self, host, report, now)
 
-    patch(Books, "add", eager)
+    patch(CommitTracker, "add", eager)
 
 
 def show_steps_before_they_are_logged(patch):
@@ -97,7 +97,7 @@ def save_with_a_shard_missing(patch):
     def first_part(self):
         return next(([*p.values()] for s, p in self._written.items() if s <= self.committed), [])
 
-    patch(Books, "whole_checkpoint", first_part)
+    patch(CommitTracker, "whole_checkpoint", first_part)
     patch(checkpoints, "_problem", lambda manifest, blocks: None)
 
 
@@ -113,14 +113,14 @@ def resume_from_the_oldest_checkpoint(patch):
 
 
 def never_give_up_on_a_silent_host(patch):
-    beat = Roster.beat
+    beat = Membership.beat
 
     def trusting(self, *heartbeat):
         for seat in self.seats.values():
             seat.heard = self._context.now
         beat(self, *heartbeat)
 
-    patch(Roster, "beat", trusting)
+    patch(Membership, "beat", trusting)
 
 
 def never_let_a_lease_lapse(patch):

@@ -6,20 +6,20 @@ import msgspec
 import pytest
 
 from samebits import job as jobs
-from samebits.cluster import messages as m
-from samebits.cluster.facts import terms_of
-from samebits.parallel.ownership import Ownership
+from samebits.cluster.host.facts import terms_of
+from samebits.cluster.protocol import messages as m
 from samebits.store import Generation
+from samebits.zero.partition import Partition
 from tests.cluster.real import CONFIG
 
 PATCHED = """
 import os, sys
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the agent is a fork, and inherits the patch
-import samebits.cli, samebits.parallel.buckets
+import samebits.cli, samebits.zero.buckets
 {}
 samebits.cli.main(sys.argv[1:])
 """
-OTHER_OWNERS = "samebits.parallel.buckets.OWNER_ELEMENTS = 64"
+OTHER_OWNERS = "samebits.zero.buckets.OWNER_ELEMENTS = 64"
 
 
 def join_patched(run, patch, *arguments):
@@ -91,9 +91,9 @@ def test_a_degree_that_only_a_member_gave_is_the_jobs(run):
 
 def test_another_rule_for_owners_shows_though_its_constants_are_the_same(monkeypatch):
     job, settings = jobs.load(CONFIG)
-    before, cut = terms_of(job, settings, ()), Ownership._cut
+    before, cut = terms_of(job, settings, ()), Partition._cut
     monkeypatch.setattr(
-        Ownership, "_cut", lambda self, blocks, owners: cut(self, blocks, owners[::-1])
+        Partition, "_cut", lambda self, blocks, owners: cut(self, blocks, owners[::-1])
     )
     after = terms_of(job, settings, ())
     assert [key for key in before.facts if before.facts[key] != after.facts[key]] == [

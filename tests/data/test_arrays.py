@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from samebits import nn
 from samebits.data import Arrays, as_dataset
 from samebits.errors import Refused
+from samebits.graph.nodes import Field
 from tests import needs
 from tests.data.writers import everything, npy, patch
 
@@ -26,9 +26,9 @@ def test_arrays_take_the_types_that_models_use(tmp_path, mapped):
     arrays = {"x": np.arange(24.0).reshape(4, 2, 3), "y": np.arange(4), "keep": np.arange(4) > 1}
     data = Arrays(**{n: npy(tmp_path, a, n) if mapped else a for n, a in arrays.items()})
     assert data.fields == {
-        "x": nn.Field((2, 3), "float32"),
-        "y": nn.Field((), "int32"),
-        "keep": nn.Field((), "bool"),
+        "x": Field((2, 3), "float32"),
+        "y": Field((), "int32"),
+        "keep": Field((), "bool"),
     }
     for name, rows in data.read(np.array([3, 1])).items():
         assert rows.dtype == data.fields[name].dtype

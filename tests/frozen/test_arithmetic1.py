@@ -11,9 +11,9 @@ import pytest
 
 import samebits
 from samebits.arithmetic import kernels
+from samebits.graph.ops import OPS
 from samebits.job import Job
-from samebits.nn.ops import OPS
-from samebits.reference import Reference
+from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
 from tests.frozen.jobs import JOBS, STEPS
 

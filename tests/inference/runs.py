@@ -5,6 +5,8 @@ import numpy as np
 import samebits
 from samebits import nn
 from samebits.arithmetic import kernels
+from samebits.runtime.program import Predictor
+from samebits.tensor_parallel.group import Alone
 from samebits.trained import Trained
 
 SEQ = 24
@@ -36,7 +38,7 @@ def training_logits(run, tokens):
     row = np.zeros((1, trained.seq), np.int32)
     row[0, : len(tokens)] = tokens
     batch = {"inputs": row, "targets": row, "mask": row >= 0}
-    return nn.Predictor(trained.graph, 1, nn.Alone(), weights).run(batch)[0, : len(tokens)]
+    return Predictor(trained.graph, 1, Alone(), weights).run(batch)[0, : len(tokens)]
 
 
 class Classifier(nn.Module):

@@ -9,7 +9,7 @@ import pytest
 
 import samebits
 from samebits.job import load
-from samebits.reference import Reference
+from samebits.reference.trainer import Reference
 from samebits.store import RunLog, open_store
 from tests.data.tokenizers import TEXT, byte_level
 from tests.models.folders import DISTIL, SMOL, downloaded, saved

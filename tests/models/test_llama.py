@@ -3,8 +3,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from samebits import nn
 from samebits.errors import Refused
+from samebits.graph.nodes import Use
 from samebits.models.llama import Llama, LlamaConfig, RopeScaling
 from tests.models.torch_llama import torch_loss
 from tests.nn import harness, peer
@@ -87,7 +87,7 @@ def test_tied_weights_are_one_parameter_with_two_uses():
     embed = graph.parameters[0]
     assert (graph.grain, embed.name, embed.shape, embed.rows) == (12, "embed.weight", (60, 20), 50)
     assert "head.weight" not in [info.name for info in graph.parameters]
-    assert (graph.uses[0], graph.uses[-1]) == (nn.Use(embed.name, False), nn.Use(embed.name, True))
+    assert (graph.uses[0], graph.uses[-1]) == (Use(embed.name, False), Use(embed.name, True))
 
 
 def test_a_degree_that_does_not_divide_names_the_layer():

@@ -12,8 +12,10 @@ from samebits import nn
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
 from samebits.config import Train
-from samebits.nn.group import MOST_AHEAD
-from samebits.parallel.buckets import local_shape
+from samebits.graph.nodes import Field
+from samebits.runtime.program import Arena, Program, activation_bytes
+from samebits.tensor_parallel.group import MOST_AHEAD, Alone
+from samebits.zero.buckets import local_shape
 
 
 class Meeting:
@@ -104,7 +106,7 @@ class SharingGroup(ThreadGroup):
 def on_members(tp, work, group_type=SharingGroup):
     """`work(group)` on each member. One member's failure frees the others."""
     if tp == 1:
-        return [work(nn.Alone())]
+        return [work(Alone())]
     meeting = Meeting(tp)
 
     def member(index):
@@ -122,7 +124,7 @@ def on_members(tp, work, group_type=SharingGroup):
 
 
 def trace(model, batch, **train):
-    fields = {name: nn.Field(x.shape[1:], str(x.dtype)) for name, x in batch.items()}
+    fields = {name: Field(x.shape[1:], str(x.dtype)) for name, x in batch.items()}
     rows = len(next(iter(batch.values())))
     return nn.trace(model, fields, Train(steps=1, batch=rows, **train))
 
@@ -143,7 +145,7 @@ def working_copies(graph, weights):
     }
 
 
-class Sink:
+class GradientAccumulator:
     def __init__(self, graph, tp=1):
         infos = {info.name: info for info in graph.parameters}
         self.shapes = [local_shape(infos[use.parameter], tp) for use in graph.uses]
@@ -187,11 +189,11 @@ def run(graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_
         copies, values, count = working_copies(graph, weights), {}, 0
         for span in tree.split(root, micro or root.size):
             lo, hi = span.lo * graph.leaf_rows, span.hi * graph.leaf_rows
-            sizes = nn.activation_bytes(graph, hi - lo, tp, recompute, group_type is SharingGroup)
-            arena = nn.Arena(sizes.own)
+            sizes = activation_bytes(graph, hi - lo, tp, recompute, group_type is SharingGroup)
+            arena = Arena(sizes.own)
             arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
-            program = nn.Program(graph, hi - lo, group, copies, 7, recompute, arena=arena)
-            sink = Sink(graph, tp)
+            program = Program(graph, hi - lo, group, copies, 7, recompute, arena=arena)
+            sink = GradientAccumulator(graph, tp)
             loss, targets = program.run({k: v[lo:hi] for k, v in batch.items()}, step, lo, sink)
             assert sink.finished == len(graph.uses)
             values[span], count = [loss, *sink.gradients], count + targets

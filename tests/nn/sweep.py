@@ -7,6 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from samebits import nn
+from samebits.runtime.program import Predictor
+from samebits.tensor_parallel.group import Alone
 from tests.nn import harness
 from tests.nn.peer import torch
 
@@ -158,7 +160,7 @@ def ours(source, arrays, layer=None):
         if model.dtype == "loss":
             mean = {name: each / result.count for name, each in result.gradients.items()}
             return np.float32(result.loss / result.count), mean, weights
-        return nn.Predictor(graph, B, nn.Alone(), weights).run(batch), result.gradients, weights
+        return Predictor(graph, B, Alone(), weights).run(batch), result.gradients, weights
 
 
 def theirs(source, arrays, weights, layer=None, floats=np.float32):

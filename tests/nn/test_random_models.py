@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.nn import planning
-from samebits.nn.builder import Builder
-from samebits.nn.ops import entropy
+from samebits.graph.ops import entropy
+from samebits.runtime.builder import Builder
+from samebits.runtime.passes import pipeline
 from tests.nn import harness
 
 LENGTH, WIDTH, VOCAB = 3, 24, 11
@@ -96,8 +96,8 @@ def test_every_layout_equals_the_plainest_lowering(seed, monkeypatch):
         harness.run(graph, weights, batch, tp, rng.choice([1, 4, 8]), rng.random() < 0.5)
         for tp in graph.degrees
     ]
-    monkeypatch.setattr(planning, "_merged", list)
-    monkeypatch.setattr(planning, "_narrow", lambda _: None)
+    monkeypatch.setattr(pipeline, "_merged", list)
+    monkeypatch.setattr(pipeline, "_narrow", lambda _: None)
     monkeypatch.setattr(entropy, "_product_of", lambda *_: None)
     monkeypatch.setattr(Builder, "remade", lambda _, x: x)
     plain = harness.run(graph, weights, batch)

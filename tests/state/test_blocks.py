@@ -4,7 +4,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from samebits.reference import Reference
+from samebits.reference.trainer import Reference
 from samebits.state import digest
 from samebits.state.blocks import BLOCK_ELEMENTS, blocks_of
 from tests.jobs import small_job
@@ -46,6 +46,6 @@ def test_the_digest_ignores_the_order_of_blocks_and_nothing_else():
 def test_the_reference_gives_the_same_bits_when_it_must_cut_the_batch(monkeypatch):
     job = small_job(model__tied=True, model__dropout=0.1)
     whole = Reference(job)
-    monkeypatch.setattr("samebits.reference._ACTIVATION_BYTES", 1)
+    monkeypatch.setattr("samebits.reference.trainer._ACTIVATION_BYTES", 1)
     cut = Reference(job)
     assert [cut.step().digest for _ in range(3)] == [whole.step().digest for _ in range(3)]

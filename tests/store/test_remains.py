@@ -4,8 +4,8 @@ import uuid
 
 import pytest
 
-from samebits.cluster.clerk import Clerk, ReadLease, WriteLease
-from samebits.cluster.lease import LEASES, Lease
+from samebits.cluster.host.store_client import ReadLease, StoreClient, WriteLease
+from samebits.cluster.protocol.lease import LEASES, Lease
 from samebits.store import RunLog, open_store
 from samebits.store.checkpoints import ShardLost
 from samebits.store.entries import checkpoint_folder
@@ -64,7 +64,7 @@ def test_a_lease_that_was_cut_off_is_free_to_take(bucket, cut_off):
         assert len(calls) < 100, "It reads the lease for ever"
         return call()
 
-    clerk = Clerk(spied(bucket, counted), b"", {})
+    clerk = StoreClient(spied(bucket, counted), b"", {})
     clerk.perform(WriteLease(Lease(1, "a")))
     cut_off(f"{LEASES}/{2:012d}")
     assert clerk.perform(ReadLease()).answer == Lease(1, "a")

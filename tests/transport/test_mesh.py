@@ -9,9 +9,9 @@ from contextlib import ExitStack, closing, suppress
 import numpy as np
 import pytest
 
+from samebits.system.loop import Loop
 from samebits.transport import frames, link, window
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
-from samebits.transport.loop import Loop
 from samebits.transport.mesh import Mesh, PeerLost
 from samebits.transport.window import LEAST_BYTES, LEAST_FRAMES
 from tests.processes import wait_for

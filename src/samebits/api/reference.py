@@ -21,18 +21,18 @@ from samebits.api.training import (
 )
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
-from samebits.cluster.launch import ECHO_SECONDS, Interrupted, Outcome
-from samebits.cluster.lease import require_idle
+from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome
+from samebits.cluster.protocol.lease import require_idle
 from samebits.config import Checkpoints, Evaluation, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job, resolve
-from samebits.reference import Reference
+from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
 from samebits.state import held_out
 from samebits.state.record import StepRecord
 from samebits.store.checkpoints import none_whole
-from samebits.transport.processes import Guard
-from samebits.transport.signals import STOP_SIGNALS, fatal_by_default, handled
+from samebits.system.processes import Guard
+from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
 
 _LOG_SECONDS = 0.25
 _SAVE_SECONDS = 300.0

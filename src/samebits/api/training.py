@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits.cluster.events import Event, Notice
-from samebits.cluster.launch import Outcome, run_hosts
+from samebits.cluster.host.launch import Outcome, run_hosts
 from samebits.config import Overrides, Settings
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
@@ -18,8 +18,8 @@ from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import RunLog, Store, open_store
 from samebits.store.memo import StoreMemo
-from samebits.transport.processes import default_ranks
-from samebits.transport.signals import fatal_by_default
+from samebits.system.processes import default_ranks
+from samebits.system.signals import fatal_by_default
 
 OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]

@@ -12,8 +12,8 @@ from samebits import job as jobs
 from samebits.audit.interject import interject
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
+from samebits.optim.optimizer import Floats, slots
 from samebits.spec import Spec, differences
-from samebits.state.optimizer import Floats, slots
 from samebits.store import (
     Checkpoint,
     Parent,

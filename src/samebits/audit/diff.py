@@ -5,9 +5,9 @@ from msgspec import Struct
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged
-from samebits.nn import ParameterInfo
+from samebits.graph.nodes import ParameterInfo
+from samebits.optim.optimizer import Floats
 from samebits.spec import Spec, differences
-from samebits.state.optimizer import Floats
 from samebits.state.record import StepRecord
 from samebits.store import RunLog
 from samebits.store.contents import Contents

@@ -6,8 +6,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from samebits.cluster.lease import Lease, read_lease, write_lease
-from samebits.cluster.terms import PROTOCOL
+from samebits.cluster.protocol.lease import Lease, read_lease, write_lease
+from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Unavailable
 from samebits.store import Entry, RunLog, RunState, Store
 

@@ -13,15 +13,15 @@ from samebits import job as jobs
 from samebits.audit.inputs import Inputs, Kind, Mismatch, compare_specs
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
-from samebits.parallel.choose import choose_layout
-from samebits.parallel.layout import HostShape
-from samebits.parallel.run import run_steps
+from samebits.layout.choose import choose_layout
+from samebits.layout.layout import HostShape
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import Parent, Record, RunLog, read_manifest
 from samebits.store.log import committed
 from samebits.store.reading import was_retired
-from samebits.transport import machine, processes
+from samebits.system import machine, processes
+from samebits.training.local import run_steps
 
 
 class Difference(Struct, frozen=True):

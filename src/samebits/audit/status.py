@@ -8,7 +8,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from samebits.parallel.layout import Layout
+from samebits.layout.layout import Layout
 from samebits.spec import Spec
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import Generation, Host, Parent, Record, RunLog

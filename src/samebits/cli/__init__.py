@@ -11,8 +11,8 @@ import click
 from samebits import __version__
 from samebits.cli.output import Output, discard_unwritten, replace_closed_streams
 from samebits.errors import Refused, SamebitsError
-from samebits.transport.limits import out_of_files
-from samebits.transport.signals import fatal_by_default
+from samebits.system.limits import out_of_files
+from samebits.system.signals import fatal_by_default
 
 COMMANDS = (
     *("init", "prepare", "plan", "train", "join", "reference"),

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TextIO, cast
 
 from samebits.cli.output import Output
 from samebits.cluster.events import Event, Notice, Saved, Started
-from samebits.cluster.launch import Interrupted, Outcome
+from samebits.cluster.host.launch import Interrupted, Outcome
 from samebits.errors import Unavailable
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 

@@ -7,7 +7,7 @@ import click
 from samebits.api.training import join
 from samebits.cli import options
 from samebits.cli.display import show
-from samebits.transport.signals import last_job
+from samebits.system.signals import last_job
 
 
 @click.command("join")

@@ -9,7 +9,7 @@ import msgspec
 
 from samebits import text
 from samebits.cli import options
-from samebits.planning import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
+from samebits.layout.plan import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
 
 _RATES = Rates()
 

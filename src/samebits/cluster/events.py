@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from samebits.cluster.messages import Notice
+from samebits.cluster.protocol.messages import Notice
 from samebits.state.record import StepRecord
 
 __all__ = ["Event", "Notice", "Saved", "Started"]

@@ -11,12 +11,11 @@ from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 from xxhash import xxh3_64_intdigest
 
-from samebits import nn
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.errors import Refused
-from samebits.nn.nodes import DTYPES
+from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
 
 
@@ -65,7 +64,7 @@ class Arrays(Dataset):
             raise Refused(f"Arrays need the same number of rows, at least one, but have {lengths}.")
         self._rows = max(lengths.values())
         self.fields = {
-            name: nn.Field(column.shape[1:], column.dtype) for name, column in self._columns.items()
+            name: Field(column.shape[1:], column.dtype) for name, column in self._columns.items()
         }
 
     def __len__(self) -> int:
@@ -172,11 +171,11 @@ class _Items(Dataset):
         return row
 
 
-def _fields_of(row: Batch) -> dict[str, nn.Field]:
-    return {name: nn.Field(array.shape, DTYPES[array.dtype.kind]) for name, array in row.items()}
+def _fields_of(row: Batch) -> dict[str, Field]:
+    return {name: Field(array.shape, DTYPES[array.dtype.kind]) for name, array in row.items()}
 
 
-def _describe(fields: Mapping[str, nn.Field]) -> str:
+def _describe(fields: Mapping[str, Field]) -> str:
     return ", ".join(f"{name} {field.dtype}{list(field.shape)}" for name, field in fields.items())
 
 

@@ -8,11 +8,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits import nn
 from samebits.arithmetic import random
 from samebits.arithmetic.tree import Span
 from samebits.data.chunks import Memo, fingerprint_of
 from samebits.errors import Refused
+from samebits.graph.nodes import Field
 
 Batch = dict[str, NDArray[Any]]
 Indices = NDArray[np.int64]
@@ -22,7 +22,7 @@ _WINDOW = 2048
 class Dataset(ABC):
     """Numbered rows that never change. Each has the same named fields."""
 
-    fields: Mapping[str, nn.Field]
+    fields: Mapping[str, Field]
 
     @abstractmethod
     def __len__(self) -> int: ...

@@ -10,20 +10,20 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from samebits import nn
 from samebits.arithmetic import random
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices
 from samebits.data.formats import ArrayFile, Paths, find, mask_beside, open_tokens
 from samebits.errors import Refused
+from samebits.graph.nodes import Field
 
 
-def token_fields(seq: int) -> dict[str, nn.Field]:
+def token_fields(seq: int) -> dict[str, Field]:
     """The fields of every language-model dataset."""
     if seq < 1:
         raise Refused(f"seq is {seq}, but a row needs at least one token.")
-    tokens = nn.Field((seq,), "int32")
-    return {"inputs": tokens, "targets": tokens, "mask": nn.Field((seq,), "bool")}
+    tokens = Field((seq,), "int32")
+    return {"inputs": tokens, "targets": tokens, "mask": Field((seq,), "bool")}
 
 
 class Tokens(Dataset):

@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 
 from samebits import data as datasets
-from samebits import nn
 from samebits.arithmetic import elementary
 from samebits.arithmetic.tree import Span
 from samebits.config import Precision
@@ -19,6 +18,7 @@ from samebits.data.documents import is_text
 from samebits.data.formats import Paths, find
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
+from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
 from samebits.nn.scoring import Scorer
 from samebits.state import held_out
@@ -94,7 +94,7 @@ def evaluate(
 
 def _totals(
     trained: Trained,
-    graph: nn.Graph,
+    graph: Graph,
     dataset: datasets.Dataset,
     rows: int,
     shape: local.Ranks,
@@ -116,7 +116,7 @@ def _totals(
 
 
 def _work(
-    graph: nn.Graph, dataset: datasets.Dataset, shares: list[list[Span]], member: local.Member
+    graph: Graph, dataset: datasets.Dataset, shares: list[list[Span]], member: local.Member
 ) -> list[list[held_out.Total]]:
     scorer_for = cache(lambda rows: Scorer(graph, rows, member.group, member.weights, entropy=True))
     parts = []

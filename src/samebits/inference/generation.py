@@ -12,16 +12,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits import nn
 from samebits.config import Precision, convert
 from samebits.data.chunks import fingerprint_of
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
+from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
 from samebits.inference.sampling import Sampling, choose
 from samebits.inference.text import Text
-from samebits.nn.decoding import vocabulary
-from samebits.transport import shared
+from samebits.runtime.decoding import Decoder, position_limit, vocabulary
+from samebits.system import shared
 
 DEFAULT_TOKENS = 100
 MAX_POSITIONS = 1 << 20
@@ -60,7 +60,7 @@ class _Progress(NamedTuple):
 
 
 class _Plan(NamedTuple):
-    graph: nn.Graph
+    graph: Graph
     sampling: Sampling
     coder: Tokenizer | None
     stop_tokens: frozenset[int]
@@ -107,7 +107,7 @@ def generate(
     coder = trained.load_tokenizer(tokenizer) if needs_text else trained.known_tokenizer()
     if coder and (stop is None or strings):
         stop_tokens |= coder.stops
-    limit = nn.position_limit(graph) or MAX_POSITIONS
+    limit = position_limit(graph) or MAX_POSITIONS
     tasks = _tasks([_encode(prompt, coder) for prompt in prompts], vocab, max_tokens, limit)
 
     shape = local.arrange(graph, ranks, tp, threads, -(-len(tasks) // _WORTH_A_REPLICA))
@@ -129,7 +129,7 @@ def generate(
 def _work(plan: _Plan, member: local.Member) -> dict[int, Completion]:
     """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
     waiting = deque(plan.tasks[member.replica])
-    decoder = nn.Decoder(plan.graph, member.group, member.weights, plan.slots, _capacity(waiting))
+    decoder = Decoder(plan.graph, member.group, member.weights, plan.slots, _capacity(waiting))
     going: dict[int, _Progress] = {}
     done: dict[int, Completion] = {}
     while waiting or going:
@@ -238,7 +238,7 @@ def _length(prompt: int, max_tokens: int | None, limit: int) -> int:
     return max_tokens
 
 
-def _check_memory(graph: nn.Graph, positions: int) -> None:
+def _check_memory(graph: Graph, positions: int) -> None:
     keys = [graph.types[node.inputs[1]] for node in graph.nodes if node.op == "attention"]
     size = (
         2 * positions * sum(key.shape[-1] for key in keys) * (4 if graph.precision == "fp32" else 2)

@@ -8,11 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits import data as datasets
-from samebits import nn
 from samebits.errors import Refused
+from samebits.graph.graph import Graph, needed_nodes
 from samebits.inference import ranks as local
-from samebits.nn.graph import needed_nodes
-from samebits.transport import shared
+from samebits.runtime.program import Predictor
+from samebits.system import shared
 
 
 def predict(
@@ -53,13 +53,13 @@ def predict(
 
 
 def _work(
-    graph: nn.Graph,
+    graph: Graph,
     dataset: datasets.Dataset,
     rows: int,
     shares: list[list[int]],
     member: local.Member,
 ) -> list[NDArray[np.float32]]:
-    predictor, outputs = nn.Predictor(graph, rows, member.group, member.weights), []
+    predictor, outputs = Predictor(graph, rows, member.group, member.weights), []
     for first in shares[member.replica]:
         # The last micro-batch is filled out with copies of the last row.
         indices = np.minimum(np.arange(first, first + rows), len(dataset) - 1)

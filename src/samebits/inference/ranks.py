@@ -8,14 +8,16 @@ from typing import Any, NamedTuple, TypeVar
 
 from numpy.typing import NDArray
 
-from samebits import nn
 from samebits.arithmetic import kernels, selftest
 from samebits.errors import Refused
-from samebits.parallel.collectives import GroupMemory, SharedGroup
-from samebits.parallel.local import LocalMesh, run_ranks
-from samebits.parallel.weights import copy_bytes, lay_out
+from samebits.graph.graph import Graph
+from samebits.runtime.program import Arena
+from samebits.runtime.weights import copy_bytes, lay_out
+from samebits.system import machine, processes, shared
+from samebits.tensor_parallel.collectives import GroupMemory, SharedGroup
+from samebits.tensor_parallel.group import Alone, Group
 from samebits.trained import Rows, Trained
-from samebits.transport import machine, processes, shared
+from samebits.training.spawn import LocalMesh, run_ranks
 
 Result = TypeVar("Result")
 _Weights = dict[str, NDArray[Any]]
@@ -36,7 +38,7 @@ class Member(NamedTuple):
     """What one rank works with. `tell` sends a message to the caller's `on_message`."""
 
     replica: int
-    group: nn.Group
+    group: Group
     weights: Mapping[str, NDArray[Any]]
     tell: Callable[[Any], None]
 
@@ -48,7 +50,7 @@ def open_model(source: str | os.PathLike[str], step: int | None) -> Trained:
 
 
 def arrange(
-    graph: nn.Graph, ranks: int | None, tp: int | None, threads: int | None, tasks: int
+    graph: Graph, ranks: int | None, tp: int | None, threads: int | None, tasks: int
 ) -> Ranks:
     """Fills in what the user left open, for work that comes in `tasks` independent parts.
 
@@ -69,14 +71,14 @@ def arrange(
     return Ranks(ranks // tp, tp, threads or max(1, cores // ranks))
 
 
-def micro_batch(graph: nn.Graph, leaves: int, ranks: Ranks) -> int:
+def micro_batch(graph: Graph, leaves: int, ranks: Ranks) -> int:
     """How many of `leaves` a replica takes at a time: enough to pay for packing the weights."""
     targets = graph.types[graph.mask].size // graph.leaves
     return max(1, min(_MICRO_BATCH_TARGETS // targets, graph.leaves, leaves // ranks.replicas))
 
 
 def run(
-    graph: nn.Graph,
+    graph: Graph,
     source: Rows,
     ranks: Ranks,
     work: Callable[[Member], Result],
@@ -96,17 +98,17 @@ def run(
         kernels.configure(threads=ranks.threads)
         selftest.check()
         replica, index = divmod(rank, ranks.tp)
-        group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else nn.Alone()
+        group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else Alone()
         return work(Member(replica, group, weights, mesh.tell if index == 0 else lambda _: None))
 
     results = run_ranks([count], prepare, be_rank, threads=ranks.threads, on_message=on_message)
     return results[:: ranks.tp]
 
 
-def _load(graph: nn.Graph, source: Rows, threads: int) -> _Weights:
+def _load(graph: Graph, source: Rows, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
     shared.require_memory(copy_bytes(graph), "Loading the model")
-    weights, parts = lay_out(graph, nn.Arena(copy_bytes(graph)).memory), []
+    weights, parts = lay_out(graph, Arena(copy_bytes(graph)).memory), []
     for info in graph.parameters:
         most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
         parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo
+from samebits.graph.nodes import ParameterInfo
 
 
 class Weights(Protocol):
@@ -29,7 +30,7 @@ class Weights(Protocol):
     def unused(self) -> list[str]:
         """The published tensors that no parameter takes, once they are fitted."""
 
-    def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Weights":
+    def fitted(self, parameters: Sequence[ParameterInfo]) -> "Weights":
         """The same weights under a traced model's names for them. Refused if they don't fit it."""
 
     def __contains__(self, name: str) -> bool: ...

@@ -1,6 +1,6 @@
 """Write a model here much as in PyTorch. docs/own-models.md is the guide."""
 
-from samebits.nn.decoding import Decoder, position_limit
+from samebits.graph.nodes import Init
 from samebits.nn.functional import (
     attention,
     binary_cross_entropy_with_logits,
@@ -38,8 +38,6 @@ from samebits.nn.functional import (
     tanh,
     zeros_like,
 )
-from samebits.nn.graph import Graph
-from samebits.nn.group import Alone, GradientSink, Group, add_sparse
 from samebits.nn.loss import Loss
 from samebits.nn.modules import (
     GELU,
@@ -59,24 +57,15 @@ from samebits.nn.modules import (
     SiLU,
     Tanh,
 )
-from samebits.nn.nodes import Field, Init, ParameterInfo, Use
 from samebits.nn.parameter import Parameter, initial_rows, normal, uniform
-from samebits.nn.program import Arena, Predictor, Program, activation_bytes
 from samebits.nn.tensor import Tensor, where
 from samebits.nn.tracing import trace
 
 __all__ = [
     "GELU",
-    "Alone",
-    "Arena",
     "ColumnLinear",
-    "Decoder",
     "Dropout",
     "Embedding",
-    "Field",
-    "GradientSink",
-    "Graph",
-    "Group",
     "Identity",
     "Init",
     "LayerNorm",
@@ -85,9 +74,6 @@ __all__ = [
     "Module",
     "ModuleList",
     "Parameter",
-    "ParameterInfo",
-    "Predictor",
-    "Program",
     "RMSNorm",
     "ReLU",
     "RowLinear",
@@ -96,9 +82,6 @@ __all__ = [
     "Sigmoid",
     "Tanh",
     "Tensor",
-    "Use",
-    "activation_bytes",
-    "add_sparse",
     "attention",
     "binary_cross_entropy_with_logits",
     "cat",
@@ -122,7 +105,6 @@ __all__ = [
     "normal",
     "one_hot",
     "output",
-    "position_limit",
     "positions",
     "relu",
     "rms_norm",

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from samebits.errors import Refused
-from samebits.nn.ops.base import require
+from samebits.graph.ops.base import require
 
 _DRAWN_ONCE = (
     "The model drew random numbers from {} in forward. forward runs once, so every step would get "

@@ -8,15 +8,15 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from samebits.arithmetic import elementary
+from samebits.graph.ops import OPS
+from samebits.graph.ops.base import require
+from samebits.graph.ops.elementwise import Elementwise
 from samebits.nn import editions, tape
-from samebits.nn.group import Array
 from samebits.nn.loss import Loss
-from samebits.nn.ops import OPS
-from samebits.nn.ops.base import require
-from samebits.nn.ops.elementwise import Elementwise
 from samebits.nn.parameter import Parameter
 from samebits.nn.statistics import shifted_logits
 from samebits.nn.tensor import Fixed, Operand, Tensor, as_tensor, chosen_by, record, where
+from samebits.tensor_parallel.group import Array
 
 
 def constant(value: ArrayLike) -> Tensor:

@@ -1,7 +1,7 @@
 """A loss: a mean over the global batch, and the little arithmetic that such a mean allows."""
 
+from samebits.graph.ops.base import require
 from samebits.nn import editions, tape
-from samebits.nn.ops.base import require
 from samebits.nn.tensor import Operand, Tensor, as_tensor, where
 from samebits.nn.traced import MEAN_USED, BatchMean
 

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, Generic, Literal, ParamSpec, Protocol, Self, TypeVar
 
 from samebits.errors import Refused
+from samebits.graph.nodes import Init
+from samebits.graph.ops.base import require
 from samebits.nn import functional, hints, tape
-from samebits.nn.nodes import Init
-from samebits.nn.ops.base import require
 from samebits.nn.parameter import Parameter, normal, uniform
 from samebits.nn.tensor import Operand, Tensor, as_tensor, record
 

@@ -7,10 +7,10 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.nn.graph import Graph, needed_nodes
-from samebits.nn.group import Array, Group, Seat
-from samebits.nn.lowering import Lowering
-from samebits.nn.program import Arena, Bound, working_copy
+from samebits.graph.graph import Graph, needed_nodes
+from samebits.runtime.lowering import Lowering
+from samebits.runtime.program import Arena, Bound, working_copy
+from samebits.tensor_parallel.group import Array, Group, GroupRank
 
 
 class RowLosses(NamedTuple):
@@ -36,7 +36,7 @@ class Scorer:
         self._terms = [[graph.loss, graph.mask]]
         if entropy and (nodes := _entropy_nodes(graph)):
             self._terms.append(nodes)
-        lowering = Lowering(graph, rows, Seat.of(group))
+        lowering = Lowering(graph, rows, GroupRank.of(group))
         lowering.forward(needed_nodes(graph.nodes, [graph.loss, graph.mask]))
         for nodes in self._terms:
             for index in nodes:

@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from samebits.graph.ops.base import require
 from samebits.nn import editions
-from samebits.nn.ops.base import require
 from samebits.nn.traced import Traced
 
 if TYPE_CHECKING:

@@ -7,7 +7,7 @@ from contextvars import ContextVar
 from msgspec.structs import replace
 
 from samebits.errors import Refused
-from samebits.nn.nodes import MAX_CONSTANT_BYTES, Constant, Node, ParameterInfo, Type
+from samebits.graph.nodes import MAX_CONSTANT_BYTES, Constant, Node, ParameterInfo, Type
 
 
 class Tape:

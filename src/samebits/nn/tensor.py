@@ -8,9 +8,10 @@ from typing import Any, Self, TypeGuard, overload
 import numpy as np
 from numpy.typing import ArrayLike
 
-from samebits.nn import ambient, editions, ops, statistics, tape
-from samebits.nn.nodes import DTYPES, Constant, Node, Type
-from samebits.nn.ops.base import require
+from samebits.graph import ops
+from samebits.graph.nodes import DTYPES, Constant, Node, Type
+from samebits.graph.ops.base import require
+from samebits.nn import ambient, editions, statistics, tape
 from samebits.nn.shaping import Shaped, whole
 from samebits.nn.statistics import Axes
 from samebits.nn.tape import Tape

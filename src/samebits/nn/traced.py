@@ -3,9 +3,9 @@
 from typing import TYPE_CHECKING, Any, NoReturn, overload
 
 from samebits.errors import Refused
+from samebits.graph.nodes import DType, Shape, Type
+from samebits.graph.ops.base import require
 from samebits.nn import editions, hints, tape
-from samebits.nn.nodes import DType, Shape, Type
-from samebits.nn.ops.base import require
 from samebits.nn.tape import Tape
 
 MEAN_USED = (

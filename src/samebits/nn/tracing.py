@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from samebits.config import Train
 from samebits.errors import Refused
+from samebits.graph.graph import Graph, degrees_of, input_type, needed_nodes, stored_parameters
+from samebits.graph.nodes import Field, Node
+from samebits.graph.ops.base import require
 from samebits.nn import ambient
 from samebits.nn.functional import constant, gather
-from samebits.nn.graph import Graph, degrees_of, input_type, needed_nodes, stored_parameters
 from samebits.nn.loss import Loss
 from samebits.nn.modules import Module
-from samebits.nn.nodes import Field, Node
-from samebits.nn.ops.base import require
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor, where
 

@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from samebits.nn import Graph
+from samebits.graph.graph import Graph
 
 BLOCK_ELEMENTS = 16_384
 

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from samebits import nn
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation
 from samebits.data import Dataset
+from samebits.graph.graph import Graph
 from samebits.nn.scoring import Scorer
-from samebits.state.optimizer import UNITS, add_squares
+from samebits.optim.optimizer import UNITS, add_squares
 
 
 class Total(NamedTuple):
@@ -37,7 +37,7 @@ def is_due(evaluation: Evaluation, step: int, last: int) -> bool:
     return step % evaluation.every == 0 or step == last
 
 
-def rows_used(graph: nn.Graph, dataset: Dataset, batches: int) -> int:
+def rows_used(graph: Graph, dataset: Dataset, batches: int) -> int:
     """How many rows, from the first, the loss in a run's log is taken over."""
     return min(len(dataset), batches * graph.batch)
 

@@ -6,10 +6,10 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from samebits.errors import Damaged
+from samebits.optim.optimizer import Floats, slots
 from samebits.spec import Spec
 from samebits.state import digest
 from samebits.state.blocks import Block, blocks_of
-from samebits.state.optimizer import Floats, slots
 from samebits.store.checkpoints import Manifest, read_manifest
 from samebits.store.entries import Checkpoint
 from samebits.store.files import Store, in_threads

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from samebits.errors import Refused
-from samebits.transport.limits import out_of_files
+from samebits.system.limits import out_of_files
 
 LOOPBACK = "127.0.0.1"
 _GET_FLAGS, _GET_ADDRESS = 0x8913, 0x8915  # SIOCGIFFLAGS and SIOCGIFADDR in linux/sockios.h

@@ -13,10 +13,10 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Protocol
 
+from samebits.system.loop import Callback, Loop
 from samebits.transport import frames
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Header, Reader, Tag
-from samebits.transport.loop import Callback, Loop
 
 MAX_STRANGERS = 512
 REDIAL_SECONDS = 0.05

@@ -12,10 +12,10 @@ from typing import TypeVar
 from xxhash import xxh3_64_intdigest
 
 from samebits.errors import Unavailable
+from samebits.system.loop import Callback, Loop
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Header, Tag, derive_key
 from samebits.transport.link import Link, Listener, views
-from samebits.transport.loop import Callback, Loop
 from samebits.transport.window import Window
 
 Item = TypeVar("Item")

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from samebits.cluster import messages as m
+from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused
 from samebits.store import Generation, Record, Retired, Saved, Steps, read_manifest
 from samebits.store.shards import read_shard

@@ -4,7 +4,7 @@ from functools import cache
 
 from blake3 import blake3
 
-from samebits.cluster import messages as m
+from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.state.record import StepRecord
 from samebits.store import read_manifest, write_shards

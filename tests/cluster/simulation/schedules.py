@@ -3,7 +3,7 @@
 import random
 import sys
 
-from samebits.cluster import messages as m
+from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
 from tests.cluster.simulation.promises import require

@@ -8,9 +8,9 @@ from collections import Counter
 from blake3 import blake3
 from msgspec.structs import replace
 
-from samebits.cluster import messages as m
-from samebits.cluster.agent import Agent, Setup
-from samebits.cluster.clerk import Clerk, Request
+from samebits.cluster.host.store_client import Request, StoreClient
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.config import Checkpoints, Cluster, Settings
 from samebits.errors import Unavailable
 from tests.cluster.simulation.disk import Disk, Mount
@@ -124,7 +124,7 @@ class Host:
         self.last_step = setup.last_step
         self.agent = Agent(replace(setup, **setup_fields))
         self.store = Mount(world.disk, self._store_fault, world.rng).store
-        self.clerk = Clerk(self.store, spec, {}, BLOCKS)
+        self.clerk = StoreClient(self.store, spec, {}, BLOCKS)
         self.alive, self.told_to_leave = True, False
         self.frozen_until = self.asleep_until = self.called_at = 0.0
         self.ranks = self.result = self.illness = None

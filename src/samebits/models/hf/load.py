@@ -16,6 +16,7 @@ from samebits.config import Table
 from samebits.data import Memo, hub
 from samebits.data.chunks import CheckedFiles, fingerprint_of
 from samebits.errors import Refused
+from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import Place, Settings
@@ -119,7 +120,7 @@ class Published:
         names = {prefix + name: name for prefix in prefixes or [""] for name in self._shapes}
         return {new: old for new, old in names.items() if new in shapes}
 
-    def fitted(self, parameters: Sequence[nn.ParameterInfo]) -> "Published":
+    def fitted(self, parameters: Sequence[ParameterInfo]) -> "Published":
         shapes, fresh = {info.name: info.real_shape for info in parameters}, set(self._fresh)
         names = {new: old for new, old in self._matches(shapes).items() if new not in fresh}
         if not names:

@@ -1,0 +1,83 @@
+"""Envelopes between agents: one outgoing link for each address, made when it is first needed."""
+
+import socket
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from samebits.cluster.protocol.messages import Envelope, Gone, Notice
+from samebits.system.loop import Callback, Loop
+from samebits.transport.addresses import Address
+from samebits.transport.frames import BadFrame, Header, Tag, derive_key
+from samebits.transport.link import Link, Listener, views
+
+
+class ControlChannel:
+    """Delivers in order or not at all. `Gone` means that the address refused us, and only that."""
+
+    limit = 64 << 20
+
+    def __init__(
+        self,
+        loop: Loop,
+        listener: socket.socket,
+        secret: bytes,
+        timeout: float,
+        deliver: Callable[[Envelope | Gone], None],
+        warn: Callable[[Notice], None],
+    ) -> None:
+        self._loop, self._timeout, self._deliver = loop, timeout, deliver
+        self._warn = warn
+        self._tried_since: dict[str, float] = {}
+        self._key = derive_key(secret, "agents")
+        self._links: dict[str, Link] = {}
+        self._addresses: dict[Link, str] = {}
+        self._decoder = msgspec.msgpack.Decoder(Envelope)
+        Listener(loop, listener, self._key, timeout, lambda _: self)
+
+    def send(self, address: str, envelope: Envelope) -> None:
+        link = self._links.get(address) or self._dial(address)
+        link.send(Tag(), views([msgspec.msgpack.encode(envelope)]))
+
+    @property
+    def idle(self) -> bool:
+        return all(link.idle for link in self._links.values())
+
+    def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
+        data = bytearray(header.size)
+
+        def arrived() -> None:
+            try:
+                envelope = self._decoder.decode(data)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise BadFrame(str(error)) from None
+            self._deliver(envelope)
+
+        return views([data]), arrived
+
+    def closed(self, link: Link, reason: str) -> None:
+        if (address := self._addresses.pop(link, None)) is None:
+            return
+        del self._links[address]
+        if link.refused:
+            self._deliver(Gone(address))
+        if link.opened:
+            # A death and a cut that has healed both close a link. A new one tells them apart.
+            del self._tried_since[address]
+            self._dial(address)
+        elif link.refused and time.monotonic() > self._tried_since[address] + self._timeout / 2:
+            # The protocol takes each refusal for a death, but it doesn't keep calling the dead.
+            self._warn(
+                Notice(
+                    f"A host is out of reach: {reason}. If it is up, give it an --address that "
+                    "the others can dial, and let its ports through any firewall."
+                )
+            )
+
+    def _dial(self, address: str) -> Link:
+        link = self._links[address] = Link(self._loop, self)
+        self._addresses[link] = address
+        self._tried_since.setdefault(address, time.monotonic())
+        link.dial(Address.parse(address), self._key, 0, self._timeout)
+        return link

@@ -1,0 +1,196 @@
+"""The process that forks a host's ranks, watches them, and merges their reports for the agent.
+
+The agent can't do this itself: it has threads, and an S3 client that doesn't survive a fork.
+"""
+
+import gc
+import signal
+import socket
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import partial
+from itertools import groupby
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from samebits.cluster.host.rank import Board, Duty, Rank, Stopping
+from samebits.cluster.protocol.messages import (
+    Failure,
+    KillRanks,
+    Orders,
+    Ready,
+    StartRanks,
+    Stepped,
+    Trouble,
+    Written,
+)
+from samebits.config import Cluster
+from samebits.errors import Unavailable
+from samebits.job import Job
+from samebits.layout.layout import Layout
+from samebits.state import digest
+from samebits.store import Store
+from samebits.system import processes
+from samebits.system.cpu_rotation import CpuRotation
+from samebits.system.loop import Loop
+from samebits.system.processes import Child, Minder, Pipe
+from samebits.zero.host_memory import HostMemory
+
+Report = Ready | Stepped | Stopping | Written
+
+
+class Secret(Struct, frozen=True):
+    value: bytes
+
+
+class Wake(Struct, frozen=True):
+    """Continue any rank that is stopped: the user wants the job to end."""
+
+
+def serve(
+    job: Job, store: Store, cluster: Cluster, listeners: Sequence[int], sock: socket.socket
+) -> None:
+    """`listeners` are descriptors, one for each rank, that outlast generations."""
+    loop = Loop()
+    server = ForkServer(loop, job, store, cluster, listeners, sock)
+    with loop.signals({signal.SIGCHLD: server.check}):
+        loop.run(lambda: server.closed)
+
+
+def loss_of(generation: int, step: int, who: str, child: Child, how: str) -> Trouble:
+    """The report for a process that died, or stayed stopped."""
+    kind = "paused" if child.code is None else "crashed"
+    if child.code in (-signal.SIGKILL, -signal.SIGTERM):
+        kind = "killed"
+    return Trouble(generation, kind, Failure.of(Unavailable(f"{who} {how}")), step)
+
+
+class ForkServer:
+    def __init__(
+        self,
+        loop: Loop,
+        job: Job,
+        store: Store,
+        cluster: Cluster,
+        listeners: Sequence[int],
+        sock: socket.socket,
+    ) -> None:
+        self.closed = False
+        self._loop, self._job, self._store, self._cluster = loop, job, store, cluster
+        self._listeners = listeners
+        self._agent = Pipe(loop, sock, self._obey, self._close)
+        self._secret = b""
+        self._board = Board()
+        self._children: list[Child] = []
+        self._pipes: list[Pipe] = []
+        self._minders: list[Minder] = []
+        self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
+        self._step = 0
+        self._turns = CpuRotation(loop, [])
+
+    def check(self) -> None:
+        for minder in self._minders:
+            minder.check()
+
+    def _obey(self, message: Secret | StartRanks | Orders | KillRanks | Wake) -> None:
+        match message:
+            case Secret():
+                self._secret = message.value
+            case StartRanks():
+                try:
+                    self._start(message)
+                except Exception as error:
+                    failure = Failure.of(processes.portable(error, "The fork server"))
+                    self._agent.send(Trouble(message.plan.generation, "error", failure, self._step))
+            case Orders():
+                self._board.post(message)
+            case KillRanks():
+                self._kill()
+            case Wake():
+                for child in self._children:
+                    child.signal(signal.SIGCONT)
+
+    def _start(self, start: StartRanks) -> None:
+        plan, loop = start.plan, self._loop
+        self._step = plan.step
+        self._board = Board()
+        self._board.post(start.orders)
+        layout = msgspec.convert(plan.layout, Layout)
+        memory = HostMemory(self._job.spec, layout, start.host)
+        duty = Duty(
+            self._job,
+            self._store,
+            self._cluster,
+            self._secret,
+            plan,
+            layout,
+            start.host,
+            memory,
+            self._board,
+        )
+        ranks = layout.ranks_on(start.host)
+        for rank, listener in zip(ranks, self._listeners, strict=False):
+            child = processes.fork(f"sb-rank-{rank}", partial(_be_rank, duty, rank, listener))
+            lost = partial(self._lost, plan.generation, rank, child)
+            self._children.append(child)
+            self._pipes.append(Pipe(loop, child.sock, partial(self._collect, rank, len(ranks))))
+            self._minders.append(Minder(loop, child, self._cluster.timeout, lost))
+        replicas = groupby(
+            zip(ranks, self._children, strict=True), lambda pair: pair[0] // layout.tp
+        )
+        groups = [[child for _, child in members] for _, members in replicas]
+        self._turns = CpuRotation(loop, groups, layout.threads[start.host])
+
+    def _kill(self) -> None:
+        self._turns.stop()
+        processes.end_all(self._children)
+        for pipe in self._pipes:
+            pipe.close()
+        self._children, self._pipes, self._minders = [], [], []
+        self._reports.clear()
+        gc.collect()  # the next generation needs the shared memory that this one's objects hold
+
+    def _close(self) -> None:
+        self._kill()
+        self.closed = True
+
+    def _lost(self, generation: int, rank: int, child: Child, how: str) -> None:
+        self._agent.send(loss_of(generation, self._step, f"rank {rank}", child, how))
+
+    def _collect(self, rank: int, ranks: int, report: Report | Trouble) -> None:
+        if isinstance(report, Trouble):
+            self._agent.send(report)
+            return
+        step = report.record.step if isinstance(report, Stepped) else getattr(report, "step", 0)
+        reports = self._reports[type(report), step]
+        reports[rank] = report
+        if len(reports) == ranks:
+            del self._reports[type(report), step]
+            self._step = max(self._step, step)
+            self._agent.send(merge([reports[rank] for rank in sorted(reports)]))
+            if isinstance(report, Stepped):
+                self._turns.after_step(report.record.seconds)
+
+
+def merge(reports: Sequence[Report]) -> Report:
+    """One report for a host, from the same one of each of its ranks."""
+    first = reports[0]
+    if isinstance(first, Stepped):
+        parts = (np.frombuffer(one.lanes, np.uint16) for one in reports if isinstance(one, Stepped))
+        return msgspec.structs.replace(first, lanes=digest.add(parts).tobytes())
+    if isinstance(first, Written):
+        writes = [one for one in reports if isinstance(one, Written)]
+        return msgspec.structs.replace(
+            first,
+            shards=tuple(shard for one in writes for shard in one.shards),
+            stall=max(one.stall for one in writes),
+            seconds=max(one.seconds for one in writes),
+        )
+    return first
+
+
+def _be_rank(duty: Duty, rank: int, listener: int, sock: socket.socket) -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    Rank(duty, rank, sock).run(socket.socket(fileno=listener))

@@ -1,0 +1,206 @@
+"""Starts a run's agents on this machine, passes signals down to them, and passes their news up."""
+
+import signal
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from samebits.cluster.events import Event, Saved, Started
+from samebits.cluster.host.process import Broken, Launch, run_agent
+from samebits.cluster.host.secret import read_secret_file
+from samebits.cluster.protocol.messages import Committed, Failure, Notice, Outcome, Plan
+from samebits.config import Settings
+from samebits.errors import Refused, Unavailable
+from samebits.job import Job
+from samebits.layout.layout import Layout
+from samebits.store import open_store
+from samebits.system import machine, processes
+from samebits.system.limits import require_files
+from samebits.system.loop import Callback, Loop
+from samebits.system.processes import Child, Guard, Pipe
+from samebits.system.signals import stop_signals_blocked
+from samebits.transport.addresses import LOOPBACK, resolve
+
+__all__ = ["Interrupted", "Outcome", "run_hosts"]
+
+STRAGGLER_SECONDS = 3.0
+ECHO_SECONDS = 0.3  # one Ctrl-C can arrive twice: from the terminal, and passed on by a parent
+
+
+class Interrupted(KeyboardInterrupt):
+    """Ctrl-C, raised once training has stopped. `outcome` says what is saved."""
+
+    def __init__(self, outcome: Outcome) -> None:
+        super().__init__(outcome)
+        self.outcome = outcome
+
+
+def run_hosts(
+    job: Job,
+    settings: Settings,
+    store_url: str | Path,
+    ranks_per_host: Sequence[int],
+    *,
+    until: int | None = None,
+    address: str | None = LOOPBACK,
+    secret_file: Path | None = None,
+    joining: bool = False,
+    named: frozenset[str] = frozenset(),
+    on_event: Callable[[Event], None] = lambda _: None,
+) -> Outcome:
+    """Run an agent for each entry of `ranks_per_host`, until all have ended.
+
+    `address` is where they listen, and None is this machine's address on its network. `on_event`
+    is called in the caller's thread. If it raises, the job saves and stops, and the error goes on.
+    """
+    processes.require_ranks(sum(ranks_per_host))
+    if min(ranks_per_host) < 1:
+        raise Refused(f"Each host needs at least one rank, but they have {list(ranks_per_host)}.")
+    job.seal()
+    launch = Launch(
+        job,
+        settings,
+        open_store(store_url),
+        tuple(ranks_per_host),
+        until,
+        resolve(address),
+        None if secret_file is None else read_secret_file(Path(secret_file)),
+        machine.available_memory(),
+        joining,
+        named,
+    )
+    end = processes.run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
+    if isinstance(end, Interrupted):
+        raise end
+    return end
+
+
+def _run_agents(launch: Launch, on_event: Callable[[Event], None]) -> Outcome | Interrupted:
+    agents: list[Child] = []
+    require_files(max(launch.ranks_per_host))
+    with ExitStack() as stack:
+        stack.callback(processes.end_all, agents)
+        stack.enter_context(stop_signals_blocked())
+        for index in range(len(launch.ranks_per_host)):
+            agents.append(processes.fork(f"sb-agent-{index}", partial(run_agent, launch, index)))
+            stack.enter_context(agents[-1].sock)
+        loop = stack.enter_context(closing(Loop()))
+        return _Launcher(loop, agents, on_event, launch.settings.cluster.timeout).run()
+
+
+class _Launcher:
+    """An agent that dies is a host that is lost: the others go on without it."""
+
+    def __init__(
+        self, loop: Loop, agents: list[Child], on_event: Callable[[Event], None], timeout: float
+    ) -> None:
+        self._loop, self._agents, self._timeout = loop, agents, timeout
+        self._guard = Guard(on_event, partial(self._pass_on, signal.SIGTERM))
+        self._news = News(self._guard)
+        self._results: dict[Child, Outcome | Failure] = {}
+        self._over = False
+        self._interrupted: float | None = None
+        for agent in agents:
+            Pipe(loop, agent.sock, partial(self._hear, agent), partial(self._closed, agent))
+
+    def run(self) -> Outcome | Interrupted:
+        handlers: dict[signal.Signals, Callback] = {
+            signal.SIGTERM: partial(self._pass_on, signal.SIGTERM),
+            signal.SIGHUP: partial(self._pass_on, signal.SIGTERM),
+            signal.SIGINT: self._interrupt,
+        }
+        # At once, so that the agents save even while a callback is stuck in a write.
+        with self._loop.signals(handlers, at_once=True):
+            self._loop.run(lambda: self._over or len(self._results) == len(self._agents))
+        outcome = self._outcome()
+        self._guard.reraise()
+        return outcome if self._interrupted is None else Interrupted(outcome)
+
+    def _outcome(self) -> Outcome:
+        results = self._results.values()
+        outcomes = [result for result in results if isinstance(result, Outcome)]
+        failures = [result for result in results if isinstance(result, Failure)]
+        for result in filter(_ends_the_job, results):
+            if isinstance(result, Failure):
+                raise result.error()
+            return result
+        if failures and not isinstance([*results][-1], Outcome):
+            raise failures[-1].error()
+        own = Outcome(self._news.step, self._news.saved, "stopped")
+        return max([*outcomes, own], key=lambda outcome: (outcome.saved, outcome.step))
+
+    def _hear(self, agent: Child, message: object) -> None:
+        match message:
+            case Broken(failure):
+                raise failure.error()
+            case Outcome() | Failure():
+                self._results[agent] = message
+                if _ends_the_job(message):  # the leader may be pruning still, and any may be paused
+                    done = isinstance(message, Outcome)
+                    self._loop.later(self._timeout if done else STRAGGLER_SECONDS, self._end)
+            case Plan() | Committed() | Notice():
+                self._news.add(message)
+
+    def _closed(self, agent: Child) -> None:
+        lost = Unavailable(f"The agent {agent.end()}. Run the same command again to resume.")
+        self._results.setdefault(agent, Failure.of(lost))
+
+    def _pass_on(self, number: int) -> None:
+        for agent in self._agents:
+            agent.signal(number)
+            agent.signal(signal.SIGCONT)
+
+    def _interrupt(self) -> None:
+        if self._interrupted is None:
+            self._interrupted = time.monotonic()
+            self._pass_on(signal.SIGINT)
+            notice = Notice("Stopping with a checkpoint. Press Ctrl-C again to quit now.")
+            self._loop.soon(partial(self._news.add, notice))
+        elif time.monotonic() > self._interrupted + ECHO_SECONDS:
+            self._loop.soon(self._end)
+
+    def _end(self) -> None:
+        self._over = True
+
+
+class News:
+    """Turns what the agents show into events. They all show the same, so repeats are dropped."""
+
+    def __init__(self, on_event: Callable[[Event], None]) -> None:
+        self.step = self.saved = 0
+        self._on_event = on_event
+        self._generation = 0
+        self._notices: set[str] = set()
+
+    def add(self, news: Plan | Committed | Notice) -> None:
+        match news:
+            case Plan() if news.generation > self._generation:
+                self._generation, self.step, self.saved = news.generation, news.step, news.step
+                self._notices.clear()
+                hosts = tuple(peer.name for peer in news.hosts)
+                layout = msgspec.convert(news.layout, Layout).describe()
+                self._on_event(
+                    Started(news.generation, news.step, news.until, layout, news.cause, hosts)
+                )
+            case Committed() if news.generation == self._generation:
+                for record in news.records:
+                    if record.step > self.step:
+                        self.step = record.step
+                        self._on_event(record)
+                if news.saved is not None and news.saved > self.saved:
+                    self.saved = news.saved
+                    self._on_event(Saved(news.saved))
+            case Notice() if news.text not in self._notices:
+                self._notices.add(news.text)
+                self._on_event(news)
+
+
+def _ends_the_job(result: Outcome | Failure) -> bool:
+    """Whether every host ends this way, and not just the one that reported it."""
+    if isinstance(result, Outcome):
+        return result.reason != "stopped"
+    return result.exit_code != Unavailable.exit_code

@@ -1,0 +1,286 @@
+"""An agent's process: it feeds events to the protocol's state machine and does what that says.
+
+Nothing here blocks. Store calls run on threads and the ranks are the fork server's, so a slow
+disk or a busy machine never holds up a heartbeat.
+"""
+
+import os
+import platform
+import signal
+import socket
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import msgspec
+import numpy as np
+
+import samebits
+from samebits.cluster.host import forkserver
+from samebits.cluster.host.control_channel import ControlChannel
+from samebits.cluster.host.facts import terms_of
+from samebits.cluster.host.rank import Stopping
+from samebits.cluster.host.secret import agree_on_secret
+from samebits.cluster.host.store_client import StoreClient
+from samebits.cluster.protocol.agent import Agent, Setup
+from samebits.cluster.protocol.colocation import host_shapes
+from samebits.cluster.protocol.messages import (
+    Committed,
+    Exit,
+    Failure,
+    KillRanks,
+    Notice,
+    Orders,
+    Outcome,
+    Peer,
+    Plan,
+    Send,
+    Show,
+    StartRanks,
+    Stepped,
+    Terminate,
+)
+from samebits.config import Settings
+from samebits.errors import SamebitsError
+from samebits.job import Job
+from samebits.layout.choose import choose_layout
+from samebits.spec import Spec, differences
+from samebits.state.blocks import blocks_of
+from samebits.store import Store, probe
+from samebits.system import machine, processes
+from samebits.system.loop import Loop
+from samebits.system.processes import Child, Minder, Pipe
+from samebits.transport.addresses import Address, address_of, listen
+
+CLERK_PATIENCE = 2.0  # the protocol does its own retrying
+INTERRUPT_SECONDS = 4.0
+FAREWELL_SECONDS = 1.0
+
+
+class Launch(msgspec.Struct, frozen=True):
+    """What the agents that start together have in common."""
+
+    job: Job
+    settings: Settings
+    store: Store
+    ranks_per_host: Sequence[int]
+    until: int | None
+    address: Address
+    secret: bytes | None
+    memory: int
+    joining: bool
+    named: frozenset[str] = frozenset()  # the keys of the settings that the user gave
+
+
+class Broken(msgspec.Struct, frozen=True):
+    """To the launcher: this agent failed in a way that the other agents won't hear of."""
+
+    failure: Failure
+
+
+def run_agent(launch: Launch, index: int, sock: socket.socket) -> None:
+    """Tell the launcher the news, and at last an `Outcome`, a `Failure` or `Broken`."""
+    loop = Loop()
+    launcher = Pipe(loop, sock)
+    try:
+        result: object = Host(loop, launch, index, launcher.send).run()
+    except Exception as error:
+        result = Broken(Failure.of(processes.portable(error, "An agent")))
+    launcher.send(result)
+    launcher.flush()
+
+
+class Host:
+    def __init__(self, loop: Loop, launch: Launch, index: int, tell: processes.Tell) -> None:
+        self._loop, self._launch, self._index, self._tell = loop, launch, index, tell
+        self._timeout = launch.settings.cluster.timeout
+        self._events: list[Any] = []
+        self._agent: Agent | None = None
+        self._result: Outcome | Failure | None = None
+        self._secret = b""
+        self._plan: Plan | None = None
+        self._committed = self._saved = self._stepped = 0
+        self._last_step = self._slowest_step = 0.0  # in seconds
+        self._stepping = False
+
+        ip, first = launch.address
+        slots = range(1, launch.ranks_per_host[index] + 1)
+        self._ports = [listen(Address(ip, first and first + slot)) for slot in slots]
+        fds = [port.fileno() for port in self._ports]
+        # The whole job waits while a rank retries, so it gets no longer than a silent host.
+        store = launch.store.known_to_work(min(launch.store.patience, self._timeout))
+        serve = partial(forkserver.serve, launch.job, store, launch.settings.cluster, fds)
+        self._respawn = partial(processes.spawn, "sb-forks", serve, fds)
+        self._adopt(processes.fork("sb-forks", serve))
+        # After the fork, so that this port is refused from the moment that the agent dies.
+        self._listener = listen(launch.address)
+
+    def run(self) -> Outcome | Failure:
+        handlers = {
+            signal.SIGTERM: self._terminate,
+            signal.SIGINT: self._interrupt,
+            signal.SIGCHLD: lambda: self._minder.check(),
+        }
+        with self._loop.signals(handlers):
+            try:
+                self._in_background(self._open_store, self._begin)
+                while self._result is None:
+                    self._loop.run(lambda: self._result or (self._events and self._agent))
+                    self._handle()
+                self._say_farewell()
+            finally:
+                self._end_server()
+        return self._result
+
+    def _open_store(self) -> bytes:
+        if self._index == 0:  # no generation starts without this host
+            probe(self._launch.store)
+        return agree_on_secret(self._launch.store, self._launch.secret)
+
+    def _begin(self, secret: bytes) -> None:
+        launch, job = self._launch, self._launch.job
+        self._secret = secret
+        self._pipe.send(forkserver.Secret(secret))
+        self._post = ControlChannel(
+            self._loop, self._listener, secret, 2 * self._timeout, self._events.append, self._tell
+        )
+        me = Peer(
+            name=f"{socket.gethostname()}-{os.getpid()}-{os.urandom(2).hex()}",
+            address=str(address_of(self._listener)),
+            ports=tuple(address_of(port).port for port in self._ports),
+            cores=machine.core_count(),
+            memory=launch.memory,
+            machine=machine.processor(),
+            computer=machine.identity(),
+        )
+        setup = Setup(
+            me=me,
+            spec=job.spec.encode(),
+            spec_hash=job.spec.hash,
+            steps=job.spec.train.steps,
+            until=launch.until,
+            settings=launch.settings,
+            expected=len(launch.ranks_per_host),
+            joining=launch.joining,
+            terms=terms_of(job, launch.settings, launch.named),
+            store=launch.store.url,
+            place=self._place,
+            differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),
+            versions={
+                "samebits": samebits.__version__,
+                "python": platform.python_version(),
+                "numpy": np.__version__,
+            },
+        )
+        blocks = sum(map(len, blocks_of(job.spec.graph).values()))
+        store = Store(launch.store.url, CLERK_PATIENCE, launch.store.backend)
+        self._clerk = StoreClient(store, setup.spec, sources=job.sources, blocks=blocks)
+        self._agent = Agent(setup)
+        self._tick()
+
+    def _place(
+        self, hosts: Sequence[Peer], resizing: bool
+    ) -> tuple[dict[str, Any], tuple[int, ...]]:
+        spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
+        layout = choose_layout(spec, host_shapes(hosts), wishes, resizing=resizing)
+        return msgspec.to_builtins(layout), layout.ranks
+
+    def _tick(self) -> None:
+        if self._agent:
+            self._handle()
+            self._loop.later(self._agent.tick, self._tick)
+
+    def _handle(self) -> None:
+        if self._agent and self._result is None:
+            events = self._events.copy()
+            self._events.clear()
+            for action in self._agent.handle(time.monotonic(), events):
+                self._act(action)
+
+    def _act(self, action: Any) -> None:
+        match action:
+            case Send():
+                self._post.send(action.address, action.envelope)
+            case StartRanks():
+                self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
+                self._pipe.send(action)
+            case KillRanks():
+                self._stepping = False
+                self._pipe.send(action)
+            case Orders():
+                self._pipe.send(action)
+            case Show(news):
+                if isinstance(news, Plan):
+                    self._committed = self._saved = news.step
+                elif isinstance(news, Committed):
+                    self._committed = news.records[-1].step if news.records else self._committed
+                    self._saved = news.saved or self._saved
+                self._tell(news)
+            case Exit(result):
+                self._result = result
+            case request:
+                self._in_background(partial(self._clerk.perform, request), self._events.append)
+
+    def _in_background(self, work: Callable[[], Any], then: processes.Tell) -> None:
+        processes.in_background(lambda: self._loop.soon(partial(then, work())), self._loop.throw)
+
+    def _adopt(self, server: Child) -> None:
+        self._server = server
+        self._pipe = Pipe(self._loop, server.sock, self._hear)
+        self._minder = Minder(self._loop, server, self._timeout, self._replace_server)
+        self._loop.soon(self._minder.check)
+
+    def _hear(self, report: object) -> None:
+        if isinstance(report, Stopping):
+            self._stepping = False
+            return
+        if isinstance(report, Stepped):
+            self._stepped, self._last_step = report.record.step, report.record.seconds
+            self._slowest_step = max(self._slowest_step, self._last_step)
+        self._events.append(report)
+
+    def _replace_server(self, how: str) -> None:
+        if self._plan:
+            lost = partial(forkserver.loss_of, self._plan.generation, self._stepped)
+            self._events.append(lost("the fork server", self._server, how))
+        if self._server.code not in (None, -signal.SIGKILL):
+            raise SamebitsError(f"The fork server {how}.")
+        self._server.end()
+        self._pipe.close()
+        self._adopt(self._respawn())
+        self._pipe.send(forkserver.Secret(self._secret))
+
+    def _end_server(self) -> None:
+        """Let the fork server collect its ranks, so that none is left when the caller goes on."""
+        self._pipe.close()
+        self._server.signal(signal.SIGCONT)
+        self._server.end(patience=3 * FAREWELL_SECONDS)
+
+    def _terminate(self) -> None:
+        self._server.signal(signal.SIGCONT)
+        self._pipe.send(forkserver.Wake())
+        self._events.append(Terminate())
+        if self._agent is None:
+            self._give_up()
+
+    def _interrupt(self) -> None:
+        """Like SIGTERM, but someone is waiting: a step that is long overdue is given up."""
+        self._terminate()
+        patience = max(INTERRUPT_SECONDS, 10 * self._last_step, 3 * self._slowest_step)
+        self._loop.later(patience, partial(self._lose_patience, patience))
+
+    def _lose_patience(self, waited: float) -> None:
+        if self._stepping:
+            self._tell(
+                Notice(f"The step didn't end in {waited:.0f} s, so there is no new checkpoint.")
+            )
+            self._give_up()
+
+    def _give_up(self) -> None:
+        self._result = self._result or Outcome(self._committed, self._saved, "stopped")
+
+    def _say_farewell(self) -> None:
+        if self._agent:
+            deadline = time.monotonic() + FAREWELL_SECONDS
+            self._loop.run(lambda: self._post.idle or time.monotonic() > deadline)

@@ -1,0 +1,193 @@
+"""A rank's life: load, take steps, save in the background, and report to the fork server."""
+
+import faulthandler
+import math
+import os
+import socket
+import sys
+import threading
+import time
+from functools import partial
+
+import msgspec
+
+from samebits.cluster.protocol.colocation import ranks_beside
+from samebits.cluster.protocol.messages import (
+    Failure,
+    Orders,
+    Plan,
+    Ready,
+    Stepped,
+    Trouble,
+    Written,
+)
+from samebits.config import Cluster
+from samebits.errors import Damaged
+from samebits.job import Job
+from samebits.layout.layout import Layout
+from samebits.state import held_out
+from samebits.state.record import StepRecord
+from samebits.store import Store, read_manifest
+from samebits.system import machine, processes
+from samebits.system.loop import Loop
+from samebits.system.shared import Counters
+from samebits.training.worker import Worker, WrongDigest
+from samebits.transport.addresses import Address
+from samebits.transport.mesh import Mesh, PeerLost
+from samebits.zero.host_memory import HostMemory
+from samebits.zero.snapshot import Snapshot
+
+SAVE, STOP = 1, 2  # the flags that ride on a step's vote
+CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
+NICE_STEP = 1.25  # what each step of niceness divides a thread's share of a core by
+
+
+class Stopping(msgspec.Struct, frozen=True):
+    """The rank has taken its last step, and only its checkpoint is left to write."""
+
+
+class Board:
+    """The leader's latest orders, in memory that the fork server shares with its ranks."""
+
+    LIMIT, SAVE, STOP = range(3)
+
+    def __init__(self) -> None:
+        self._counters = Counters(3)
+
+    def post(self, orders: Orders) -> None:
+        self._counters.set(self.SAVE, orders.save)
+        self._counters.set(self.STOP, orders.stop)
+        self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
+
+    def flags_for(self, step: int, snapped: int) -> int:
+        """Wait for leave to take `step`, and give this rank's vote."""
+        self._counters.wait(self.LIMIT, step)
+        get = self._counters.get
+        return SAVE * (get(self.SAVE) > snapped) | STOP * get(self.STOP)
+
+
+class Duty(msgspec.Struct, frozen=True):
+    """What the ranks of one host inherit when they fork."""
+
+    job: Job
+    store: Store
+    cluster: Cluster
+    secret: bytes
+    plan: Plan
+    layout: Layout
+    host: int
+    memory: HostMemory
+    board: Board
+
+
+class Rank:
+    """It never exits, even after an error: its peers would take that for a second failure."""
+
+    def __init__(self, duty: Duty, rank: int, sock: socket.socket) -> None:
+        self._duty, self._rank = duty, rank
+        self._step = duty.plan.step
+        self._loop = Loop()
+        self._report = processes.Pipe(self._loop, sock).send
+        self._writer: threading.Thread | None = None
+
+    def run(self, listener: socket.socket) -> None:
+        duty, plan = self._duty, self._duty.plan
+        faulthandler.enable(2)
+        sys.setswitchinterval(0.001)  # or a frame could wait 5 ms for the interpreter's lock
+        addresses = [
+            Address(Address.parse(peer.address).ip, port)
+            for peer, used in zip(plan.hosts, plan.ranks, strict=True)
+            for port in peer.ports[:used]
+        ]
+        mesh = Mesh(
+            self._loop,
+            self._rank,
+            listener,
+            addresses,
+            duty.secret,
+            generation=plan.generation,
+            timeout=duty.cluster.timeout + 1,
+            spin=self._take_cores(),
+            on_failure=self._fail,
+        )
+        processes.in_background(self._loop.run, self._fail)
+        try:
+            self._train(Worker(duty.job, duty.layout, self._rank, duty.memory, mesh))
+        except BaseException as error:
+            self._fail(error)
+        threading.Event().wait()
+
+    def _take_cores(self) -> bool:
+        """Whether this rank has cores of its own."""
+        duty = self._duty
+        threads = ranks_beside(duty.plan.hosts, duty.layout, duty.host)
+        wanted, cores = sum(threads.values()), duty.plan.hosts[duty.host].cores
+        machine.pin(list(threads.values()), list(threads).index(self._rank))
+        if wanted > CROWDED * cores:
+            # Together they then weigh as much as one process a core.
+            os.nice(round(math.log(wanted / cores, NICE_STEP)))
+        return wanted <= cores
+
+    def _train(self, worker: Worker) -> None:
+        duty, plan = self._duty, self._duty.plan
+        if plan.checkpoint:
+            try:
+                worker.load(duty.store, read_manifest(duty.store, plan.checkpoint))
+            except Damaged as error:
+                self._fail(error, "damaged")
+                return
+        else:
+            worker.initialize()
+        self._report(Ready(plan.generation))
+        snapped, began = plan.step, time.perf_counter()
+        for step in range(plan.step + 1, plan.until + 1):
+            part = worker.step(step, duty.board.flags_for(step, snapped))
+            held_out_loss = self._evaluate(worker, step)
+            ended = time.perf_counter()
+            record = StepRecord(
+                step,
+                part.loss,
+                part.grad_norm,
+                part.tokens,
+                seconds=ended - began,
+                digest="",
+                skipped=not part.finite,
+                eval_loss=held_out_loss,
+                compute=part.compute,
+            )
+            self._step, began = step, ended
+            self._report(Stepped(plan.generation, record, part.lanes.tobytes()))
+            last = step == plan.until or bool(part.flags & STOP)
+            if last:
+                self._report(Stopping())
+            if last or part.flags & SAVE or plan.saves_at(step):
+                self._save(worker, step, last)
+                snapped = step
+            if last:
+                return
+
+    def _evaluate(self, worker: Worker, step: int) -> float | None:
+        job, evaluation = self._duty.job, self._duty.plan.evaluation
+        if job.held_out is None or not held_out.is_due(evaluation, step, job.spec.train.steps):
+            return None
+        loss = worker.evaluate(job.held_out, evaluation.batches)
+        return loss if math.isfinite(loss) else None
+
+    def _save(self, worker: Worker, step: int, last: bool) -> None:
+        """There is one snapshot at a time, so slow saves slow the training and never pile up."""
+        if self._writer:
+            self._writer.join()
+        write = partial(self._write, worker.snapshot(), step, last)
+        self._writer = processes.in_background(write, self._fail)
+
+    def _write(self, snapshot: Snapshot, step: int, last: bool) -> None:
+        generation, began = self._duty.plan.generation, time.perf_counter()
+        shards = snapshot.write(self._duty.store, step, generation)
+        seconds = time.perf_counter() - began
+        self._report(Written(generation, step, shards, last, snapshot.stall, seconds))
+
+    def _fail(self, error: BaseException, kind: str = "error") -> None:
+        failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
+        kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
+        shared = isinstance(error, WrongDigest)
+        self._report(Trouble(self._duty.plan.generation, kind, failure, self._step, peer, shared))

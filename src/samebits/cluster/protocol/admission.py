@@ -1,0 +1,210 @@
+"""The leader's door: who has proved that it shares this store, and whose terms fit the job's."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from samebits.cluster.host.store_client import TakeProofs
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.membership import Membership, some
+from samebits.cluster.protocol.terms import conflicts, refusal
+from samebits.errors import Refused, Unavailable
+from samebits.store.entries import RunState
+from samebits.store.retention import retention_of
+
+CHALLENGES = 3  # One miss could be a passing fault of the store.
+
+
+class Admission:
+    """A caller gets no ping, and so no seat, until the leader has found a file that it wrote.
+
+    The hosts of the log's open generation have proved that already. They are the incumbents: their
+    terms are the job's, even against a newcomer that happens to hold the lease.
+    """
+
+    def __init__(self, context: Context, roster: Membership) -> None:
+        self._context = context
+        self._roster = roster
+        self._state: RunState | None = None
+        self._incumbents: set[str] = set()
+        self._early: dict[str, tuple[str, m.Hello]] = {}  # called before the log was read
+        self._terms: dict[str, m.Terms] = {}
+        self._proved = {context.name}
+        self._challenges: dict[str, str] = {}  # the file that each caller is to write
+        self._misses: dict[str, int] = {}
+        self._answers: dict[str, str] = {}  # the addresses of those that say they have
+        self._checking = False
+        self._unreviewed: set[str] = set()
+        self._strangers: list[str] = []  # of another protocol, before the run had started
+        self._doubted: set[str] = set()  # seated, but asked to prove the store again
+        self._doubt_ends = 0.0
+        self._elsewhere: set[str] = set()  # those of them that failed
+        self.own_refusal: m.Failure | None = None
+
+    def on_log(self, state: RunState) -> None:
+        self._state = state
+        hosts = state.current.hosts if state.current and state.live else ()
+        self._incumbents = {host.name for host in hosts}
+        self._proved |= self._incumbents
+        early, self._early = self._early, {}
+        for name, (address, hello) in early.items():
+            self.on_hello(name, address, hello)
+
+    def on_hello(self, name: str, address: str, hello: m.Hello) -> None:
+        if self._state is None:
+            self._early[name] = address, hello
+            return
+        self._terms[name] = hello.terms
+        if hello.terms.protocol != self._context.terms.protocol:
+            self._on_stranger(name, address, self._state)
+        elif name in self._proved:
+            self._admit(name, address)
+        elif hello.proof and hello.proof == self._challenges.get(name):
+            self._answers[name] = address
+            self._check()
+        elif name not in self._answers:
+            self._challenge(name, address)
+
+    def doubt(self) -> None:
+        """A shard is missing, so some host's path may lead to another folder than it did."""
+        context, seats = self._context, self._roster.seats
+        self._doubted, self._elsewhere = seats.keys() - {context.name}, set()
+        self._doubt_ends = context.now + context.timeout
+        self._proved = {context.name}
+        for name in sorted(self._doubted):
+            self._challenge(name, seats[name].pong.host.address)
+
+    @property
+    def in_doubt(self) -> bool:
+        """Whether the next generation should wait for proofs."""
+        waiting = self._doubted & self._roster.seats.keys()
+        return bool(waiting) and self._context.now < self._doubt_ends
+
+    def review(self) -> None:
+        """Refuse each seated host whose terms don't fit those of a job that is under way."""
+        context, seats = self._context, self._roster.seats
+        # A host with another spec is refused for that, which says more.
+        names = sorted(n for n in self._unreviewed if n in seats and not seats[n].pong.spec)
+        if not names or not (incumbent := self._incumbent()):
+            return
+        job, kept = self._terms_of(incumbent), retention_of(self._state or RunState())
+        recorded = {"checkpoint.keep": kept.keep, "checkpoint.keep_every": kept.keep_every}
+        job = replace(job, given=recorded | job.given)
+        for name in names:
+            self._unreviewed.remove(name)
+            if name != incumbent and (lines := [*conflicts(job, self._terms[name], True)]):
+                failure = _refused(refusal(incumbent, name, lines))
+                if name == context.name:
+                    self.own_refusal = failure
+                else:
+                    self._roster.dismiss(name, failure)
+
+    def given(self) -> dict[str, Any]:
+        """The job's settings: an incumbent's, or at the start those that any seated host gave."""
+        if incumbent := self._incumbent():
+            return self._terms_of(incumbent).given
+        terms = [self._terms[name] for name in sorted(self._roster.seats)]
+        return {key: value for each in terms for key, value in each.given.items()}
+
+    def disagreement(self) -> m.Failure | None:
+        """Why hosts that start together are all refused, if they are."""
+        if self._incumbent():
+            return None
+        sides: list[tuple[m.Terms, list[str]]] = []
+        for name in sorted({*self._roster.seats, *self._strangers}):
+            if same := [names for terms, names in sides if terms == self._terms[name]]:
+                same[0].append(name)
+            else:
+                sides.append((self._terms[name], [name]))
+        sides.sort(key=lambda side: -len(side[1]))
+        found = [
+            f"Between {some(these)} and {some(those)}: {'; '.join(lines)}."
+            for index, (first, these) in enumerate(sides)
+            for second, those in sides[index + 1 :]
+            if (lines := [*conflicts(first, second, False)])
+        ]
+        advice = "Give all the same samebits release, settings and data."
+        return _refused(f"The hosts differ. {' '.join(found[:3])} {advice}") if found else None
+
+    def _terms_of(self, name: str) -> m.Terms:
+        return self._context.terms if name == self._context.name else self._terms[name]
+
+    def _incumbent(self) -> str | None:
+        if self._context.generation:
+            return self._context.name
+        seats = self._roster.seats
+        return min(
+            (n for n in self._incumbents if n in seats and seats[n].pong.veteran), default=None
+        )
+
+    def _on_stranger(self, name: str, address: str, state: RunState) -> None:
+        """Only `Hello` and `Dismiss` are sure to be understood by another protocol."""
+        context, theirs = self._context, self._terms[name]
+        if name in self._incumbents and not self._incumbent():
+            lines = [*conflicts(theirs, context.terms, True)]
+            self.own_refusal = _refused(refusal(name, context.name, lines))
+            return
+        text = refusal(context.name, name, [*conflicts(context.terms, theirs, True)])
+        context.send(name, address, m.Dismiss.of(_refused(text)))
+        if state.start is None:
+            self._strangers.append(name)
+
+    def _admit(self, name: str, address: str) -> None:
+        self._unreviewed.add(name)
+        self._roster.on_hello(name, address)
+
+    def _challenge(self, name: str, address: str) -> None:
+        """The file's name was never used before, so no copy or cache of the store can have it."""
+        context = self._context
+        if name not in self._challenges:
+            context.pings += 1
+            self._challenges[name] = f"{name}-for-{context.name}-{context.pings}"
+        context.send(name, address, m.Challenge(self._challenges[name]))
+
+    def _check(self) -> None:
+        """Look for all the files that are said to be written, in one request."""
+        if self._checking or not self._answers:
+            return
+        asked = {self._challenges[name]: name for name in self._answers}
+
+        def checked(found: tuple[str, ...]) -> None:
+            self._checking = False
+            for proof, name in asked.items():
+                del self._challenges[name]
+                self._on_proof(name, self._answers.pop(name), proof in found)
+            self._check()
+
+        self._checking = True
+        self._context.ask(TakeProofs(tuple(asked)), checked)
+
+    def _on_proof(self, name: str, address: str, found: bool) -> None:
+        context = self._context
+        self._misses[name] = self._misses.get(name, 0) + (not found)
+        if found:
+            self._proved.add(name)
+            self._doubted.discard(name)
+            del self._misses[name]
+            self._admit(name, address)
+        elif self._misses[name] < CHALLENGES:
+            self._challenge(name, address)
+        else:
+            context.send(name, address, m.OtherStore(context.setup.store))
+            if name in self._doubted:
+                self._on_elsewhere(name)
+
+    def _on_elsewhere(self, name: str) -> None:
+        """If most hosts write somewhere else, it is this one's store that has changed."""
+        self._doubted.remove(name)
+        self._elsewhere.add(name)
+        self._roster.remove(name, "no longer shares the store")
+        if len(self._elsewhere) > len(self._roster.seats):
+            text = (
+                f"What {some(sorted(self._elsewhere))} write no longer appears in"
+                f" {self._context.setup.store} on this host. Check its mount, and run it again."
+            )
+            self.own_refusal = m.Failure(text, Unavailable.exit_code)
+
+
+def _refused(text: str) -> m.Failure:
+    return m.Failure(text, Refused.exit_code)

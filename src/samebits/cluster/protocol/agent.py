@@ -1,0 +1,98 @@
+"""One host's state machine: events in, actions out, and no I/O, clock or randomness of its own."""
+
+from collections.abc import Iterable
+
+from samebits.cluster.host.store_client import Reply
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.context import Action, Context, Event, Setup
+from samebits.cluster.protocol.election import Election
+from samebits.cluster.protocol.follower import Follower
+from samebits.config import Settings
+
+__all__ = ["Action", "Agent", "Event", "Setup"]
+
+
+class Agent:
+    """Call `handle` with each batch of events, and at least every `tick` seconds, until `Exit`."""
+
+    def __init__(self, setup: Setup) -> None:
+        self._context = Context(setup)
+        self._member = Follower(self._context)
+        self._election = Election(self._context, self._member)
+        self.tick = self._context.beat / 2
+
+    @property
+    def settings(self) -> Settings:
+        """This host's, together with those that the job's other hosts gave."""
+        return self._context.setup.settings
+
+    def handle(self, clock: float, events: Iterable[Event] = ()) -> list[Action]:
+        context = self._context
+        if context.result:
+            return []
+        context.set_clock(clock)
+        context.inbox.extend(events)
+        while True:
+            while context.inbox:
+                self._dispatch(context.inbox.popleft())
+            if context.result is None:
+                self._advance()
+            if not context.inbox:
+                break
+        if context.result:
+            self._exit()
+            context.actions.append(m.Exit(context.result))
+        actions, context.actions = context.actions, []
+        return actions
+
+    def _advance(self) -> None:
+        context, leader = self._context, self._election.leader
+        waited = context.mind_store()
+        if leader and waited > context.timeout:  # Another host may still reach the store.
+            leader.resign(f"the leader {context.name} could not reach the store")
+        if leader:
+            leader.advance()
+        self._election.advance()
+        if not self._election.farewell:
+            self._member.advance()
+
+    def _exit(self) -> None:
+        self._member.halt()
+        self._member.tell(m.Bye())
+
+    def _dispatch(self, event: Event) -> None:
+        match event:
+            case m.Envelope():
+                self._on_envelope(event)
+            case Reply():
+                self._context.on_reply(event)
+            case m.Gone(address):
+                if self._election.leader:
+                    self._election.leader.roster.on_gone(address)
+                self._election.on_gone(address)
+            case m.Terminate():
+                self._member.leave()
+            case _:
+                self._member.on_ranks(event)
+
+    def _on_envelope(self, envelope: m.Envelope) -> None:
+        context, election = self._context, self._election
+        sender, body = envelope.sender, envelope.body
+        if envelope.to != context.name:  # It is for an earlier host at this address.
+            if not isinstance(body, m.Bye):
+                context.send(sender, envelope.address, m.Bye(), sender=envelope.to)
+            return
+        election.on_message(envelope)
+        if isinstance(body, m.Probe):
+            election.look_now()
+        if sender != self._member.leader:
+            return
+        match body:
+            case m.Resign():
+                election.vacate(sender, body)
+            case m.Bye():
+                election.vacate(sender, m.Resign(f"the leader {sender} died"))
+            case m.OtherStore(url):
+                election.on_other_store(sender, url)
+        if election.same_protocol or isinstance(body, m.Dismiss):
+            self._member.on_leader(body)

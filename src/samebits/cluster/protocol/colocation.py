@@ -1,0 +1,30 @@
+"""How hosts that run on one computer share its cores and memory."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from samebits.cluster.protocol.messages import Peer
+from samebits.layout.layout import HostShape, Layout
+
+
+def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
+    """What each host may use: a share of its computer, by the ranks that it offers."""
+    offered = Counter[str]()
+    for peer in hosts:
+        offered[peer.computer] += len(peer.ports)
+
+    def shape(peer: Peer) -> HostShape:
+        ranks, total = len(peer.ports), offered[peer.computer]
+        return HostShape(ranks, max(peer.cores * ranks // total, 1), peer.memory * ranks // total)
+
+    return [shape(peer) for peer in hosts]
+
+
+def ranks_beside(hosts: Sequence[Peer], layout: Layout, host: int) -> dict[int, int]:
+    """The ranks on `host`'s computer, and how many threads each has."""
+    return {
+        rank: layout.threads[index]
+        for index, peer in enumerate(hosts)
+        if peer.computer == hosts[host].computer
+        for rank in layout.ranks_on(index)
+    }

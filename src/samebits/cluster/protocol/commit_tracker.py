@@ -1,0 +1,157 @@
+"""The leader's books for one generation: which steps and checkpoints are whole."""
+
+import math
+from collections import Counter
+
+import numpy as np
+from msgspec.structs import replace
+
+from samebits.cluster.protocol import messages as m
+from samebits.errors import Diverged
+from samebits.state.digest import finish
+from samebits.state.record import StepRecord
+
+RUN_AHEAD = 256  # steps that ranks may be ahead of the log
+
+# By default, saves are spaced so that the store is busy for a tenth to a third of the time, and the
+# copies hold up training for at most half a percent of it.
+SHORTEST_INTERVAL = 1.0
+STALLS_PER_INTERVAL = 200
+COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
+
+
+def writes_per_interval(hosts: int) -> float:
+    """More hosts fail more often, and the best interval falls with the root of that rate."""
+    return min(10, max(3, 24 / math.sqrt(hosts)))
+
+
+class CommitTracker:
+    """A step or a checkpoint is whole once every host with ranks has reported its part.
+
+    `logged` has the digests of the steps that earlier generations committed and this one redoes.
+    `costs` has the intervals that the last few saves called for, and outlasts the generation.
+    """
+
+    def __init__(
+        self, plan: m.Plan, logged: dict[int, str], costs: list[float], now: float
+    ) -> None:
+        self.plan = plan
+        self.workers = plan.workers
+        self.whole_step = self.committed = self.saved = plan.step
+        self.steps: list[StepRecord] = []  # whole, but not in the log yet
+        self.digests: dict[int, str] = {}
+        self.failure: m.Failure | None = None
+        self.stopping = False
+        self.stopped = False
+        self.moved_at = self.saved_at = now
+        self.saving_since: float | None = None
+        self.interval = plan.saving.seconds or SHORTEST_INTERVAL
+        self._logged = logged
+        self._costs = costs
+        self._save = 0
+        self._reports: Counter[str] = Counter()
+        self.loaded: set[str] = set()
+        self._stepped: dict[int, dict[str, m.Stepped]] = {}
+        self._written: dict[int, dict[str, m.Written]] = {}
+
+    @property
+    def ready(self) -> bool:
+        return len(self.loaded) == len(self.workers)
+
+    @property
+    def urgent(self) -> bool:
+        """Whether a checkpoint or the ranks would have to wait for the next batch of steps."""
+        return len(self.steps) >= RUN_AHEAD // 2 or any(
+            len(parts) == len(self.workers) for parts in self._written.values()
+        )
+
+    @property
+    def orders(self) -> m.Orders:
+        limit = self.committed + RUN_AHEAD
+        if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
+            limit = min(limit, (self.saved // every + 3) * every - 1)
+        return m.Orders(limit, self._save, self.stopping)
+
+    def add(self, host: str, report: m.Ready | m.Stepped | m.Written, now: float) -> None:
+        if report.generation != self.plan.generation or self.failure:
+            return
+        self.moved_at = now
+        self._reports[host] += 1
+        match report:
+            case m.Ready():
+                self.loaded.add(host)
+                self.saved_at = now
+            case m.Written():
+                self._written.setdefault(report.step, {})[host] = report
+                self.saving_since = self.saving_since or now
+            case m.Stepped():
+                parts = self._stepped.setdefault(report.record.step, {})
+                parts[host] = report
+                if len(parts) == len(self.workers) and report.record.step == self.whole_step + 1:
+                    self._complete(self._stepped.pop(report.record.step))
+
+    def in_touch(self, pong: m.Pong) -> bool:
+        """Whether a host is running this generation, and all that it has reported has arrived."""
+        heard = self._reports[pong.host.name]
+        return pong.generation == self.plan.generation and pong.reports <= heard
+
+    def ask_for_save(self, now: float) -> bool:
+        """Order a save if one is due by the clock and none is under way."""
+        policy = self.plan.saving
+        by_time = policy.seconds is not None or policy.every is None
+        if (
+            not by_time
+            or not self.ready
+            or self.saving_since
+            or now < self.saved_at + self.interval
+        ):
+            return False
+        self._save, self.saving_since = self.saved + 1, now
+        return True
+
+    def whole_checkpoint(self) -> list[m.Written]:
+        """The parts of the first checkpoint that is whole and of a committed step, if any."""
+        for step in sorted(self._written):
+            if step <= self.committed and len(self._written[step]) == len(self.workers):
+                return [self._written[step][name] for name in self.workers]
+        return []
+
+    def unwritten(self) -> list[str]:
+        """The hosts whose part of the oldest save is missing, once another's has come."""
+        if not self._written:
+            return []
+        return [name for name in self.workers if name not in self._written[min(self._written)]]
+
+    def give_up_save(self, step: int) -> None:
+        del self._written[step]
+
+    def on_saved(self, parts: list[m.Written], now: float) -> None:
+        self.saved, self.stopped = parts[0].step, parts[0].last
+        self.saved_at = self.moved_at = now
+        self._written = {s: written for s, written in self._written.items() if s > self.saved}
+        self.saving_since = now if self._written else None
+        self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
+        write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
+        writes = writes_per_interval(len(self.workers))
+        self._costs.append(max(writes * write, STALLS_PER_INTERVAL * stall))
+        del self._costs[:-COSTS_KEPT]
+        self.interval = self.plan.saving.seconds or max(SHORTEST_INTERVAL, min(self._costs))
+
+    def _complete(self, parts: dict[str, m.Stepped]) -> None:
+        lanes = np.frombuffer(b"".join(part.lanes for part in parts.values()), np.uint16)
+        digest = finish(lanes.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
+        record = replace(parts[self.workers[0]].record, digest=digest)
+        logged = self._logged.pop(record.step, digest)
+        if logged != digest:
+            self.failure = m.Failure(
+                f"Step {record.step} was redone with digest {digest[:16]}, but the log has"
+                f" {logged[:16]}. That means bad hardware or a bug. To see which is right, run"
+                f" `samebits replay RUN --from {record.step} --to {record.step}` on a machine that"
+                " you trust. If the log is wrong, go on after"
+                f" `samebits rewind RUN --to {record.step - 1}`.",
+                Diverged.exit_code,
+            )
+            return
+        self.whole_step = record.step
+        self.digests[record.step] = digest
+        self.steps.append(record)

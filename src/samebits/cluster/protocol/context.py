@@ -1,0 +1,185 @@
+"""What the parts of one agent share: its setup, its clock, and the ways to act on the world."""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from samebits.cluster.host.store_client import Reply, Request
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.terms import PROTOCOL, with_given
+from samebits.config import Settings
+from samebits.errors import Refused, Unavailable
+from samebits.store.entries import RunState
+
+Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Ready | m.Stepped | m.Written | m.Trouble
+Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
+Then = Callable[[Any], None]
+
+STORE_PATIENCE = 3  # time-outs
+
+
+class Setup(Struct, frozen=True):
+    """One agent's fixed facts.
+
+    `expected` hosts were launched together with this one, itself included. `place(hosts, resizing)`
+    gives a layout and the ranks that it uses on each host, or raises `Refused`. `differences`
+    describes how two encoded specs differ. A host that is `joining` was started on its own, so
+    more may follow it. `store` is where this host sees the run.
+    """
+
+    me: m.Peer
+    spec: bytes
+    spec_hash: str
+    steps: int
+    until: int | None
+    settings: Settings
+    expected: int
+    place: Callable[[Sequence[m.Peer], bool], tuple[dict[str, Any], tuple[int, ...]]]
+    differences: Callable[[bytes, bytes], list[str]]
+    versions: dict[str, str] = {}
+    joining: bool = False
+    terms: m.Terms = m.Terms(PROTOCOL)
+    store: str = ""
+
+    @property
+    def last_step(self) -> int:
+        return self.steps if self.until is None else min(self.until, self.steps)
+
+    def release(self, state: RunState, until: int, leaving: bool = False) -> m.Outcome | None:
+        """The outcome for a host that is to train up to `until`, unless it should carry on."""
+        saved = state.latest.step if state.latest else 0
+        if saved >= until:
+            return m.Outcome(state.step, saved, "finished" if saved >= self.steps else "until")
+        return m.Outcome(state.step, saved, "stopped") if leaving else None
+
+    def refusal(self, run_spec: bytes, host_spec: bytes) -> m.Failure:
+        differences = "; ".join(self.differences(run_spec, host_spec))
+        return m.Failure(
+            f"The run has another spec than this host (the run's values come first): {differences}."
+            " Use the run's config, or a new run directory, or fork the run.",
+            Refused.exit_code,
+        )
+
+
+class _Lane:
+    """Requests that are done in order, each retried until it is answered."""
+
+    def __init__(self) -> None:
+        self.queue: deque[tuple[Request, Then, Then]] = deque()
+        self.began = self.failing_from = 0.0
+        self.retry_at: float | None = None
+        self.problem = ""
+
+
+class Context:
+    """`now` counts only the time that this agent was awake to see.
+
+    So an agent that was paused or starved finds no deadline passed, and blames nobody.
+    """
+
+    def __init__(self, setup: Setup) -> None:
+        self.setup = self._own_setup = setup
+        self.terms = setup.terms  # with the job's settings, once this host has been in it
+        self._adopted = setup.terms.given
+        self.entries = 0  # how long the log is known to have been
+        self.name = setup.me.name
+        self.timeout = setup.settings.cluster.timeout
+        self.beat = min(0.5, self.timeout / 6)
+        self.late = 4 * self.beat  # a silence that an agent's own sleep can't explain
+        self.left_out_until = 0.0
+        self.now = 0.0
+        self.inbox: deque[Event] = deque()
+        self.actions: list[Action] = []
+        self.result: m.Result | None = None
+        self.clock = float("inf")  # the real time, pauses included
+        self.generation = 0  # the last one that this host was in
+        self.pings = 0  # counted across spells as leader, so that no old answer looks new
+        self._lanes = {name: _Lane() for name in ("lease", "log", "sweep", "layout")}
+
+    def set_clock(self, clock: float) -> None:
+        self.now += max(0.0, min(clock - self.clock, 2 * self.beat))
+        self.clock = clock
+
+    def send(self, to: str, address: str, body: m.Message, sender: str | None = None) -> None:
+        envelope = m.Envelope(sender or self.name, self.setup.me.address, to, body)
+        if address == self.setup.me.address:
+            self.inbox.append(envelope)
+        else:
+            self.actions.append(m.Send(address, envelope))
+
+    def adopt(self, given: dict[str, Any]) -> None:
+        """Work with the settings that the job's hosts gave, whichever of them gave each."""
+        if given != self._adopted:
+            self._adopted = given
+            self.setup = replace(self.setup, settings=with_given(self._own_setup.settings, given))
+
+    def finish(self, result: m.Result) -> None:
+        """End the agent. The first result stands."""
+        self.result = self.result or result
+
+    def failure_in(self, state: RunState, other_spec: bytes | None) -> m.Failure | None:
+        """Why the log bars this host, if it does. An earlier failure doesn't bar a new attempt."""
+        if state.entries < self.entries:
+            return m.Failure(
+                f"The log in {self.setup.store} had {self.entries} entries, and now has"
+                f" {state.entries}. The run's folder was restored, deleted or unmounted while this"
+                " host was training. Run the same command again to go on from what it holds now.",
+                Unavailable.exit_code,
+            )
+        if other_spec is not None:
+            return self.setup.refusal(other_spec, self.setup.spec)
+        ended = state.ended
+        if ended and ended.outcome == "failed" and ended.generation == self.generation:
+            return m.Failure(ended.cause, ended.exit_code)
+        return None
+
+    def ask(self, request: Request, then: Then, otherwise: Then | None = None) -> None:
+        """Have the clerk do `request`, and pass its answer to `then`.
+
+        A failure that retrying can't mend goes to `otherwise`, or else ends the agent.
+        """
+        lane = self._lanes[request.lane]
+        lane.queue.append((request, then, otherwise or self.finish))
+        if len(lane.queue) == 1:
+            self._begin(lane)
+
+    def asking(self, lane: str) -> bool:
+        return bool(self._lanes[lane].queue)
+
+    def on_reply(self, reply: Reply) -> None:
+        lane = self._lanes[reply.lane]
+        if reply.failure and reply.failure.exit_code == Unavailable.exit_code:
+            lane.problem, lane.retry_at = reply.failure.text, self.now + self.beat
+            lane.failing_from = min(lane.failing_from, self.now)
+            return
+        _, then, otherwise = lane.queue.popleft()
+        if lane.queue:
+            self._begin(lane)
+        if reply.failure:
+            otherwise(reply.failure)
+        else:
+            then(reply.answer)
+
+    def mind_store(self) -> float:
+        """Retry what is due. Returns how long the store has been failing the lease or the log."""
+        longest = 0.0
+        for lane in (self._lanes["lease"], self._lanes["log"]):
+            if not lane.queue:
+                continue
+            longest = max(longest, self.now - lane.failing_from)
+            if self.now > lane.failing_from + STORE_PATIENCE * self.timeout:
+                text = f"The store has not worked for {self.now - lane.began:.0f} s. {lane.problem}"
+                self.finish(m.Failure(text, Unavailable.exit_code))
+            elif lane.retry_at is not None and self.now >= lane.retry_at:
+                lane.retry_at = None
+                self.actions.append(lane.queue[0][0])
+        return longest
+
+    def _begin(self, lane: _Lane) -> None:
+        # Slow is not down: one small fsync can queue behind a whole checkpoint.
+        lane.began, lane.failing_from = self.now, self.now + self.setup.settings.cluster.watchdog
+        lane.problem = "It doesn't answer. Nothing saved is lost: run the same command again."
+        self.actions.append(lane.queue[0][0])

@@ -1,0 +1,212 @@
+"""Finding a leader, or becoming one, through the lease in the store.
+
+The lease is for liveness alone: it tells hosts whom to call, and keeps the two sides of a cut from
+deposing each other for ever. Two hosts may both believe that they hold it, and no harm follows,
+because only the one that wins the log's next slot can commit.
+"""
+
+from samebits.cluster.host.store_client import ReadLease, ReadLog, WriteLease
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.follower import Follower
+from samebits.cluster.protocol.leader import Leader
+from samebits.cluster.protocol.lease import Lease
+from samebits.cluster.protocol.terms import conflicts, refusal
+from samebits.errors import Refused, Unavailable
+from samebits.store.entries import RunState
+
+
+class Election:
+    """Quiet while the member hears a leader. `leader` is set while this host holds the lease."""
+
+    def __init__(self, context: Context, member: Follower) -> None:
+        self._context = context
+        self._member = member
+        self.leader: Leader | None = None
+        self.farewell: m.Result | None = None  # what to exit with, once the lease is released
+        self._exit_at = 0.0
+        self._lease = Lease(0)
+        self._seen_at = 0.0  # when this lease was first seen
+        self._written_at = 0.0  # by the real clock, when this host last began to write it
+        self._look_at = 0.0
+        self._log_read_for: int | None = None  # the number of the lease then
+        self._vacated: str | None = None  # a holder that no longer leads
+        self._cause = ""  # and why
+        self._hold_until = 0.0
+        self._yielded_in: int | None = None  # this host's last generation when it gave way
+        self._wary = False
+        self._callers: dict[str, m.Envelope] = {}
+        self._held_from = 0.0  # when this lease's holder was first seen
+        self.same_protocol = True  # whether the leader that this host follows speaks ours
+
+    def on_message(self, envelope: m.Envelope) -> None:
+        """Others can read this host's lease, and call, before it hears that its write has won."""
+        if self.leader:
+            self.leader.on_message(envelope)
+        elif isinstance(envelope.body, m.Hello):
+            self._callers[envelope.sender] = envelope
+
+    def on_gone(self, address: str) -> None:
+        """A refusal usually means a death, but a firewall refuses too.
+
+        A host that has seen that, by being deposed in good health or called by the dead, trusts
+        refusals no more. So the sides of such a cut soon stop taking the lease from each other.
+        """
+        if self._lease.address == address and not self.leader and not self._wary:
+            self.vacate(self._lease.holder, m.Resign(f"the leader {self._lease.holder} died"))
+
+    def on_other_store(self, holder: str, url: str) -> None:
+        """The lease came with a copy of the store, and its holder leads the original."""
+        context = self._context
+        text = (
+            f"Host {context.name} and the leader {holder} don't share a store: a file written to"
+            f" {context.setup.store} here did not appear in {url} there. One is a copy of the"
+            " run, or a mount that lags behind it."
+        )
+        if context.generation:  # They did share one, and either's may be the one that changed.
+            advice = "Check both mounts, and run the same command again."
+            context.finish(m.Failure(f"{text} {advice}", Unavailable.exit_code))
+        elif context.setup.joining:
+            advice = (
+                "To join that job, give every host the same store. To train the copy as a run of"
+                " its own, delete its cluster/leases folder."
+            )
+            context.finish(m.Failure(f"{text} {advice}", Refused.exit_code))
+        else:
+            context.actions.append(
+                m.Show(m.Notice(f"{text} This one is trained as a run of its own."))
+            )
+            self.vacate(holder, m.Resign(f"the store is a copy of {url}"))
+
+    def look_now(self) -> None:
+        self._look_at = self._context.now
+
+    def vacate(self, holder: str, resign: m.Resign) -> None:
+        """`holder` no longer leads, so there is no need to wait for its lease to lapse."""
+        if holder != self._member.leader:
+            return
+        self._member.unfollow()
+        self._vacated, self._cause, self._look_at = holder, resign.cause, self._context.now
+        if resign.hold:
+            self._hold_until = self._context.now + resign.hold
+            self._yielded_in = self._context.generation
+
+    def advance(self) -> None:
+        context = self._context
+        if self.leader and self.leader.resignation:
+            self.farewell, self._exit_at = self.leader.result, context.now + context.timeout / 4
+            self._wary |= bool(self.leader.roster.walled_off)
+            self._step_down(self.leader.resignation)
+        elif self.farewell:
+            if not context.asking("lease") or context.now > self._exit_at:
+                context.finish(self.farewell)
+        elif context.asking("lease"):
+            return
+        elif self.leader:
+            if context.clock >= self._written_at + context.timeout / 4:
+                self._write(self._lease)
+        elif context.asking("log") or self._member.silence <= 2 * context.beat:
+            return
+        elif self._log_read_for is None:
+            context.ask(ReadLog(), self._on_log)
+        elif context.now >= self._look_at:
+            news_due = context.timeout < self._member.silence < 2 * context.timeout
+            self._look_at = context.now + context.beat * (0.9 if news_due else 2)
+            context.ask(ReadLease(), self._on_lease)
+
+    def _on_log(self, answer: tuple[RunState, bytes | None]) -> None:
+        """A host with nothing to do leaves before it has written anything."""
+        context, (state, other_spec) = self._context, answer
+        self._log_read_for, self._look_at = self._lease.number, context.now
+        self._member.step, self._member.saved = state.step, state.latest.step if state.latest else 0
+        outcome = context.setup.release(state, context.setup.last_step)
+        if result := context.failure_in(state, other_spec) or outcome:
+            context.finish(result)
+
+    def _on_lease(self, lease: Lease) -> None:
+        context = self._context
+        self._note(lease)
+        if lease.holder != self._vacated:
+            self._vacated = None  # It may yet come back and hold the lease again.
+        if self._member.silence <= 2 * context.beat:
+            return
+        # A slow store holds up renewals, so a heartbeat counts as much as one.
+        heard_at = context.now - self._member.silence
+        lapses_at = max(self._seen_at, heard_at) + context.timeout
+        vacant = lease.released or lease.holder in (self._vacated, context.name)
+        if not vacant and context.now < lapses_at:
+            self._look_at = min(self._look_at, lapses_at)
+            self._follow(lease)
+        elif context.now < self._hold_until:
+            return
+        elif context.now < min(context.left_out_until, lapses_at + context.timeout):
+            return  # A host in quarantine leads only if no other will.
+        elif lease.released and lease.number != self._log_read_for:
+            context.ask(ReadLog(), self._on_log)  # The run may have ended.
+        else:
+            self._write(lease)
+
+    def _follow(self, lease: Lease) -> None:
+        """A host leaves once a holder of another protocol has shown, by renewing, that it is alive.
+
+        One that was in the job waits longer, since a stray holder gives way to the job's hosts.
+        """
+        context = self._context
+        if not lease.address:  # A command such as `rewind` holds it, so there is nobody to call.
+            self._member.unfollow()
+            return
+        self.same_protocol = lease.protocol == context.terms.protocol
+        self._member.follow(lease.holder, lease.address)
+        patience = 2 * context.timeout if context.generation else 0.0
+        if not self.same_protocol and self._seen_at > self._held_from + patience:
+            lines = [*conflicts(m.Terms(lease.protocol), context.terms, True)]
+            context.finish(m.Failure(refusal(lease.holder, context.name, lines), Refused.exit_code))
+
+    def _write(self, last: Lease) -> None:
+        """Take the lease after `last`, or renew it."""
+        context, renewing, began = self._context, self.leader, self._context.clock
+        address, protocol = context.setup.me.address, context.terms.protocol
+        mine = Lease(last.number + 1, context.name, address, protocol=protocol)
+        self._callers.clear()
+
+        def written(lease: Lease) -> None:
+            self._note(lease)
+            if lease == mine:
+                self._written_at = began
+                if not renewing:
+                    self._lead(last.holder)
+            elif renewing:
+                renewing.resign(f"the leader {context.name} lost its lease")
+            else:
+                self._on_lease(lease)
+
+        context.ask(WriteLease(mine), written)
+
+    def _lead(self, deposed: str) -> None:
+        context = self._context
+        lapsed = deposed not in ("", self._vacated, context.name)
+        cause = f"the leader {deposed} fell silent" if lapsed else self._cause
+        self.leader = Leader(context, cause, deposed, self._yielded_in == context.generation)
+        self.same_protocol = True
+        self._member.follow(context.name, context.setup.me.address)
+        for hello in self._callers.values():
+            self.leader.on_message(hello)
+
+    def _step_down(self, resignation: m.Resign) -> None:
+        context = self._context
+        self.leader = None
+        self.vacate(context.name, resignation)
+
+        def release(lease: Lease) -> None:
+            if lease.holder == context.name:
+                context.ask(WriteLease(Lease(lease.number + 1, released=True)), self._note)
+            elif context.clock < self._written_at + context.timeout:
+                self._wary = True
+
+        context.ask(ReadLease(), release)
+
+    def _note(self, lease: Lease) -> None:
+        if lease.holder != self._lease.holder:
+            self._held_from = self._context.now
+        if lease != self._lease:
+            self._lease, self._seen_at = lease, self._context.now

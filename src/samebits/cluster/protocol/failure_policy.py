@@ -1,0 +1,301 @@
+"""The failure policy: what one host reports is about that host, until other hosts confirm it.
+
+After a failure the ranks move round by one host, and the job tries again. A failure that follows
+a host gets that host quarantined. One that stays with the work, whoever does it, is the job's.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from statistics import median_high
+
+from msgspec import Struct
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.membership import Membership, some
+from samebits.cluster.protocol.quarantine import Quarantine
+from samebits.errors import Diverged, NonFinite, Unavailable
+from samebits.store.checkpoints import none_whole
+from samebits.store.entries import Checkpoint, RunState
+
+
+class Rule(Struct, frozen=True):
+    """How to treat one way of failing.
+
+    A host is `allowed` so many such failures before it is quarantined. They are the job's once
+    there have been `tries`, and either every host has had one, or `groups` of them had no host in
+    common. The count starts again at each new step, or `until_saved` at each new checkpoint.
+    """
+
+    allowed: int
+    tries: int
+    groups: int = 3
+    until_saved: bool = False
+
+
+RULES = {
+    "error": Rule(allowed=1, tries=1),
+    "corrupt": Rule(allowed=0, tries=1),
+    "unavailable": Rule(allowed=0, tries=3, until_saved=True),  # It has been retried already.
+    "damaged": Rule(allowed=1, tries=2, groups=2, until_saved=True),
+    "not finite": Rule(allowed=1, tries=2),
+    "crashed": Rule(allowed=1, tries=3),
+    "stuck": Rule(allowed=1, tries=3),
+    # SIGKILL is usually preemption, so only a long streak suggests the out-of-memory killer.
+    "killed": Rule(allowed=4, tries=20),
+}
+ERRORS = {
+    Diverged.exit_code: "corrupt",
+    NonFinite.exit_code: "not finite",
+    Unavailable.exit_code: "unavailable",
+}
+ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never end it.
+TRIES_WHILE_NEEDED = 3
+MOST_TRIALS = 8  # generations spent on finding the source of a failure that all hosts share
+SMALL = 0.8  # of the usual host's memory
+
+
+class Verdict(Struct, frozen=True):
+    """The `cause` to log for the next generation, and the hosts that are to end with a failure.
+
+    With `end`, the whole job ends instead.
+    """
+
+    cause: str = ""
+    end: m.Failure | None = None
+    dismissed: dict[str, m.Failure] = {}
+
+
+@dataclass
+class _Case:
+    """The generations that have failed in one way since the job last got on."""
+
+    step: int
+    tries: int = 0
+    groups: int = 0
+    witnesses: Counter[str] = field(default_factory=Counter)
+    common: set[str] | None = None  # the hosts that were in all of them
+    narrowed_at: int = 0
+    on_trial: set[str] = field(default_factory=set)  # left out only to see if that helps
+
+
+class FailurePolicy:
+    """One leader's memory of failures. The next inherits only the quarantine, and so retries."""
+
+    def __init__(self, context: Context, roster: Membership) -> None:
+        self._context, self._roster = context, roster
+        self.quarantine = Quarantine(context)
+        self.damaged: dict[Checkpoint, str] = {}
+        self._cases: dict[tuple[str, object], _Case] = {}
+        self._proven: set[str] = set()  # the hosts that made the last checkpoint
+        self._link_ends: set[str] = set()
+        self._turn = 0
+
+    def on_saved(self, workers: Iterable[str]) -> None:
+        self._proven, self._link_ends = set(workers), set()
+        self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
+
+    def checkpoint(self, state: RunState) -> Checkpoint | None:
+        """The last checkpoint that is not known to be damaged."""
+        return next((c for c in reversed(state.checkpoints) if c not in self.damaged), None)
+
+    def lineups(self, hosts: list[m.Peer]) -> list[tuple[m.Peer, ...]]:
+        """The hosts to plan with, and then those to try if they can't hold the job.
+
+        A host in quarantine is used only if there would be no training without it.
+        """
+        held = [entry.name for entry in self.quarantine.entries(host.name for host in hosts)]
+        needed = self._context.setup.settings.cluster.min_hosts
+        out = held[max(0, needed - len(hosts) + len(held)) :]
+        best = [host for host in hosts if host.name not in out]
+        usual = median_high(host.memory for host in hosts)
+        large = [host for host in hosts if host.memory >= SMALL * usual]
+        lineups = [best, hosts, large] if len(large) >= needed else [best, hosts]
+        return list(dict.fromkeys(map(self._turned, lineups)))
+
+    def on_placed(self, offered: Iterable[m.Peer], hosts: Collection[m.Peer]) -> None:
+        """A host that was passed over for its memory is left out like any other."""
+        for host in offered:
+            if host not in hosts and host.name not in self.quarantine:
+                memory = f"{host.memory / 2**30:.1f} GiB"
+                self.quarantine.add(host.name, f"the job doesn't fit with its memory, {memory}")
+
+    def leave_out(self, names: list[str], reason: str, cost: float = 0.0) -> str:
+        """Quarantine hosts. Returns the words that say so, to follow the reason."""
+        if not names or len(self._roster.seats.keys() | names) == 1:
+            return ""
+        seconds = max(self.quarantine.add(name, summary(reason), cost) for name in names)
+        return f", so {some(names)} {'are' if names[1:] else 'is'} left out for {seconds:g} s"
+
+    def on_absence(self, names: list[str], reason: str) -> str:
+        """These hosts were paused, cut off or out of touch. Returns as `leave_out` does."""
+        again = [name for name in names if self.quarantine.strike(name, "absent", ABSENCES_ALLOWED)]
+        return self.leave_out(again, reason)
+
+    def patience(self, troubles: dict[str, m.Trouble]) -> float:
+        """How long to wait for a second opinion, when only hosts that said so before say so."""
+        heard = {name for case in self._cases.values() for name in case.witnesses}
+        told = {name: t.kind for name, t in troubles.items() if t.kind != "link"}
+        if not told or told.keys() - heard or set(told.values()) - {"damaged", "error"}:
+            return 0.0
+        if told.keys() >= self._roster.seats.keys():
+            return 0.0
+        needed = any(name in self.quarantine for name in told)
+        return self._context.timeout if needed else self._context.beat
+
+    def judge(self, plan: m.Plan, troubles: dict[str, m.Trouble], state: RunState) -> Verdict:
+        """`troubles` are by host. The one under "" is the leader's, and points at no host."""
+        host, trouble = min(troubles.items(), key=lambda item: (item[1].order, item[1].step))
+        way, failure = _way(trouble), trouble.failure
+        text = summary(failure.text)
+        cause = f"on host {host}, {text}" if len(plan.hosts) > 1 and host else text
+        alike = sorted(name for name, t in troubles.items() if name and _way(t) == way)
+        if trouble.kind == "link":
+            ends = [name for name, t in troubles.items() for name in (name, plan.host_of(t.peer))]
+            return Verdict(cause + self._on_link(ends, plan, text))
+        if trouble.kind == "paused":
+            return Verdict(cause + self.on_absence(alike, text))
+        case = self._case(trouble, plan, state)
+        if trouble.shared or way[0] == "not finite" or (trouble.kind == "stuck" and not alike):
+            return self._judge_shared(case, plan, trouble, state)
+        if not alike:
+            return Verdict(failure.text, failure if case.tries >= RULES[way[0]].tries else None)
+        self._turn += 1
+        if self._confirms(case, plan, alike, RULES[way[0]]):
+            self.quarantine.acquit(case.witnesses.keys() | case.on_trial)
+            return self._on_confirmed(case, plan, trouble, cause, state)
+        return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
+
+    def _case(self, trouble: m.Trouble, plan: m.Plan, state: RunState) -> _Case:
+        self._cases = {
+            key: case
+            for key, case in self._cases.items()
+            if case.step == state.step or RULES[key[0]].until_saved
+        }
+        way, code = _way(trouble)
+        # Memory runs out at the same step each time, and preemption strikes at any.
+        detail = {"damaged": plan.checkpoint, "killed": trouble.step}.get(way, code)
+        case = self._cases.setdefault((way, detail), _Case(state.step))
+        case.tries += 1
+        return case
+
+    def _confirms(self, case: _Case, plan: m.Plan, names: list[str], rule: Rule) -> bool:
+        """Hosts that have yet to make a checkpoint can't outvote those that have made one."""
+        case.groups += case.witnesses.keys().isdisjoint(names)
+        case.witnesses.update(names)
+        hosts = self._roster.seats.keys() | plan.workers  # One just lost has yet to agree.
+        proven = self._proven & hosts
+        trusted = not proven or not proven.isdisjoint(case.witnesses)
+        agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
+        return agreed and case.tries >= rule.tries
+
+    def _on_confirmed(
+        self, case: _Case, plan: m.Plan, trouble: m.Trouble, cause: str, state: RunState
+    ) -> Verdict:
+        if trouble.kind != "damaged" or plan.checkpoint is None:
+            return Verdict(end=_lasting(trouble, case.tries, state.step, cause))
+        text = self.damaged[plan.checkpoint] = trouble.failure.text
+        if self.checkpoint(state):
+            return Verdict(f"the checkpoint of step {plan.step} is damaged: {text}")
+        return Verdict(end=m.Failure.of(none_whole(self.damaged.values())))
+
+    def _contain(
+        self, case: _Case, plan: m.Plan, troubles: dict[str, m.Trouble], cause: str
+    ) -> Verdict:
+        """For all that is known, the failure is these hosts' own."""
+        first = next(iter(troubles.values()))
+        way, text = _way(first)[0], first.failure.text
+        rule = RULES[way]
+        # One that was used though in quarantine can't be left out. It makes way for a replacement.
+        dismissed = {
+            name: _lasting(trouble, case.witnesses[name], case.step, trouble.failure.text)
+            for name, trouble in troubles.items()
+            if name in self.quarantine
+            and case.witnesses[name] >= max(rule.tries, TRIES_WHILE_NEEDED)
+        }
+        if dismissed:
+            return Verdict(f"{cause}, so {some(list(dismissed))} had to leave", None, dismissed)
+        if first.kind == "killed":  # Kills that strike at random are no host's fault.
+            self.quarantine.forgive(way, but=troubles)
+        out = {name for name in troubles if self.quarantine.strike(name, way, rule.allowed)}
+        if case.groups >= rule.groups and case.tries >= rule.tries:
+            case.on_trial.update(self._newcomers(plan))
+            out.update(self._newcomers(plan))
+        return Verdict(cause + self.leave_out(sorted(out), text, self._cost(first)))
+
+    def _judge_shared(
+        self, case: _Case, plan: m.Plan, trouble: m.Trouble, state: RunState
+    ) -> Verdict:
+        """A hang or a bad total shows on every host. Its source is found by leaving some out."""
+        text, rule = summary(trouble.failure.text), RULES[_way(trouble)[0]]
+        workers, hosts = set(plan.workers), len(self._roster.seats)
+        common = workers if case.common is None else workers & case.common
+        if common != case.common:
+            case.common, case.narrowed_at = common, case.tries
+        self.quarantine.acquit(case.on_trial - common)
+        # The first retry leaves nobody out, so it doesn't count against narrowing it down.
+        patience = max(rule.tries - 1, 1 + (case.narrowed_at == 1 and self.spare_hosts(hosts) > 0))
+        futile = case.tries - case.narrowed_at >= patience or case.tries >= MOST_TRIALS
+        if not common or futile or (hosts == len(workers) == 1 and trouble.kind == "error"):
+            self.quarantine.acquit(case.on_trial)
+            verdict = self._on_confirmed(case, plan, trouble, text, state)
+            if verdict.end and trouble.kind == "stuck" and common and hosts > 1:
+                # Too few hosts could be spared to rule out that it is one host's fault.
+                return Verdict(end=m.Failure(verdict.end.text, Unavailable.exit_code))
+            return verdict
+        suspects = [name for name in self._newcomers(plan) if name in common]
+        if not suspects and case.tries == 1:
+            return Verdict(text)
+        suspects = suspects or sorted(common)
+        most = len(suspects) if case.on_trial else (len(suspects) + 1) // 2
+        out = suspects[::-1][: min(most, self.spare_hosts(hosts))]
+        case.on_trial.update(out)
+        return Verdict(text + self.leave_out(out, text, self._cost(trouble)))
+
+    def spare_hosts(self, hosts: int) -> int:
+        return max(0, hosts - self._context.setup.settings.cluster.min_hosts)
+
+    def _on_link(self, ends: Collection[str], plan: m.Plan, text: str) -> str:
+        """Leave out the host named most often, of those that the last such failure named too.
+
+        Once is not enough, as a rank's death can reach the leader as a lost link first.
+        """
+        counts = Counter(ends)
+        again = [host.name for host in plan.hosts if host.name in counts.keys() & self._link_ends]
+        self._link_ends = set(counts)
+        if not again:
+            return ""
+        return self.leave_out([max(reversed(again), key=lambda name: counts[name])], text)
+
+    def _newcomers(self, plan: m.Plan) -> list[str]:
+        """The hosts that have joined those that made the last checkpoint."""
+        new = [name for name in plan.workers if name not in self._proven]
+        return new if self._proven & self._roster.seats.keys() else []
+
+    def _cost(self, trouble: m.Trouble) -> float:
+        return self._context.setup.settings.cluster.watchdog * (trouble.kind == "stuck")
+
+    def _turned(self, hosts: list[m.Peer]) -> tuple[m.Peer, ...]:
+        turn = self._turn % len(hosts)
+        return (*hosts[turn:], *hosts[:turn])
+
+
+def summary(text: str) -> str:
+    """One line for a failure. That of a traceback is its last."""
+    return text.rstrip().rpartition("\n")[2].removesuffix(".")
+
+
+def _way(trouble: m.Trouble) -> tuple[str, int]:
+    """What two failures have in common if they are the same: a key of `RULES`, and a code."""
+    code = trouble.failure.exit_code
+    return ERRORS.get(code, "error") if trouble.kind == "error" else trouble.kind, code
+
+
+def _lasting(trouble: m.Trouble, tries: int, step: int, cause: str) -> m.Failure:
+    if trouble.kind in ("error", "damaged"):
+        return trouble.failure
+    return m.Failure(
+        f"{tries} generations failed in the same way without getting past step {step}, so another"
+        f" would too. The last time, {cause}."
+    )

@@ -1,0 +1,161 @@
+"""The part of every agent that follows a leader and minds this host's ranks."""
+
+from msgspec.structs import replace
+
+from samebits.cluster.host.store_client import WriteProof
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.context import Context
+
+
+class Follower:
+    """It decides nothing. The leader's own host has one too, and is treated like any other."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.leader = ""
+        self._address = ""
+        self._proving = ""
+        self._warn_at = 0.0
+        self._heard: float | None = None
+        self._ping: m.Ping | None = None
+        self._waited = 0.0
+        self._running = 0
+        self._reports = 0
+        self._has_ranks = False
+        self._orders = m.Orders(0)
+        self._trouble: m.Trouble | None = None
+        self.leaving = False
+        self.step = 0
+        self.saved = 0
+
+    @property
+    def silence(self) -> float:
+        """How long it is since the leader's last heartbeat."""
+        return float("inf") if self._heard is None else self._context.now - self._heard
+
+    def follow(self, leader: str, address: str) -> None:
+        if leader != self.leader:
+            self.unfollow()
+            self.leader, self._address = leader, address
+            self._warn_at = self._context.now + 2 * self._context.timeout
+        self.tell(m.Hello(self._context.terms))
+
+    def unfollow(self) -> None:
+        self.halt()
+        self.leader, self._heard, self._ping = "", None, None
+
+    def halt(self) -> None:
+        """End the ranks, so that nothing half-applied can be seen or built on."""
+        if self._has_ranks:
+            self._context.actions.append(m.KillRanks())
+        self._running, self._has_ranks = 0, False
+
+    def tell(self, message: m.Message) -> None:
+        if self.leader:
+            self._context.send(self.leader, self._address, message)
+
+    def on_leader(self, message: m.Message) -> None:
+        context = self._context
+        match message:
+            case m.Ping():
+                if context.late < self.silence < float("inf"):
+                    self._waited += self.silence
+                self._heard, self._ping = context.now, message
+                self._warn_at = context.now + 2 * context.timeout
+                if message.generation != self._running:
+                    self.halt()
+                self._obey(message.orders)
+                self._answer()
+            case m.Challenge(proof) if proof != self._proving:
+                self._prove(proof)
+            case m.Begin(plan, given):
+                context.adopt(given)
+                context.terms = replace(context.terms, given=given)
+                self._begin(plan)
+            case m.Committed():
+                self.step = max([self.step, *(record.step for record in message.records)])
+                self.saved = message.saved or self.saved
+                context.entries = max(context.entries, message.entries)
+                if message.generation == self._running:
+                    self._obey(message.orders)
+                context.actions.append(m.Show(message))
+            case m.LeftOut(reason, seconds):
+                context.left_out_until = context.now + seconds
+                text = f"Host {context.name} is left out for {seconds:.0f} s: {reason}"
+                context.actions.append(m.Show(m.Notice(text)))
+            case m.Notice():
+                context.actions.append(m.Show(message))
+            case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
+                context.finish(verdict)
+
+    def on_ranks(self, event: m.Ready | m.Stepped | m.Written | m.Trouble) -> None:
+        if event.generation != self._running:
+            return
+        if not isinstance(event, m.Trouble):
+            self._reports += 1
+            self.tell(event)
+        elif self._trouble is None or event.order < self._trouble.order:
+            self._trouble = event
+            self._answer()
+
+    def leave(self) -> None:
+        self.leaving = True
+        self._answer()
+
+    def advance(self) -> None:
+        context = self._context
+        if self.silence > context.timeout + 2 * context.beat:
+            self.halt()
+            if self.leaving:
+                context.finish(m.Outcome(self.step, self.saved, "stopped"))
+        if self.leader and context.now > self._warn_at:
+            self._warn_at = float("inf")
+            text = (
+                f"The leader {self.leader} is up, but doesn't answer. It is at {self._address}, and"
+                f" this host is at {context.setup.me.address}. Each must be able to connect to the"
+                " other: check the network, or give --address. Still trying."
+            )
+            context.actions.append(m.Show(m.Notice(text)))
+
+    def _prove(self, proof: str) -> None:
+        def written(_: None) -> None:
+            self._proving = ""
+            self.tell(m.Hello(self._context.terms, proof))
+
+        self._proving = proof
+        self._context.ask(WriteProof(proof), written)
+
+    def _begin(self, plan: m.Plan) -> None:
+        self.halt()
+        self._running = self._context.generation = plan.generation
+        self._reports, self._trouble, self._orders = 0, None, m.Orders(plan.step)
+        self.step, self.saved = max(self.step, plan.step), plan.step
+        self._context.actions.append(m.Show(plan))
+        host = plan.hosts.index(self._context.setup.me)
+        if plan.ranks[host]:
+            self._has_ranks = True
+            self._context.actions.append(m.StartRanks(plan, host, self._orders))
+
+    def _obey(self, orders: m.Orders) -> None:
+        if self._has_ranks and orders != self._orders:
+            self._orders = orders
+            self._context.actions.append(orders)
+
+    def _answer(self) -> None:
+        if self._ping is None:
+            return
+        setup = self._context.setup
+        self.tell(
+            m.Pong(
+                self._ping.serial,
+                setup.me,
+                setup.last_step,
+                self._running,
+                self._reports,
+                self._context.generation > 0,
+                self.leaving,
+                self._trouble,
+                None if self._ping.spec == setup.spec_hash else setup.spec,
+                waited=self._waited,
+            )
+        )

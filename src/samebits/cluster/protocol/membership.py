@@ -1,0 +1,115 @@
+"""The leader's view of the hosts: who is here, who has fallen silent, and who is known dead."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.context import Context
+
+
+@dataclass
+class Seat:
+    """A host that has answered a ping, which shows that messages pass both ways."""
+
+    pong: m.Pong
+    heard: float
+    arrived: float
+
+
+class Membership:
+    """`absent` has the addresses of the last generation's hosts that may be alive behind a cut.
+
+    Known hosts that refused our connections, and have called since, are `walled_off`.
+    """
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.seats: dict[str, Seat] = {}
+        self.absent: dict[str, str] = {}
+        self.walled_off: set[str] = set()
+        self._refused: set[str] = set()
+        # How each host was lost, since the last generation was planned.
+        self.losses: dict[str, str] = {}
+        self.last_arrival = context.now
+        context.pings += 1
+        self._fresh = context.pings  # an answer to an earlier ping earns no seat
+        self._ping = m.Ping(context.pings, context.setup.spec_hash, *m.HALT)
+        self._ping_at = 0.0
+        self._roll_call = 0
+
+    def expect(self, hosts: Iterable[tuple[str, str]]) -> None:
+        for name, address in hosts:
+            if name not in self.seats:
+                self.absent[name] = address
+                self._context.send(name, address, m.Probe())
+
+    def on_hello(self, name: str, address: str) -> None:
+        if name in self._refused:
+            self.walled_off.add(name)
+        self._context.send(name, address, self._ping)
+
+    def on_pong(self, name: str, pong: m.Pong) -> None:
+        now = self._context.now
+        if seat := self.seats.get(name):
+            if pong.serial > seat.pong.serial:
+                seat.heard = now
+            seat.pong = pong
+        elif pong.serial >= self._fresh:
+            self.seats[name] = Seat(pong, now, now)
+            self.absent.pop(name, None)
+            self.walled_off.discard(name)
+            self._refused.discard(name)
+            self.last_arrival = now
+
+    def on_gone(self, address: str) -> None:
+        names = [name for name, seat in self.seats.items() if seat.pong.host.address == address]
+        for name in names + [name for name, at in self.absent.items() if at == address]:
+            self._refused.add(name)
+            self.remove(name, "died")
+
+    def remove(self, name: str, how: str) -> None:
+        self.absent.pop(name, None)
+        if self.seats.pop(name, None):
+            self.losses[name] = f"host {name} {how}"
+
+    def dismiss(self, name: str, result: m.Result) -> None:
+        self.tell(name, m.Dismiss.of(result))
+        self.remove(name, "left")
+
+    def tell(self, name: str, message: m.Message) -> None:
+        self._context.send(name, self.seats[name].pong.host.address, message)
+
+    def tell_all(self, message: m.Message) -> None:
+        for name in self.seats:
+            self.tell(name, message)
+
+    def ping(self, generation: int, orders: m.Orders) -> None:
+        """Send a heartbeat now. One that names another generation is also a roll call."""
+        serial = self._context.pings = self._context.pings + 1
+        if generation != self._ping.generation:
+            self._roll_call = serial
+        self._ping = m.Ping(serial, self._ping.spec, generation, orders)
+        self._ping_at = self._context.now + self._context.beat
+        self.tell_all(self._ping)
+
+    def answered(self, name: str) -> bool:
+        return self.seats[name].pong.serial >= self._roll_call
+
+    def beat(self, generation: int, orders: m.Orders) -> None:
+        """Drop the silent, and send a heartbeat if one is due."""
+        context = self._context
+        # A pause can begin just before a ping, so it looks a beat and a tick longer than it is.
+        deadline = context.now - context.timeout - 1.5 * context.beat
+        silent = [name for name, seat in self.seats.items() if seat.heard < deadline]
+        for name in silent:
+            address = self.seats[name].pong.host.address
+            self.remove(name, f"was silent for {context.timeout:g} s")
+            self.absent[name] = address
+            self._fresh = context.pings + 1
+        if silent or context.now >= self._ping_at:
+            self.ping(generation, orders)
+
+
+def some(names: list[str]) -> str:
+    more = f" and {len(names) - 3} more" if len(names) > 3 else ""
+    return f"{'hosts' if len(names) > 1 else 'host'} {', '.join(names[:3])}{more}"

@@ -1,0 +1,82 @@
+"""The hosts that are left out of the job for a while, whatever they did wrong."""
+
+from collections import Counter
+from collections.abc import Container, Iterable
+from dataclasses import dataclass, field
+
+from samebits.cluster.protocol.context import Context
+from samebits.store.entries import Quarantined
+
+FIRST_TERM = 4  # time-outs
+MOST_DOUBLINGS = 12
+MEMORY = 40  # time-outs without a fault, after which a host's earlier ones are forgotten
+
+
+@dataclass
+class _Record:
+    strikes: Counter[str] = field(default_factory=Counter)
+    terms: int = 0
+    until: float = 0.0
+    forget_at: float = 0.0
+    reason: str = ""
+
+
+class Quarantine:
+    """Each term is twice as long as the host's last. The log passes them on to the next leader."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._records: dict[str, _Record] = {}
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._records and self._context.now < self._records[name].until
+
+    def add(self, name: str, reason: str, cost: float = 0.0) -> float:
+        """Leave a host out, and return for how long. `cost` is the time that its fault wastes."""
+        record = self._record(name)
+        if name in self:  # The job needed it all the same.
+            return round(record.until - self._context.now)
+        first = max(FIRST_TERM * self._context.timeout, 2 * cost)
+        seconds: float = first * 2 ** min(record.terms, MOST_DOUBLINGS)
+        self._hold(Quarantined(name, reason, seconds, record.terms + 1))
+        return seconds
+
+    def strike(self, name: str, way: str, allowed: int) -> bool:
+        """Count a fault. Returns whether the host has had more than `allowed` in this way."""
+        record = self._record(name)
+        record.strikes[way] += 1
+        record.forget_at = max(record.forget_at, self._context.now + MEMORY * self._context.timeout)
+        return record.strikes[way] > allowed
+
+    def forgive(self, way: str, but: Container[str]) -> None:
+        """Start every other host's count of such faults again."""
+        for name, record in self._records.items():
+            if name not in but:
+                record.strikes[way] = 0
+
+    def acquit(self, names: Iterable[str]) -> None:
+        """Take hosts back at once, because the fault was not theirs."""
+        for name in names:
+            self._records.pop(name, None)
+
+    def entries(self, names: Iterable[str]) -> tuple[Quarantined, ...]:
+        """Those of these hosts that are in quarantine, the soonest to return first."""
+        now = self._context.now
+        held = [(name, self._records[name]) for name in names if name in self]
+        found = [Quarantined(n, r.reason, round(r.until - now, 3), r.terms) for n, r in held]
+        return tuple(sorted(found, key=lambda entry: (entry.seconds, entry.name)))
+
+    def restore(self, entries: Iterable[Quarantined]) -> None:
+        for entry in entries:
+            self._hold(entry)
+
+    def _hold(self, entry: Quarantined) -> None:
+        record = self._record(entry.name)
+        record.terms, record.reason = entry.terms, entry.reason
+        record.until = self._context.now + entry.seconds
+        record.forget_at = record.until + max(MEMORY * self._context.timeout, 2 * entry.seconds)
+
+    def _record(self, name: str) -> _Record:
+        now = self._context.now
+        self._records = {n: record for n, record in self._records.items() if now < record.forget_at}
+        return self._records.setdefault(name, _Record())

@@ -1,0 +1,77 @@
+"""What the hosts of one job must have in common besides the spec, and how two of them differ."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import msgspec
+from blake3 import blake3
+
+from samebits import config
+from samebits.cluster.protocol.messages import Envelope, Terms
+from samebits.config import Settings
+
+# Raise this when the meaning of a message changes, or anything that ranks send each other. A
+# change to the fields of a message between agents makes a new `PROTOCOL` by itself.
+VERSION = 2
+# A host uses this before it has met any other, so it can't take the job's value.
+TIMEOUT = "cluster.timeout"
+
+
+def _shape(info: Any) -> object:
+    """The names and tags in a type, which are what goes on the wire."""
+    if isinstance(info, msgspec.inspect.StructType):
+        return info.tag, [(field.encode_name, _shape(field.type)) for field in info.fields]
+    parts = [*getattr(info, "types", ()), *getattr(info, "item_types", ())]
+    parts += [getattr(info, name) for name in ("item_type", "value_type") if hasattr(info, name)]
+    return [_shape(part) for part in parts]
+
+
+def short_hash(value: object) -> str:
+    return blake3(msgspec.json.encode(value)).hexdigest(6)
+
+
+PROTOCOL = f"{VERSION}-{short_hash(_shape(msgspec.inspect.type_info(Envelope)))}"
+
+
+def flatten(settings: Settings) -> dict[str, Any]:
+    """Every setting by its dotted key."""
+    return {
+        f"{section}.{key}": value
+        for section, table in msgspec.to_builtins(settings).items()
+        for key, value in table.items()
+    }
+
+
+def with_given(settings: Settings, given: Mapping[str, Any]) -> Settings:
+    return config.convert(config.override(msgspec.to_builtins(settings), given), Settings)
+
+
+def conflicts(job: Terms, host: Terms, running: bool) -> Iterator[str]:
+    """A line such as `layout.tp: 2 against 4` for each reason why `host` can't be part of `job`.
+
+    A setting that only one side gave is no conflict at the start, where it becomes the job's. A
+    `running` job has a value for every setting, and no joiner may change it.
+    """
+    if job.protocol != host.protocol:
+        yield f"samebits protocol: {job.protocol} against {host.protocol}"
+        return
+    for key in sorted(job.facts.keys() | host.facts.keys()):
+        if job.facts.get(key) != host.facts.get(key):
+            yield f"{key}: {_show(job.facts.get(key))} against {_show(host.facts.get(key))}"
+    fixed = (flatten(Settings()) if running else {}) | job.given
+    for key, value in sorted(host.given.items()):
+        if fixed.get(key, value) != value:
+            yield f"{key}: {_show(fixed[key])} against {_show(value)}"
+
+
+def refusal(job: str, host: str, lines: list[str]) -> str:
+    """The message for a host that is refused alone."""
+    return (
+        f"Host {host} can't join the job of host {job} (the job's values come first):"
+        f" {'; '.join(lines)}. Give it the same samebits release, settings and data as the others."
+        " To change these, stop every host, and then start them all again."
+    )
+
+
+def _show(value: object) -> str:
+    return "none" if value is None else str(value)

@@ -1,0 +1,1 @@
+"""The traced model as plain data, and the rules of its operations."""

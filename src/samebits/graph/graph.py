@@ -1,0 +1,226 @@
+"""A traced model. It is plain data, and all else about the model is worked out from it."""
+
+import math
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from typing import Annotated
+
+from msgspec import Meta
+
+from samebits.config import Count, Precision
+from samebits.errors import Refused
+from samebits.graph import ops
+from samebits.graph.nodes import (
+    MAX_CONSTANT_BYTES,
+    Constant,
+    Data,
+    Field,
+    Node,
+    ParameterInfo,
+    Type,
+    Use,
+    padded_size,
+)
+from samebits.graph.ops.base import require
+
+WEIGHTED = ("linear", "row_linear", "embedding")  # their second input is a weight matrix
+
+
+class Graph(Data, frozen=True, dict=True):
+    """The tape of one forward pass over the whole global batch.
+
+    The summed loss is the sum of node `loss`, and the number of targets is the count of true
+    elements in node `mask`. Node `output` is what the model predicts, if its loss says so.
+    """
+
+    batch: Count
+    leaf_rows: Count
+    precision: Precision
+    max_tp: Annotated[int, Meta(ge=1, le=256)]
+    grain: Count
+    fields: dict[str, Field]
+    parameters: tuple[ParameterInfo, ...]
+    constants: tuple[Constant, ...]
+    nodes: tuple[Node, ...]
+    loss: int
+    mask: int
+    output: int | None
+
+    def __post_init__(self) -> None:
+        # A graph may come from a store, so nothing in it is taken on trust.
+        try:
+            self._check()
+        except (Refused, LookupError, ValueError) as error:
+            raise ValueError(f"The graph is malformed: {error!r}") from None
+
+    @property
+    def leaves(self) -> int:
+        return self.batch // self.leaf_rows
+
+    @cached_property
+    def types(self) -> tuple[Type, ...]:
+        parameters = {info.name: info for info in self.parameters}
+        types: list[Type] = []
+        for node in self.nodes:
+            require(all(0 <= i < len(types) for i in node.inputs), "A node reads a later one.")
+            if node.op in ops.OPS:
+                types.append(ops.infer(node, [types[i] for i in node.inputs]))
+                continue
+            require(not node.inputs, f"A node of kind {node.op!r} takes no inputs.")
+            if node.op == "input":
+                types.append(input_type(self.fields[node.name], self.batch))
+            elif node.op == "parameter":
+                types.append(parameter_type(parameters[node.name]))
+            else:
+                require(node.op == "constant", f"There is no operation {node.op!r}.")
+                array = self.constants[node.ints[0]].array()
+                types.append(Type(array.shape, self.constants[node.ints[0]].dtype))
+        return tuple(types)
+
+    @cached_property
+    def degrees(self) -> tuple[int, ...]:
+        """The TP degrees that this model supports."""
+        return degrees_of(self.nodes, self.types, self.max_tp)
+
+    @cached_property
+    def uses(self) -> tuple[Use, ...]:
+        """Every use of a trainable parameter, in the order in which backward finishes them."""
+        tables = {node.inputs[1] for node in self.nodes if node.op == "embedding"}
+        return tuple(
+            Use(self.nodes[i].name, i in tables)
+            for i in learning_nodes(self.nodes, self.types, self.loss)
+            if self.nodes[i].op == "parameter"
+        )
+
+    @cached_property
+    def flops(self) -> int:
+        """The operations in matrix products for one row of data, forward and backward."""
+        total = 0
+        for node, kind in zip(self.nodes, self.types, strict=True):
+            if node.op in ("linear", "row_linear", "matmul"):
+                total += 6 * kind.size * self.types[node.inputs[0]].shape[-1]
+            elif node.op == "attention":
+                total += (6 if node.ints[1] else 12) * kind.size * kind.shape[1]
+        return total // self.batch
+
+    @cached_property
+    def known_sizes(self) -> dict[tuple[int, ...], tuple[int, int]]:
+        """The memory of programs that were planned, which choosing a layout asks for often."""
+        return {}
+
+    def check_degree(self, tp: int) -> None:
+        """Raises Refused, naming a layer, unless `tp` ranks can split this model."""
+        if tp in self.degrees:
+            return
+        working = f"Degrees that work: {', '.join(map(str, self.degrees))}."
+        sizes = split_sizes(self.nodes, self.types)
+        for layer, size, what in sizes:
+            if tp > 0 and size % tp:
+                raise Refused(
+                    f"{layer} has {size} {what}, which {tp} ranks can't split evenly. {working}"
+                )
+        if not sizes:
+            raise Refused(
+                f"The model has no ColumnLinear or RowLinear layer, other than padded ones, for "
+                f"{tp} ranks to split. {working}"
+            )
+        raise Refused(f"A TP degree must be from 1 to train.max_tp, not {tp}. {working}")
+
+    def _check(self) -> None:
+        require(self.batch % self.leaf_rows == 0, "The batch is not whole leaves.")
+        constant_bytes = sum(len(constant.data) for constant in self.constants)
+        require(constant_bytes <= MAX_CONSTANT_BYTES, "The constants are too large.")
+        require(min(self.loss, self.mask, self.output or 0) >= 0, "An index is negative.")
+        loss, mask = self.types[self.loss], self.types[self.mask]
+        require(loss.batch and loss.dtype == "float32" and loss.split is None, "Bad loss.")
+        require(mask == Type(loss.shape, "bool", loss.batch), "Bad mask.")
+        require(self.output is None or self.types[self.output].batch, "Bad output.")
+        require(self.grain == math.lcm(*self.degrees), "The grain doesn't fit the model.")
+        read = [i for node in self.nodes for i in node.inputs if self.types[i].parameter]
+        require(len(set(read)) == len(read), "Two nodes share one use of a parameter.")
+        for node in self.nodes:
+            if node.op == "attention":
+                rotary = [self.nodes[i].op for i in node.inputs[3:]]
+                require(rotary in ([], ["constant"]), "Rotary frequencies must be a constant.")
+        expected = stored_parameters(
+            self.parameters, self.nodes, self.types, self.loss, self.grain, self.precision
+        )
+        require(self.parameters == expected, "The parameters don't fit the nodes.")
+
+
+def input_type(field: Field, batch: int) -> Type:
+    return ops.checked(Type((batch, *field.shape), field.dtype, batch))
+
+
+def parameter_type(info: ParameterInfo) -> Type:
+    require(info.split or not info.padded, f"{info.name} is padded, so it must be split.")
+    shape, split = (info.rows, *info.shape[1:]), 0 if info.split else None
+    return ops.checked(Type(shape, "float32", 0, split, info.padded, info.trainable, info.name))
+
+
+def split_sizes(nodes: Sequence[Node], types: Sequence[Type]) -> list[tuple[str, int, str]]:
+    """Every size that a TP degree must divide, with its layer and what it counts."""
+    sizes = []
+    for node, kind in zip(nodes, types, strict=True):
+        if kind.even_split is None:
+            continue
+        layer = node.layer or "The model"
+        if node.op == "attention":
+            sizes.append((layer, node.ints[0], "query heads"))
+        elif node.op in ("linear", "split"):
+            what = "outputs" if node.op == "linear" else "inputs"
+            sizes.append((layer, kind.shape[kind.even_split], what))
+        else:
+            what = f"entries on axis {kind.even_split} of shape {kind.shape}"
+            sizes.append((kind.parameter or layer, kind.shape[kind.even_split], what))
+    return sorted(sizes, key=lambda size: size[2].startswith("entries"))
+
+
+def degrees_of(nodes: Sequence[Node], types: Sequence[Type], max_tp: int) -> tuple[int, ...]:
+    common = math.gcd(*(size for _, size, _ in split_sizes(nodes, types))) or 1
+    return tuple(degree for degree in range(1, max_tp + 1) if common % degree == 0)
+
+
+def learning_nodes(nodes: Sequence[Node], types: Sequence[Type], loss: int) -> list[int]:
+    """The nodes that get a gradient, last first."""
+    reached, order = {loss}, []
+    for index in range(loss, -1, -1):
+        if index in reached and types[index].learns:
+            order.append(index)
+            reached.update(nodes[index].inputs)
+    return order
+
+
+def needed_nodes(nodes: Sequence[Node], results: Iterable[int]) -> list[int]:
+    """The nodes that `results` are computed from, in order."""
+    needed = set(results)
+    for index in range(max(needed), -1, -1):
+        if index in needed:
+            needed.update(nodes[index].inputs)
+    return sorted(needed)
+
+
+def stored_parameters(
+    declared: Iterable[ParameterInfo],
+    nodes: Sequence[Node],
+    types: Sequence[Type],
+    loss: int,
+    grain: int,
+    precision: Precision,
+) -> tuple[ParameterInfo, ...]:
+    """The parameters that the nodes read, with what follows from the tape as a whole."""
+    by_name = {info.name: info for info in declared}
+    learning = {types[i].parameter for i in learning_nodes(nodes, types, loss)}
+    matrices = {types[node.inputs[1]].parameter for node in nodes if node.op in WEIGHTED}
+    stored = []
+    for name in dict.fromkeys(node.name for node in nodes if node.op == "parameter"):
+        info = by_name[name]
+        require(name and math.isfinite(info.init.value), f"Bad parameter {name!r}.")
+        shape = (padded_size(info.rows, grain if info.padded else 1), *info.shape[1:])
+        rounded, trainable = precision == "bf16" and name in matrices, name in learning
+        stored.append(
+            ParameterInfo(
+                name, shape, info.rows, info.split, rounded, trainable, info.init, info.padded
+            )
+        )
+    return tuple(stored)

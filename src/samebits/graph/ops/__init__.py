@@ -1,0 +1,68 @@
+"""The operations that a graph can hold. docs/operations.md gives each one's exact order."""
+
+from collections.abc import Mapping, Sequence
+from types import MappingProxyType
+
+from samebits.graph.nodes import MAX_AXES, MAX_ELEMENTS, Node, Type
+from samebits.graph.ops import (
+    attention,
+    elementwise,
+    entropy,
+    numbers,
+    products,
+    reductions,
+    shapes,
+)
+from samebits.graph.ops.base import Op, require
+
+OPS: Mapping[str, Op] = MappingProxyType(
+    {
+        **dict.fromkeys(("add", "subtract", "multiply", "divide"), elementwise.Arithmetic()),
+        **dict.fromkeys(("less", "less_equal", "equal"), elementwise.Compare()),
+        "power": numbers.Power(),
+        "integer": numbers.Integer(),
+        "index": numbers.Index(),
+        "where": elementwise.Where(),
+        "detach": elementwise.Detach(),
+        "function": elementwise.Function(),
+        "activation": elementwise.Activation(),
+        "dropout": elementwise.Dropout(),
+        "reshape": shapes.Reshape(),
+        "transpose": shapes.Transpose(),
+        "slice": shapes.Slice(),
+        "concatenate": shapes.Concatenate(),
+        "gather": shapes.Gather(),
+        "split": shapes.Split(),
+        "positions": shapes.Positions(),
+        "sum": reductions.Sum(),
+        "max": reductions.Max(),
+        "softmax": reductions.Softmax(),
+        "norm": reductions.Norm(),
+        "linear": products.Linear(),
+        "row_linear": products.RowLinear(),
+        "matmul": products.Matmul(),
+        "embedding": products.Embedding(),
+        "attention": attention.Attention(),
+        "cross_entropy": entropy.CrossEntropy(),
+    }
+)
+
+
+def infer(node: Node, types: Sequence[Type]) -> Type:
+    """The type of a node's result. Raises Refused if the node can't take such inputs."""
+    op = OPS[node.op]
+    placed = [kind.split for kind in types] == list(op.place(node, types))
+    require(placed, f"The inputs of {node.op} are not split as it needs.")
+    result = checked(op.infer(node, types))
+    return result._replace(learns=result.dtype == "float32" and op.learns(node, types))
+
+
+def checked(kind: Type) -> Type:
+    require(
+        len(kind.shape) <= MAX_AXES
+        and min(kind.shape, default=1) > 0
+        and kind.size <= MAX_ELEMENTS,
+        f"A tensor of shape {kind.shape} is not supported. It must not be empty, or have more "
+        f"than {MAX_AXES} axes or 2^44 elements.",
+    )
+    return kind

@@ -1,0 +1,1 @@
+"""Who computes what: the layout, the batch's split, and the cost model that chooses them."""

@@ -1,0 +1,160 @@
+"""Which replica computes which leaves of the batch, and in what passes."""
+
+import heapq
+import math
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+from samebits.arithmetic import tree
+from samebits.arithmetic.tree import Span
+from samebits.layout.layout import Layout
+
+# A host sends a whole gradient for each of its subtrees. So it gets more than two, which following
+# the paces to the leaf would take, only if the step then ends earlier by these factors.
+WORTH_OF_SUBTREES = {2: 1.0, 3: 1.15, 4: 1.3}
+
+
+class MicroBatch(NamedTuple):
+    """One micro-batch. Its gradient is added to the `addends` levels, and left at `level`."""
+
+    leaves: Span
+    level: int
+    merges: int
+    last: bool
+    last_early: bool  # it finishes the replica's last subtree but one
+
+    @property
+    def addends(self) -> range:
+        return range(self.level + self.merges - 1, self.level - 1, -1)
+
+    @property
+    def alone_at_end(self) -> bool:
+        """Whether its gradient is finished as soon as it is written, and so needs no level."""
+        return self.last and not self.merges
+
+
+class Part(NamedTuple):
+    """A subtree whose finished gradient lies at `level` of the stack of `rank`."""
+
+    leaves: Span
+    rank: int
+    level: int
+    alone_at_end: bool
+    early: bool  # its rank has another subtree still to compute
+
+
+class BatchAssignment:
+    """Whole subtrees of the batch, dealt largest first to hosts and then to their replicas.
+
+    `paces` has each host's time for one leaf, in any unit. Slower hosts get fewer leaves.
+    """
+
+    def __init__(self, layout: Layout, leaves: int, paces: Sequence[float] | None = None) -> None:
+        self.layout = layout
+        self.root = Span(0, leaves)
+        self.subtrees: list[list[Span]] = [[] for _ in range(layout.replicas)]
+        homes = [ranks for host in range(len(layout.ranks)) if (ranks := layout.column_on(host, 0))]
+        sizes = [len(ranks) for ranks in homes]
+        if paces is None:
+            quotas = [-(-leaves * size // layout.replicas) for size in sizes]
+            hands = _deal([self.root], quotas)
+        else:
+            ends = [(ranks[0], ranks[-1] + layout.tp - 1) for ranks in homes]
+            slowest = [max(paces[layout.host_of(a) : layout.host_of(b) + 1]) for a, b in ends]
+            hands = _deal_by_pace(self.root, sizes, slowest)
+        for ranks, subtrees in zip(homes, hands, strict=True):
+            most = -(-_size(subtrees) // len(ranks))
+            for rank, nodes in zip(ranks, _deal(subtrees, [most] * len(ranks)), strict=True):
+                # The largest goes last, since transfers overlap only the last backward pass.
+                joined = tree.join(self.root, nodes)
+                self.subtrees[rank // layout.tp] = sorted(joined, key=lambda node: node.size)
+
+    def leaves_of(self, replica: int) -> int:
+        return _size(self.subtrees[replica])
+
+    @cached_property
+    def loads(self) -> list[int]:
+        """For each host, the most leaves that any of its ranks works on."""
+        hosts = map(self.layout.ranks_on, range(len(self.layout.ranks)))
+        tp = self.layout.tp
+        return [max((self.leaves_of(rank // tp) for rank in each), default=0) for each in hosts]
+
+    def passes(self, replica: int) -> list[MicroBatch]:
+        """The replica's micro-batches. Its nth subtree ends up at level n of the stack."""
+        passes = []
+        depth = 0
+        for node in self.subtrees[replica]:
+            spans = tree.split(node, self.layout.micro_batch)
+            for span, merges in zip(spans, tree.merges(node, spans), strict=True):
+                last = span.hi == self.subtrees[replica][-1].hi
+                last_early = span.hi == node.hi and [node] == self.subtrees[replica][-2:-1]
+                passes.append(MicroBatch(span, depth - merges, merges, last, last_early))
+                depth += 1 - merges
+        return passes
+
+    def depth(self) -> int:
+        """The most stack levels that any replica needs."""
+        replicas = range(self.layout.replicas)
+        return 1 + max(each.level for replica in replicas for each in self.passes(replica))
+
+    def parts_on(self, host: int, column: int) -> list[Part]:
+        """The subtrees that one column's ranks on `host` compute, from left to right."""
+        parts = []
+        for rank in self.layout.column_on(host, column):
+            nodes = self.subtrees[rank // self.layout.tp]
+            for level, node in enumerate(nodes):
+                alone = node == nodes[-1] and node.size <= self.layout.micro_batch
+                parts.append(Part(node, rank, level, alone, node != nodes[-1]))
+        return sorted(parts)
+
+    def shipped_by(self, host: int, column: int) -> list[Span]:
+        """What leaves `host` for that column's owners: its parts, with siblings merged."""
+        return tree.join(self.root, (part.leaves for part in self.parts_on(host, column)))
+
+    def shipped_early(self, host: int, column: int) -> list[Span]:
+        """Those of them that can leave while every replica is still at its final subtree."""
+        late = [part.leaves.lo for part in self.parts_on(host, column) if not part.early]
+        nodes = self.shipped_by(host, column)
+        return [node for node in nodes if not any(node.lo <= leaf < node.hi for leaf in late)]
+
+
+def _size(nodes: Iterable[Span]) -> int:
+    return sum(node.size for node in nodes)
+
+
+def _deal_by_pace(root: Span, replicas: list[int], paces: list[float]) -> list[list[Span]]:
+    """Put the deadline off, from the one that all would meet if leaves could be cut, until the
+    hosts can meet it with few subtrees each."""
+    homes = list(zip(replicas, paces, strict=True))
+    deadline = max(min(paces), root.size / math.fsum(count / pace for count, pace in homes))
+    while True:
+        for most, worth in WORTH_OF_SUBTREES.items():
+            quotas = [count * int(deadline / worth / pace) for count, pace in homes]
+            if sum(quotas) >= root.size:
+                hands = _deal([root], quotas, most)
+                if sum(map(_size, hands)) == root.size:
+                    return hands
+        deadline *= 1.02
+
+
+def _deal(
+    subtrees: Iterable[Span], quotas: Sequence[int], most: int | None = None
+) -> list[list[Span]]:
+    """Give the largest subtree to whoever has most room. Halve one that fits nowhere.
+
+    Some may be left over, if a hand is full with `most` subtrees.
+    """
+    hands: list[list[Span]] = [[] for _ in quotas]
+    nodes = sorted((-node.size, node) for node in subtrees)
+    rooms = sorted((-quota, taker) for taker, quota in enumerate(quotas))
+    while nodes and rooms[0][0]:
+        _, node = heapq.heappop(nodes)
+        room, taker = -rooms[0][0], rooms[0][1]
+        if node.size <= room:
+            hands[taker].append(node)
+            heapq.heapreplace(rooms, (0 if len(hands[taker]) == most else node.size - room, taker))
+        else:
+            for half in node.halves():
+                heapq.heappush(nodes, (-half.size, half))
+    return hands

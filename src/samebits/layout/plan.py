@@ -1,0 +1,231 @@
+"""What a job would need and cost on a cluster, worked out without starting anything.
+
+Layout, memory, traffic and balance are the trainer's own. Times are projections from `Rates`.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+from os import PathLike
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from samebits import config
+from samebits.cluster.protocol import commit_tracker
+from samebits.config import Count, LayoutWishes, Overrides, Positive, Section, Settings
+from samebits.errors import Refused
+from samebits.job import Job, resolve
+from samebits.layout.choose import COST_OF_RECOMPUTING, THREAD_SCALING, choose_layout
+from samebits.layout.costs import CostModel, checkpoint_bytes, least_traffic
+from samebits.layout.layout import HostShape, Layout
+from samebits.spec import Spec
+from samebits.system import machine
+from samebits.zero.buckets import Buckets
+
+PREEMPTIONS_A_DAY = (1, 10)
+USUAL_LINK_GBIT = 10.0
+_MOST_RANKS = 16_384
+_DAY = 86_400
+_COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
+_RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
+
+
+class Rates(Section, frozen=True):
+    """What the hardware sustains."""
+
+    core_gflops: Positive = 60.0  # a rank of one thread, over a whole training step
+    link_gbit: Positive | None = None  # a host, each way; by default layout.link_gbit
+    store_gbytes: Positive = 2.0  # all hosts together, reading or writing
+
+
+class _Hosts(Section, frozen=True):
+    hosts: Annotated[int, Meta(ge=1, le=1024)]
+    ranks: Count | None
+    cores: Count | None
+    memory: Positive | None
+
+    def shapes(self) -> list[HostShape]:
+        ranks = self.ranks or self.hosts * (self.cores or machine.core_count())
+        if ranks > _MOST_RANKS:
+            raise Refused(f"A plan can have up to {_MOST_RANKS} ranks, not {ranks}.")
+        each, left_over = divmod(ranks, self.hosts)
+        if left_over:
+            raise Refused(
+                f"{ranks} ranks in all can't be shared equally by {self.hosts} hosts. "
+                f"Try {(each + 1) * self.hosts}."
+            )
+        memory = machine.available_memory() if self.memory is None else int(self.memory * 2**30)
+        return [HostShape(each, self.cores or each, memory)] * self.hosts
+
+
+class Situation(Struct, frozen=True):
+    """The job on a number of hosts. Bytes are those of the host with the most."""
+
+    layout: Layout
+    memory: dict[str, int]
+    traffic: int  # sent in a step
+    least_traffic: int
+    busiest_rows: int  # of the batch, on one replica
+    balance: float  # the share of the time that the average replica has work
+    compute_seconds: float
+    transfer_seconds: float
+    step_seconds: float
+
+
+class Plan(Struct, frozen=True):
+    """`after_loss` is the job on one host fewer, or why it couldn't go on; None for one host.
+
+    `spare_hosts` can be lost before any replica gets more rows. `batches_with_slack` are the
+    nearest batch sizes for which that is at least one. `kept` maps preemptions a day to the share
+    of the time that is left for training.
+    """
+
+    parameters: int
+    batch: int
+    host: HostShape
+    rates: Rates
+    checkpoint_bytes: int
+    checkpoint_interval: float
+    now: Situation
+    after_loss: Situation | str | None
+    spare_hosts: int
+    batches_with_slack: tuple[int, ...]
+    seconds_a_preemption: float
+    kept: dict[int, float]
+
+
+def plan(
+    job: Job | str | PathLike[str],
+    *,
+    hosts: int = 1,
+    ranks: int | None = None,
+    cores: int | None = None,
+    memory: float | None = None,
+    tp: int | None = None,
+    rates: Rates | Mapping[str, float] | None = None,
+    overrides: Overrides = (),
+) -> Plan:
+    """Plan `job`, a Job or a config file, on `ranks` processes in all, over equal `hosts`.
+
+    Each host has `cores` cores, by default one a rank, and `memory` GiB, by default what this
+    machine has free. A job that can't fit is refused, as it would be at its start.
+    A `link_gbit` rate stands for `layout.link_gbit`, so it bears on the layout too.
+    """
+    shapes = config.convert(_Hosts(hosts, ranks, cores, memory), _Hosts).shapes()
+    rates = config.convert(rates or {}, Rates, "rates")
+    job, settings = resolve(job, overrides)
+    wishes = settings.layout if tp is None else replace(settings.layout, tp=tp)
+    link = rates.link_gbit or wishes.link_gbit
+    wishes = config.convert(replace(wishes, link_gbit=link), LayoutWishes, "layout")
+    rates = replace(rates, link_gbit=link or USUAL_LINK_GBIT)
+    spec = job.draft
+    now = _situation(spec, choose_layout(spec, shapes, wishes), shapes[0], rates)
+    after_loss: Situation | str | None = None
+    if hosts > 1:
+        try:
+            smaller = choose_layout(spec, shapes[:-1], wishes, resizing=True)
+            after_loss = _situation(spec, smaller, shapes[0], rates)
+        except Refused as refusal:
+            after_loss = str(refusal)
+    interval, stalled, lost = _preemption(spec, settings, now, rates)
+    return Plan(
+        sum(info.real_size for info in spec.graph.parameters),
+        spec.train.batch,
+        shapes[0],
+        rates,
+        checkpoint_bytes(spec),
+        interval,
+        now,
+        after_loss,
+        *_slack(spec, now),
+        lost,
+        {count: (1 - stalled) * max(0, 1 - count * lost / _DAY) for count in PREEMPTIONS_A_DAY},
+    )
+
+
+def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Situation:
+    graph, estimates = spec.graph, CostModel(spec, layout)
+    used = [index for index, ranks in enumerate(layout.ranks) if ranks]
+    memory = max(map(estimates.memory, used), key=lambda each: each.total)
+    traffic, balance = max(map(estimates.traffic, used)), estimates.balance()
+    cores_a_rank = min(max(layout.threads), host.cores / max(layout.ranks))
+    cores_a_rank = min(cores_a_rank, math.pow(cores_a_rank, THREAD_SCALING))
+    leaf = graph.flops * graph.leaf_rows / (layout.tp * cores_a_rank * rates.core_gflops * 1e9)
+    leaf *= COST_OF_RECOMPUTING if layout.recompute else 1
+    byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
+    return Situation(
+        layout,
+        memory._asdict(),
+        traffic,
+        least_traffic(spec, len(used)),
+        balance.most * graph.leaf_rows,
+        balance.efficiency,
+        balance.most * leaf,
+        traffic * byte,
+        max(traffic * byte, *_replica_seconds(estimates, leaf, byte)),
+    )
+
+
+def _replica_seconds(estimates: CostModel, leaf: float, byte: float) -> Iterator[float]:
+    """Each replica's step, from the seconds of a `leaf` of compute and of a `byte` on the link.
+
+    Weights hide behind its first forward pass, and its final gradients behind its last backward
+    pass. Nothing hides embeddings' weights, the first bucket of the others, or the last gradients.
+    """
+    graph, layout = estimates.spec.graph, estimates.layout
+    used = [host for host, ranks in enumerate(layout.ranks) if ranks]
+    hosts, buckets = len(used), len(Buckets(graph, layout).buckets)
+    copies = {
+        info.name: info.copy_bytes * byte * (hosts - 1) / hosts
+        for info in graph.parameters
+        if info.trainable
+    }
+    weights = sum(copies.values())
+    embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
+    forward = leaf / 3 / (COST_OF_RECOMPUTING if layout.recompute else 1)
+    late = max(estimates.traffic(host, early=False) for host in used) * byte
+    gradients = max(0, late - weights)
+    for replica in range(layout.replicas):
+        if sizes := [each.leaves.size for each in estimates.shares.passes(replica)]:
+            before = max(embeddings + weights / buckets, weights - sizes[0] * forward)
+            after = max(gradients / buckets, gradients - sizes[-1] * (leaf - forward))
+            yield before + sum(sizes) * leaf + after
+
+
+def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
+    layout, graph = now.layout, spec.graph
+    hosts, most = len(layout.ranks), now.busiest_rows // graph.leaf_rows
+    ranks_needed = -(-graph.leaves // most) * layout.tp
+    spare = hosts - -(-ranks_needed // max(layout.ranks))
+    left = (layout.size - max(layout.ranks)) // layout.tp
+    batches = [
+        rounds * left * graph.leaf_rows
+        for rounds in range(max(1, most - 1), most + 2)
+        if rounds * left > (rounds - 1) * layout.replicas
+    ]
+    return spare, tuple(batches)
+
+
+def _preemption(
+    spec: Spec, settings: Settings, now: Situation, rates: Rates
+) -> tuple[float, float, float]:
+    """Seconds between checkpoints, the share of time that they stall, and a preemption's cost.
+
+    The host vanishes without a word, and a new one joins later.
+    """
+    policy, step = settings.checkpoint, now.step_seconds
+    move = checkpoint_bytes(spec) / (rates.store_gbytes * 1e9)
+    # Only what is still unwritten at the next update has to be copied.
+    unwritten = checkpoint_bytes(spec) / len(now.layout.ranks) * max(0, 1 - step / move)
+    stall = unwritten / _COPY_BYTES_A_SECOND
+    intervals = [] if policy.every is None else [policy.every * step]
+    if policy.seconds is not None or policy.every is None:
+        writes = commit_tracker.writes_per_interval(len(now.layout.ranks))
+        spacing = writes * move, commit_tracker.STALLS_PER_INTERVAL * stall
+        intervals.append(policy.seconds or max(commit_tracker.SHORTEST_INTERVAL, *spacing))
+    interval = max(min(intervals), step, move)
+    restart = _RESTART_SECONDS + move
+    leaving = settings.cluster.timeout + restart + move + interval / 2
+    joining = move + restart
+    return interval, stall / (interval + stall), leaving + joining

@@ -1,0 +1,1 @@
+"""The single-process trainer that every layout must equal."""

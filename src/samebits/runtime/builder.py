@@ -1,0 +1,352 @@
+"""Collects the kernel calls that one member of a TP group makes for one micro-batch.
+
+Every value here has one axis more than its tensor: a first axis over the micro-batch's leaves.
+A parameter or constant is repeated along it with stride 0. So the gradient of anything is kept
+leaf by leaf until it reaches a parameter, and only there is the tree over the batch taken.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import Any, NamedTuple, cast
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.tree import Span
+from samebits.graph.nodes import Shape, Type, padded_size
+from samebits.runtime.views import Buffer, View
+from samebits.tensor_parallel.group import (
+    Alone,
+    Array,
+    Exchanging,
+    GradientSink,
+    Group,
+    GroupRank,
+    finishing_merges,
+    subtrees_by_member,
+)
+
+Function = Callable[..., Any]
+
+
+@dataclass(slots=True)
+class Run:
+    """What calls read that is known only when the program runs, and what they report."""
+
+    group: Group = field(default_factory=Alone)
+    seed: int = 0
+    batch: Mapping[str, Array] = field(default_factory=dict)
+    step: int = 0
+    first_row: int = 0
+    sink: GradientSink | None = None
+    before_use: Callable[[str], None] | None = None
+    results: list[Array] = field(default_factory=list)
+
+
+@dataclass(eq=False, slots=True)
+class Call:
+    """A function and its arguments. One that writes no view is there for its effect."""
+
+    function: Function
+    args: tuple[Any, ...]
+    options: dict[str, Any]
+    divisible: bool = False  # every member would make this same call, and may do only some rows
+    patient: bool = False  # nothing depends on it, so it may be put off until members would wait
+    movable: bool = False  # an addition, which the call that makes one of its terms may take over
+
+    def bind(self, *first: Any, **more: Any) -> Callable[[], object]:
+        """Once its views are real arrays: the call, with these arguments too, ready to repeat."""
+        bind = getattr(self.function, "bind", None) or partial(partial, self.function)
+        return bind(*first, *self.args, **self.options, **more)
+
+    def views(self) -> Iterator[View]:
+        pending = [*self.args, *self.options.values()]
+        while pending:
+            item = pending.pop()
+            if type(item) is View:
+                yield item
+            elif type(item) is list:
+                pending += item
+            elif type(item) is Call:
+                pending += [*item.args, *item.options.values()]
+
+
+def call(function: Function, *args: Any, **options: Any) -> Call:
+    return Call(function, args, options)
+
+
+class Decoding(NamedTuple):
+    """New tokens of `slots` sequences, whose past is in a key/value cache.
+
+    If `tokens` is 1, each sequence has a row. Otherwise all their tokens lie end to end in one.
+    """
+
+    tokens: int
+    slots: int
+    capacity: int
+
+
+class Builder:
+    def __init__(
+        self,
+        *,
+        leaves: int,
+        leaf_rows: int,
+        grain: int,
+        bf16: bool,
+        seat: GroupRank,
+        training: bool,
+        decoding: Decoding | None = None,
+    ) -> None:
+        self.leaves = leaves
+        self.leaf_rows = leaf_rows
+        self.grain = grain
+        self.bf16 = bf16
+        self.members, self.member = seat.members, seat.member
+        self.shares = seat.shares and seat.members > 1
+        self.common = False  # whether what is being lowered is the same on every member
+        self.training = training
+        self.decoding = decoding
+        self.share = grain // self.members
+        self.run = Run()
+        self.calls: list[Call] = []
+        self.weights: dict[str, View] = {}
+        self._cheap: dict[Buffer, Call] = {}
+        self._remade: dict[Buffer, Buffer] = {}
+
+    def leaf_shape(self, kind: Type) -> Shape:
+        """The shape of one leaf's part of a tensor, with its split axis whole."""
+        if not kind.batch:
+            return kind.shape
+        if self.decoding:
+            return (1, self.decoding.tokens, *kind.shape[2:])
+        return (kind.shape[0] // kind.batch * self.leaf_rows, *kind.shape[1:])
+
+    def shape(self, kind: Type) -> Shape:
+        """The shape of this member's value of a tensor."""
+        shape = list(self.leaf_shape(kind))
+        if kind.split is not None:
+            shape[kind.split] = padded_size(shape[kind.split], self.grain) // self.members
+        return (self.leaves, *shape)
+
+    def new(self, shape: Shape, dtype: DTypeLike = np.float32) -> View:
+        return self.outside(None, shape, dtype)
+
+    def shared(self, shape: Shape, dtype: DTypeLike = np.float32) -> View:
+        """A value of which each member writes its own part, and may then read all."""
+        out = self.new(shape, dtype)
+        out.buffer.shared = True
+        return out
+
+    def outside(self, source: Array | str | None, shape: Shape, dtype: DTypeLike) -> View:
+        return View.of(Buffer(math.prod(shape), np.dtype(dtype), source), shape)
+
+    def fixed(self, array: Array) -> View:
+        return self.outside(np.ascontiguousarray(array).reshape(-1), array.shape, array.dtype)
+
+    def filled(self, shape: Shape, value: float) -> View:
+        return self.fixed(np.array([value], np.float32)).stretch(shape)
+
+    def repeated(self, x: View) -> View:
+        """`x` as the value of every leaf."""
+        return x.insert(0).stretch((self.leaves, *x.shape))
+
+    def call(self, function: Function, *args: Any, **options: Any) -> None:
+        self.calls.append(Call(function, args, options))
+
+    def rowwise(self, function: Function, *args: Any, **options: Any) -> None:
+        """A call that treats each row alone. See `sharing` for how members may divide it."""
+        self.calls.append(Call(function, args, options, self.shares and self.common))
+
+    @contextmanager
+    def in_common(self, common: bool = True) -> Iterator[None]:
+        before, self.common = self.common, common
+        yield
+        self.common = before
+
+    @contextmanager
+    def one_leaf(self) -> Iterator[None]:
+        leaves, self.leaves = self.leaves, 1
+        yield
+        self.leaves = leaves
+
+    @contextmanager
+    def aside(self) -> Iterator[list[Call]]:
+        """Collects calls for another call to make. Each member does all of their work."""
+        before, self.calls, self.shares = (self.calls, self.shares), [], False
+        yield self.calls
+        self.calls, self.shares = before
+
+    def cheap_call(self, function: Function, out: View, *args: Any, **options: Any) -> None:
+        """A call whose inputs backward keeps anyway, and whose result isn't worth keeping too."""
+        self.rowwise(function, out, *args, **options)
+        if not self.calls[-1].divisible:  # or members would have to wait for each other again
+            self._cheap[out.buffer] = self.calls[-1]
+
+    def remade(self, x: View) -> View:
+        """`x` for the backward pass: computed again if a cheap call made it."""
+        if (maker := self._cheap.pop(x.buffer, None)) is not None:
+            out = self.new(maker.args[0].shape)
+            self.calls.append(replace(maker, args=(out.result, *maker.args[1:])))
+            self._remade[x.buffer] = out.buffer
+        return x._replace(buffer=self._remade.get(x.buffer, x.buffer))
+
+    def remake_too(self, x: View, dy: View) -> None:
+        """If `x` was remade after `dy` was made, the last call goes there and gives it as `out`."""
+        if x.buffer not in self._remade or self.calls[-1].divisible:
+            return
+        for at in reversed(range(len(self.calls) - 1)):
+            for view in self.calls[at].views():
+                if view.writes and view.buffer is dy.buffer:
+                    return
+                if view.writes and view.buffer is self._remade[x.buffer]:
+                    self.calls[at] = self.calls.pop()
+                    self.calls[at].options["out"] = view
+                    return
+
+    def copy(self, x: View) -> View:
+        out = self.new(x.shape, x.buffer.dtype)
+        self.rowwise(np.copyto, out.written, x)
+        return out
+
+    def packed(self, x: View) -> View:
+        return x if x.packed else self.copy(x)
+
+    def rows(self, x: View) -> View:
+        """`x` as a matrix with the same last axis."""
+        return self.packed(x).reshape(-1, x.shape[-1])
+
+    def map(self, function: Function, *inputs: View | float, dtype: DTypeLike = np.float32) -> View:
+        """`function(*inputs, out)`, a NumPy ufunc or the like, on views of one shape."""
+        out = self.new(next(x.shape for x in inputs if isinstance(x, View)), dtype)
+        self.rowwise(function, *inputs, out.written)
+        return out
+
+    def add(self, x: View, y: View) -> View:
+        """(x + y) + 0."""
+        out = self.new(x.shape)
+        if x.packed and y.packed:
+            self.rowwise(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
+            # Members may finish a term's rows for each other, so the addend must be common too.
+            self.calls[-1].movable = self.common or self.members == 1
+        else:
+            self.rowwise(np.add, x, y, out.written)
+            self.rowwise(np.add, out, 0.0, out.written)
+        return out
+
+    def tree(
+        self, op: str, shape: Shape, part: Callable[[Span], Call], addends: Sequence[View] = ()
+    ) -> View:
+        """The tree over the grain's leaves, and then each addend, on every member.
+
+        `part(span)` is a call, less its first argument, that writes the value of one subtree. The
+        span counts from this member's first leaf.
+        """
+        out, more = self.new(shape), {"addends": list(addends)} if addends else {}
+        subtrees, first = subtrees_by_member(self.grain, self.members), self.member * self.share
+        spans = subtrees[self.member]
+        parts = [part(Span(span.lo - first, span.hi - first)) for span in spans]
+        if self.members == 1:
+            (whole,) = parts
+            target = out.result if whole.function is kernels.matmul else out.written
+            self.call(whole.function, target, *whole.args, **whole.options, **more)
+        elif self.shares:
+            values = self.shared((sum(map(len, subtrees)), *shape))
+            for at, each in enumerate(parts, sum(map(len, subtrees[: self.member]))):
+                self.call(each.function, values.at(0, at).written, *each.args, **each.options)
+            terms = [*(values.at(0, at) for at in range(values.shape[0])), *addends]
+            merges = finishing_merges(self.grain, self.members, len(addends))
+            with self.in_common():
+                self.rowwise(kernels.add, out.result, terms, merges)
+        else:
+            self.call(reduce, out.written, self.run, op, self.grain, tuple(spans), parts, **more)
+        return out
+
+    def stacked(self, op: str, x: View) -> View:
+        """Every member's `x`, along a new first axis."""
+        if self.members == 1 or self.shares:
+            return self.gathered(op, x.insert(0), 0)
+        out = self.new((self.members, *x.shape), x.buffer.dtype)
+        self.call(gather, out.result, self.run, op, x)
+        return out
+
+    def gathered(self, op: str, x: View, axis: int) -> View:
+        """Every member's `x`, joined along `axis`."""
+        if self.members == 1:
+            return x
+        shape = (*x.shape[:axis], self.members * x.shape[axis], *x.shape[axis + 1 :])
+        if self.shares:
+            out = self.shared(shape, x.buffer.dtype)
+            self.call(_put, self.own(out, axis).result, x)
+            return out
+        order = [*range(1, axis + 1), 0, *range(axis + 1, len(x.shape) + 1)]
+        return self.packed(self.stacked(op, x).permute(*order)).reshape(*shape)
+
+    def own(self, x: View, axis: int) -> View:
+        """This member's slice of `axis`."""
+        size = x.shape[axis] // self.members
+        return x.cut(axis, self.member * size, (self.member + 1) * size)
+
+    def total(self, op: str, x: View, axes: Sequence[int], split: int | None = None) -> View:
+        """The sum over `axes`, which stay with size 1.
+
+        The summed elements, in row-major order, are one row sum. If the axis `split` is among
+        them, each of its grain slices is a row sum, and the tree adds those.
+        """
+        shape = tuple(1 if axis in axes else size for axis, size in enumerate(x.shape))
+        count = math.prod(shape)
+        x = x.permute(*(axis for axis in range(len(shape)) if axis not in axes), *axes)
+        if split is None or split not in axes:
+            return self.row_sums(self.packed(x).reshape(count, -1)).reshape(*shape)
+        before = math.prod(x.shape[: len(shape) - len(axes) + axes.index(split)]) // count
+        slices = self.packed(x).reshape(count, before, self.share, -1).permute(2, 0, 1, 3)
+        sums = self.row_sums(self.packed(slices).reshape(self.share * count, -1))
+        sums = sums.reshape(self.share, count)
+
+        def part(span: Span) -> Call:
+            return call(kernels.column_sums, sums.cut(0, *span), leaves=span.size)
+
+        return self.tree(op, (count,), part).reshape(*shape)
+
+    def row_sums(self, x: View, y: View | None = None) -> View:
+        out = self.new(x.shape[:1])
+        self.call(kernels.row_sums, out.written, x, y)
+        return out
+
+    def positions(self, sequences: int, length: int) -> View:
+        """Each token's position in its sequence."""
+        if self.decoding:
+            return self.outside(f"positions/{length}", (sequences, length), np.int32)
+        return self.fixed(np.tile(np.arange(length, dtype=np.int32), (sequences, 1)))
+
+
+def reduce(
+    out: Array,
+    run: Run,
+    op: str,
+    leaves: int,
+    spans: Sequence[Span],
+    parts: Sequence[Call],
+    addends: Sequence[Array] = (),
+) -> None:
+    cast(Exchanging, run.group).reduce(op, leaves, out, partial(_fill, spans, parts), addends)
+
+
+def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) -> None:
+    parts[spans.index(span)].bind(out)()
+
+
+def gather(out: Array, run: Run, op: str, part: Array) -> None:
+    cast(Exchanging, run.group).gather(op, _like(out, part), out)
+
+
+def _put(out: Array, part: Array) -> None:
+    out[...] = _like(out, part)
+
+
+def _like(out: Array, part: Array) -> Array:
+    return part if part.dtype == out.dtype else kernels.rounded(part)

@@ -1,0 +1,181 @@
+"""Runs a language model a few tokens at a time, from the graph that it was trained with.
+
+That is possible when only causal attention looks across positions. Every other operation then
+does the same arithmetic on a token whatever is around it, so the logits equal training's.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from samebits.errors import Refused
+from samebits.graph.graph import Graph, needed_nodes
+from samebits.graph.nodes import padded_size
+from samebits.graph.ops import OPS
+from samebits.graph.ops.base import require
+from samebits.runtime.builder import Builder, Decoding
+from samebits.runtime.lowering import Lowering
+from samebits.runtime.program import Bound, working_copy
+from samebits.runtime.views import View
+from samebits.tensor_parallel.group import Array, Group, GroupRank
+
+# Prompts go through in pieces. Each length of piece has its own program, so there are few.
+_LONGEST_PIECE = 512
+_NO_LANGUAGE_MODEL = "This model can't generate, because it is not a language model."
+
+
+class Decoder:
+    """Up to `slots` sequences of up to `capacity` tokens, with their keys and values cached."""
+
+    def __init__(
+        self, graph: Graph, group: Group, weights: Mapping[str, Array], slots: int, capacity: int
+    ) -> None:
+        self.limit = position_limit(graph)
+        require(slots > 0 and capacity > 0, "A decoder needs at least one slot and one position.")
+        require(
+            capacity <= (self.limit or capacity),
+            f"The model has {self.limit} positions, too few for sequences of {capacity} tokens.",
+        )
+        self.lengths = [0] * slots
+        self._graph, self._group, self._weights = graph, group, weights
+        self._capacity = capacity
+        self._arrays: dict[str, Array] = {}
+        self._programs: dict[int, Bound] = {}
+        self._path = _path(graph)
+
+    def reset(self, slot: int) -> None:
+        """Empty a slot for another sequence."""
+        self.lengths[slot] = 0
+
+    def extend(self, tokens: Sequence[Sequence[int] | Array]) -> Array:
+        """Append `tokens[i]` to slot i, and give the logits that follow each slot's last token.
+
+        The row of a slot that was given no token means nothing.
+        """
+        for length, new in zip(self.lengths, tokens, strict=True):
+            require(
+                length + len(new) <= self._capacity,
+                f"{length + len(new)} tokens don't fit a decoder made for {self._capacity}.",
+            )
+        # All but each slot's last token lie end to end, so that no prompt is padded to another's.
+        ids = np.concatenate([np.asarray(new[:-1], np.int32) for new in tokens])
+        slots = np.repeat(np.arange(len(tokens)), [len(new[:-1]) for new in tokens])
+        for at in range(0, len(ids), _LONGEST_PIECE):
+            self._fill(ids[at : at + _LONGEST_PIECE], slots[at : at + _LONGEST_PIECE])
+        (logits,) = self._run(
+            1,
+            tokens=np.array([new[-1] if len(new) else 0 for new in tokens]),
+            slots=np.arange(len(tokens)),
+            positions=np.minimum(self.lengths, self._capacity - 1),
+        )
+        self.lengths = [n + bool(len(new)) for n, new in zip(self.lengths, tokens, strict=True)]
+        return logits.reshape(len(tokens), -1)
+
+    def _fill(self, ids: Array, slots: Array) -> None:
+        """Put tokens in the cache.
+
+        Padding goes to slot 0's last position, which a real token overwrites before any reads it.
+        """
+        piece = padded_size(len(ids), 16 if len(ids) < 128 else 64)
+        edges, padding = np.searchsorted(slots, range(len(self.lengths) + 1)), piece - len(ids)
+        positions = np.arange(len(ids)) + (self.lengths - edges[:-1])[slots]
+        self._run(
+            piece,
+            edges,
+            tokens=np.pad(ids, (0, padding)),
+            slots=np.pad(slots, (0, padding)),
+            positions=np.pad(positions, (0, padding), constant_values=self._capacity - 1),
+        )
+        self.lengths = (self.lengths + np.diff(edges)).tolist()
+
+    def _run(self, piece: int, edges: ArrayLike = 0, **by_token: Array) -> list[Array]:
+        if piece not in self._programs:
+            decoding = Decoding(piece, len(self.lengths), self._capacity + 1)
+            b = _lower(self._graph, self._path, GroupRank.of(self._group), decoding)
+            self._programs[piece] = Bound(b, self._group, self._outside, None)
+        given: dict[str, ArrayLike] = {"offsets/": self.lengths, "edges/": edges}
+        given |= {f"{name}/{piece}": values for name, values in by_token.items()}
+        for key in given.keys() & self._arrays.keys():
+            self._arrays[key][:] = given[key]
+        return self._programs[piece]()
+
+    def _outside(self, key: str, view: View) -> Array:
+        if key.startswith("weight/"):
+            return working_copy(self._weights, key, view)
+        if key not in self._arrays:
+            self._arrays[key] = np.zeros(view.buffer.size, view.buffer.dtype)
+        return self._arrays[key]
+
+
+def position_limit(graph: Graph) -> int | None:
+    """How many positions the model has learned vectors for, or None if it has no such table."""
+    lookups = (node.inputs for node in graph.nodes if node.op == "embedding")
+    tables = [table for ids, table in lookups if graph.nodes[ids].op == "positions"]
+    return min((graph.types[table].shape[0] for table in tables), default=None)
+
+
+def _lower(graph: Graph, path: Sequence[int], seat: GroupRank, decoding: Decoding) -> Builder:
+    """A program of one token reports its logits. A longer one only fills the cache."""
+    tokens, *nodes = path
+    rows = decoding.slots if decoding.tokens == 1 else 1
+    lowering = Lowering(graph, rows, seat, decoding=decoding)
+    b = lowering.b
+    lowering.give(tokens, b.outside(f"tokens/{decoding.tokens}", (rows, 1, decoding.tokens), "i4"))
+    lowering.forward(nodes)
+    if decoding.tokens == 1:
+        lowering.report(nodes[-1])
+    return b
+
+
+def vocabulary(graph: Graph) -> int:
+    """How many tokens the model chooses from. Raises Refused unless it can generate."""
+    return graph.types[_path(graph)[-1]].shape[-1]
+
+
+def _logits(graph: Graph) -> int:
+    """The model's output, before its loss flattened it or dropped its last position."""
+    nodes, index = graph.nodes, graph.output
+    if index is None:
+        raise Refused(f"{_NO_LANGUAGE_MODEL} No logits are marked with nn.output.")
+    while nodes[index].op in ("reshape", "slice"):
+        (source,) = nodes[index].inputs
+        shape = graph.types[source].shape
+        if nodes[index].op == "slice" and nodes[index].ints != (1, 0, shape[1] - 1, 1):
+            break
+        index = source
+    return index
+
+
+def _path(graph: Graph) -> list[int]:
+    """The node of the tokens, and then the nodes that lead from it to the logits."""
+    nodes, types, logits = graph.nodes, graph.types, _logits(graph)
+    needed = needed_nodes(nodes, [logits])
+    sources = [i for i in needed if nodes[i].op == "input"]
+    require(
+        [(types[i].dtype, len(types[i].shape)) for i in sources] == [("int32", 2)]
+        and len(types[logits].shape) == 3,
+        f"{_NO_LANGUAGE_MODEL} It must make logits of shape [batch, length, vocabulary] "
+        "from one array of tokens of shape [batch, length], and nothing else.",
+    )
+    readers = [i for i in needed if sources[0] in nodes[i].inputs]
+    if [(nodes[i].op, nodes[i].ints[:2], nodes[i].ints[3:]) for i in readers] == [
+        ("slice", (1, 0), (1,))
+    ]:
+        sources += readers  # the model drops the last token itself
+    path = [i for i in needed if i not in sources]
+    for index in path:
+        require(
+            not types[index].batch or _by_position(graph, index, types[sources[-1]].shape),
+            f"This model can't generate, because a {nodes[index].op} in "
+            f"{nodes[index].layer or 'it'} looks across positions. Only causal nn.attention may "
+            "do so. Keep tensors as [batch, length, ...], and take positions from nn.positions.",
+        )
+    return [sources[-1], *path]
+
+
+def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:
+    node, kind = graph.nodes[index], graph.types[index]
+    if kind.shape[:2] != tokens or kind.split == 1:
+        return False
+    return OPS[node.op].is_local(node, [graph.types[i] for i in node.inputs], kind)

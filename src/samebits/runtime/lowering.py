@@ -1,0 +1,304 @@
+"""Turns a graph into one member's calls: the tape forward, and then the tape backward."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from itertools import groupby
+from typing import cast
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.errors import Refused
+from samebits.graph.graph import Graph, learning_nodes, needed_nodes
+from samebits.graph.nodes import Field, Shape
+from samebits.graph.ops import OPS
+from samebits.graph.ops.base import (
+    Backward,
+    ColumnTerm,
+    DenseGradient,
+    Gradient,
+    ProductTerm,
+    Site,
+    SliceTerm,
+    SparseGradient,
+)
+from samebits.graph.ops.products import split_product, tree_of_products
+from samebits.runtime import penalties
+from samebits.runtime.builder import Builder, Call, Decoding, Run, call
+from samebits.runtime.passes.pipeline import needed_calls
+from samebits.runtime.views import View
+from samebits.tensor_parallel.group import Array, GradientSink, GroupRank
+
+
+class Lowering:
+    def __init__(
+        self,
+        graph: Graph,
+        rows: int,
+        seat: GroupRank,
+        training: bool = False,
+        decoding: Decoding | None = None,
+    ) -> None:
+        graph.check_degree(seat.members)
+        leaf_rows = 1 if decoding else graph.leaf_rows
+        if rows <= 0 or rows % leaf_rows:
+            raise Refused(f"{rows} rows are not whole leaves of train.leaf_rows = {leaf_rows}.")
+        self.graph = graph
+        self.b = Builder(
+            leaves=rows // leaf_rows,
+            leaf_rows=leaf_rows,
+            grain=graph.grain,
+            bf16=graph.precision == "bf16",
+            seat=seat,
+            training=training,
+            decoding=decoding,
+        )
+        self._parameters = {info.name: info for info in graph.parameters}
+        self._penalties = penalties.find(graph)
+        self._values: dict[int, View] = {}
+        self._backwards: dict[int, Backward | None] = {}
+
+    def loss(self) -> None:
+        """Makes the program report the summed loss, and then the mask of what counts in it."""
+        b, graph = self.b, self.graph
+        self.forward(needed_nodes(graph.nodes, [graph.loss, graph.mask]))
+        by_leaf = b.row_sums(b.packed(self._values[graph.loss]).reshape(b.leaves, -1))
+        total = b.new((1,))
+        b.call(kernels.column_sums, total.written, by_leaf.reshape(-1, 1), leaves=b.leaves)
+        b.call(_report, b.run, total)
+        b.call(_report, b.run, self._values[graph.mask])
+
+    def report(self, index: int) -> None:
+        """Makes the program report the whole value of a node, whose calls are already made."""
+        b, kind, value = self.b, self.graph.types[index], self._values[index]
+        if kind.split is not None:
+            value = b.gathered("output", value, kind.split + 1)
+            value = value.cut(kind.split + 1, 0, kind.shape[kind.split])
+        b.call(_report, b.run, value)
+
+    def give(self, index: int, value: View) -> None:
+        """Sets a node's value, in place of the calls that would compute it."""
+        self._values[index] = value
+
+    def forward(self, indices: Iterable[int]) -> None:
+        b, graph = self.b, self.graph
+        for index in indices:
+            node, kind = graph.nodes[index], graph.types[index]
+            if node.op == "input":
+                value = b.new(b.shape(kind), kind.dtype)
+                b.call(_load, value.written, b.run, node.name, graph.fields[node.name])
+            elif node.op == "constant":
+                value = b.repeated(b.fixed(graph.constants[node.ints[0]].array()))
+            elif node.op == "parameter":
+                value = b.repeated(self._weight(node.name))
+            elif kind.batch or (kind.learns and index not in self._penalties):
+                value = self._operation(index, [self._values[i] for i in node.inputs])
+            else:  # the same in every leaf, and no gradient needs a copy for each
+                with b.one_leaf():
+                    value = self._operation(
+                        index, [self._values[i].cut(0, 0, 1) for i in node.inputs]
+                    )
+                value = b.repeated(value.at(0, 0))
+            self._values[index] = value
+
+    def _operation(self, index: int, inputs: list[View]) -> View:
+        b, node, kind = self.b, self.graph.nodes[index], self.graph.types[index]
+        types = [self.graph.types[i] for i in node.inputs]
+        site = Site(index, node, kind, types, inputs, self._known_gradient(index))
+        with b.in_common(self._is_unsplit(index, *node.inputs)):
+            value, self._backwards[index] = OPS[node.op].lower(b, site)
+        return value
+
+    def _is_unsplit(self, *indices: int) -> bool:
+        return all(self.graph.types[index].split is None for index in indices)
+
+    def _known_gradient(self, index: int) -> View | None:
+        """If a node is the loss, but for the mask, its gradient needn't wait for backward."""
+        b, graph, kind = self.b, self.graph, self.graph.types[index]
+        if not (b.training and kind.learns):
+            return None
+        if index == graph.loss:
+            return b.packed(b.filled(b.shape(kind), 1.0))
+        last, mask = graph.nodes[graph.loss], graph.types[graph.mask]
+        known = (
+            (last.op, last.inputs[:2]) == ("where", (graph.mask, index))
+            and graph.mask < index
+            and (kind.shape, kind.batch) == (mask.shape, mask.batch)
+            and sum(node.inputs.count(index) for node in graph.nodes) == 1
+        )
+        return b.map(np.multiply, self._values[graph.mask], 1.0) if known else None
+
+    def _weight(self, name: str) -> View:
+        """The parameter as float32. Products read the working copy itself, from `b.weights`."""
+        b, info = self.b, self._parameters[name]
+        if name not in b.weights:
+            whole = b.outside(f"weight/{name}", info.shape, info.copy_dtype)
+            b.weights[name] = b.own(whole, 0) if info.split else whole
+            b.call(_announce, b.run, name)
+        if not info.rounded:
+            return b.weights[name]
+        widened = b.new(b.weights[name].shape)
+        b.call(kernels.convert, widened.written, b.weights[name])
+        return widened
+
+    def backward(self, recompute: bool) -> None:
+        b, graph = self.b, self.graph
+        blocks = _blocks(graph) if recompute else {}
+        pending: dict[int, list[Gradient]] = defaultdict(list)
+        pending[graph.loss].append(b.filled(b.shape(graph.types[graph.loss]), 1.0))
+        seeds: dict[int, View] = {}  # each penalty's gradient
+        use, fresh = 0, range(0)
+        for index in learning_nodes(graph.nodes, graph.types, graph.loss):
+            if index in blocks and index not in fresh:
+                # The backward calls will read these new values, so the first ones needn't be kept.
+                fresh = blocks[index]
+                self.forward(i for i in fresh if i in self._values)
+            penalty = self._penalties.get(index)
+            if graph.nodes[index].op == "parameter":
+                if penalty:
+                    self._deliver_penalty(use, index, penalty, seeds[penalty[0]])
+                else:
+                    self._deliver(use, index, pending.pop(index))
+                use += 1
+            elif not penalty:
+                self._pass_back(index, pending)
+            elif index == penalty[0]:
+                seeds[index] = b.packed(self._sum(index, pending.pop(index)))
+
+    def _pass_back(self, index: int, pending: dict[int, list[Gradient]]) -> None:
+        """Turns a node's pending gradients into its inputs'."""
+        node, gradients, backward = (
+            self.graph.nodes[index],
+            pending.pop(index),
+            self._backwards[index],
+        )
+        results: Sequence[Gradient]
+        match gradients:
+            case [ProductTerm() as term] if node.op == "transpose" and len(set(node.ints)) == 2:
+                results = [term.transposed()]
+            case _:
+                dy = self._sum(index, gradients)
+                with self.b.in_common(self._is_unsplit(index, *node.inputs)):
+                    results = cast(Backward, backward)(dy)
+        for source, gradient in zip(node.inputs, results, strict=True):
+            if self.graph.types[source].learns:
+                pending[source].append(gradient)
+
+    def _sum(self, index: int, gradients: Sequence[Gradient]) -> View:
+        """One product for all column-parallel readers, then the others' gradients as they came."""
+        b, label = self.b, f"{self.graph.nodes[index].label(index)}.backward"
+        shape = b.shape(self.graph.types[index])
+        total = None
+        if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
+            total = split_product(b, label, columns).reshape(*shape)
+        in_place = False
+        for each in gradients:
+            if isinstance(each, SliceTerm):
+                if total is None or not in_place:
+                    before, total, in_place = total, b.new(shape), True
+                    b.call(np.add, 0.0 if before is None else before, 0.0, total.written)
+                # The rest would only get +0, which changes nothing that has had +0 added.
+                b.call(_add_to, total.cut(each.axis, *each.where).written, each.dy)
+            elif isinstance(each, View | ProductTerm):
+                term = each if isinstance(each, View) else each.by_leaf
+                with b.in_common(self._is_unsplit(index)):
+                    total, in_place = term if total is None else b.add(total, term), False
+        return cast(View, total)
+
+    def _deliver_penalty(
+        self, use: int, index: int, penalty: penalties.Penalty, seeds: View
+    ) -> None:
+        b = self.b
+        seed = b.new((1, *seeds.shape[1:]))
+        pending: dict[int, list[Gradient]] = defaultdict(list, {penalty[0]: [seed]})
+        with b.one_leaf(), b.aside() as calls:
+            for other in penalty:
+                if other > index and self.graph.nodes[other].op != "parameter":
+                    self._pass_back(other, pending)
+            gradient = self._sum(index, pending[index])
+        *calls, _ = needed_calls([*calls, call(_report, b.run, gradient)])
+        total = b.new(gradient.shape)
+        b.call(penalties.tree_of_leaves, total.written, seeds, seed.written, calls, gradient)
+        b.calls.append(
+            Call(_deliver_dense, (b.run, use, _tree_of_rows(total), (-1,)), {}, patient=True)
+        )
+
+    def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
+        b, first, shape = self.b, gradients[0], self._values[index].shape[1:]
+        if isinstance(first, ProductTerm):  # a use has one reader
+            first = DenseGradient(tree_of_products(b, first.left, first.right))
+        if isinstance(first, SparseGradient):
+            b.calls.append(Call(_deliver_sparse, (b.run, use, first.call), {}, patient=True))
+            return
+        if not isinstance(first, DenseGradient):
+            gradient, shape = _tree_of_rows(b.packed(self._sum(index, gradients))), (-1,)
+        elif b.shares and self._is_unsplit(index):
+            total, summing = b.new(shape), first.call
+            with b.in_common():
+                b.rowwise(summing.function, total.written, *summing.args, **summing.options)
+            gradient, shape = _tree_of_rows(total.insert(0)), (-1,)
+        else:
+            gradient = first.call
+        b.calls.append(Call(_deliver_dense, (b.run, use, gradient, shape), {}, patient=True))
+
+
+def _blocks(graph: Graph) -> dict[int, range]:
+    """For each node inside an item of a list of modules, the run of nodes that is that item."""
+
+    def item(index: int) -> str | None:
+        found = re.match(r"(\w+\.)*?\d+\b", graph.nodes[index].layer)
+        return found and found[0]
+
+    runs = (list(run) for name, run in groupby(range(len(graph.nodes)), item) if name)
+    return {index: range(run[0], run[-1] + 1) for run in runs for index in run}
+
+
+def _load(out: Array, run: Run, name: str, field: Field) -> None:
+    given, shape = run.batch.get(name), (out.shape[0] * out.shape[1], *field.shape)
+    if given is None or given.shape != shape or given.dtype != field.dtype:
+        found = "none" if given is None else f"{given.dtype} of shape {given.shape}"
+        raise Refused(f"The model needs {name} as {field.dtype} of shape {shape}, but got {found}.")
+    out[...] = given.reshape(out.shape)
+
+
+def _add_to(total: Array, term: Array) -> None:
+    total += term
+
+
+def _announce(run: Run, name: str) -> None:
+    if run.before_use:
+        run.before_use(name)
+
+
+def _report(run: Run, value: Array) -> None:
+    run.results.append(np.array(value, order="C"))
+
+
+def _tree_of_rows(x: View) -> Call:
+    return call(kernels.column_sums, x.reshape(x.shape[0], -1), leaves=x.shape[0])
+
+
+@dataclass(frozen=True, slots=True)
+class _Writer:
+    gradient: Call
+    shape: Shape
+
+    def __call__(self, out: Array, addends: Sequence[Array]) -> Callable[[], object]:
+        addends = [addend.reshape(self.shape) for addend in addends]
+        return self.gradient.bind(out.reshape(self.shape), addends=addends)
+
+
+def _sink(run: Run) -> GradientSink:
+    if run.sink is None:
+        raise TypeError("a training program needs a sink for its gradients")
+    return run.sink
+
+
+def _deliver_dense(run: Run, use: int, gradient: Call, shape: Shape) -> None:
+    _sink(run).dense(use, _Writer(gradient, shape))
+
+
+def _deliver_sparse(run: Run, use: int, gradient: Call) -> None:
+    _sink(run).sparse(use, *gradient.function(*gradient.args))

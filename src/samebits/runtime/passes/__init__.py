@@ -1,0 +1,1 @@
+"""Speed tricks that rewrite a list of calls without changing a bit."""

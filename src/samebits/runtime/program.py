@@ -1,0 +1,174 @@
+"""Programs: a graph's calls, bound to memory and ready to run many times."""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from samebits import pages, text
+from samebits.errors import Refused
+from samebits.graph.graph import Graph, needed_nodes
+from samebits.runtime.builder import Builder, Call
+from samebits.runtime.lowering import Lowering
+from samebits.runtime.passes.pipeline import plan
+from samebits.runtime.views import View
+from samebits.tensor_parallel.group import Array, GradientSink, Group, GroupRank, Sharing
+
+
+class Arena:
+    """Memory for activations. Programs that never run at the same time can share one."""
+
+    def __init__(self, nbytes: int) -> None:
+        try:
+            self.memory = pages.zeros(nbytes)
+        except (OSError, OverflowError):
+            raise Refused(
+                f"This machine can't give {text.size(nbytes)} for activations. Set a smaller "
+                "layout.micro_batch, or layout.recompute = true."
+            ) from None
+
+
+class Bound:
+    """A builder's calls on real arrays. `outside` gives those that are not in the arena."""
+
+    def __init__(
+        self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
+    ) -> None:
+        calls, self._offsets, nbytes, shared_bytes = plan(b)
+        # A smaller pass can outgrow the arena: each member keeps whole what is too small to share.
+        self._memory = (arena if arena and len(arena.memory) >= nbytes else Arena(nbytes)).memory
+        self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
+        self._outside = outside
+        self.run = b.run
+        self.run.group = group
+        self.calls = [self._real(call).bind() for call in calls]
+
+    def __call__(self) -> list[Array]:
+        self.run.results = []
+        with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
+            for call in self.calls:
+                call()
+        return self.run.results
+
+    def _real(self, item: Any) -> Any:
+        if type(item) is View:
+            buffer = item.buffer.root
+            if buffer.outside is None:
+                memory = self._shared if buffer.shared else self._memory
+                return item.on(memory[self._offsets[buffer] :][: buffer.nbytes])
+            if isinstance(buffer.outside, str):
+                return item.on(self._outside(buffer.outside, item))
+            return item.on(buffer.outside)
+        if type(item) is list:
+            return [self._real(each) for each in item]
+        if type(item) is Call:
+            options = {key: self._real(value) for key, value in item.options.items()}
+            return Call(item.function, tuple(map(self._real, item.args)), options)
+        return item
+
+
+def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
+    name, buffer = key.removeprefix("weight/"), view.buffer
+    weight = weights[name]
+    if (weight.size, weight.dtype) != (buffer.size, buffer.dtype) or not weight.flags.c_contiguous:
+        raise ValueError(
+            f"{name} must be {buffer.size} contiguous {buffer.dtype}, "
+            f"not {weight.dtype} of shape {weight.shape}"
+        )
+    return weight
+
+
+def _for_loss(graph: Graph, rows: int, seat: GroupRank, training: bool, recompute: bool) -> Builder:
+    lowering = Lowering(graph, rows, seat, training)
+    lowering.loss()
+    if training:
+        lowering.backward(recompute)
+    return lowering.b
+
+
+def _for_output(graph: Graph, rows: int, seat: GroupRank) -> Builder:
+    if graph.output is None:
+        raise Refused("The model's loss is not cross_entropy or mse_loss, so it predicts nothing.")
+    lowering = Lowering(graph, rows, seat)
+    lowering.forward(needed_nodes(graph.nodes, [graph.output]))
+    lowering.report(graph.output)
+    return lowering.b
+
+
+class Program:
+    """One member's forward and backward pass for micro-batches of `rows` rows.
+
+    `weights` are the whole working copies, which must stay where they are. Without
+    `training` there is no dropout and no backward pass.
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        rows: int,
+        group: Group,
+        weights: Mapping[str, Array],
+        seed: int = 0,
+        recompute: bool = False,
+        training: bool = True,
+        arena: Arena | None = None,
+    ) -> None:
+        b = _for_loss(graph, rows, GroupRank.of(group), training, recompute)
+        b.run.seed = seed
+        self._bound = Bound(b, group, partial(working_copy, weights), arena)
+
+    def run(
+        self,
+        batch: Mapping[str, Array],
+        step: int,
+        first_row: int,
+        sink: GradientSink | None = None,
+        before_use: Callable[[str], None] | None = None,
+    ) -> tuple[np.float32, int]:
+        """The summed loss and the number of targets, of rows that are one subtree of the batch."""
+        run = self._bound.run
+        run.batch, run.step, run.first_row = batch, step, first_row
+        run.sink, run.before_use = sink, before_use
+        loss, mask = self._bound()
+        return loss[0], int(np.count_nonzero(mask))
+
+
+class Predictor:
+    """The forward pass up to what enters the model's first cross_entropy or mse_loss."""
+
+    def __init__(self, graph: Graph, rows: int, group: Group, weights: Mapping[str, Array]) -> None:
+        b = _for_output(graph, rows, GroupRank.of(group))
+        self._bound = Bound(b, group, partial(working_copy, weights), None)
+
+    def run(self, batch: Mapping[str, Array]) -> Array:
+        self._bound.run.batch = batch
+        (output,) = self._bound()
+        return output.reshape(-1, *output.shape[2:])
+
+
+class PassBytes(NamedTuple):
+    own: int  # the arena that any member's training program needs
+    shared: int  # once for the group
+
+
+def activation_bytes(
+    graph: Graph, rows: int, tp: int, recompute: bool = False, shares: bool = True
+) -> PassBytes:
+    key = rows, tp, shares, recompute
+    if key not in graph.known_sizes:
+        seats = (GroupRank(tp, i, shares) for i in range(tp if _members_differ(graph, tp) else 1))
+        plans = [plan(_for_loss(graph, rows, seat, True, recompute)) for seat in seats]
+        graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
+    return PassBytes(*graph.known_sizes[key])
+
+
+def _members_differ(graph: Graph, tp: int) -> bool:
+    """Whether some members' queries use more key/value heads than others' do."""
+    for node in graph.nodes:
+        if node.op == "attention":
+            queries, keys = (graph.types[i].size for i in node.inputs[:2])
+            kv_heads = node.ints[0] * keys // queries
+            if kv_heads % tp and tp % kv_heads:
+                return True
+    return False

@@ -1,0 +1,1 @@
+"""One machine: its processes, shared memory, cores and event loop."""

@@ -1,0 +1,380 @@
+"""Child processes that die with their parent, and the private pipes between them.
+
+A pipe is an unnamed socket pair that only a process and its own child hold. It is the only place
+where samebits uses pickle.
+"""
+
+import ctypes
+import gc
+import io
+import os
+import pickle
+import signal
+import socket
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable, Sequence
+from contextlib import closing, nullcontext, suppress
+from functools import partial
+from typing import Any, NoReturn, TypeVar
+
+import cloudpickle
+
+from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.system import machine
+from samebits.system.limits import out_of_files, raise_file_limit
+from samebits.system.loop import Callback, Loop
+from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
+from samebits.transport.frames import Header, Tag
+from samebits.transport.link import Link, views
+
+Result = TypeVar("Result")
+Tell = Callable[[Any], None]
+
+MAX_RANKS = 4096  # on one machine
+ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
+_SET_DEATH_SIGNAL, _SET_NAME = 1, 15  # PR_SET_PDEATHSIG and PR_SET_NAME in linux/prctl.h
+_CLOSE_ON_EXEC = 1  # MFD_CLOEXEC in linux/memfd.h
+_BOOT = (
+    "import sys; sys.path[:] = sys.argv[5:]; from samebits.system.processes import serve; "
+    "serve(sys.argv[1], *map(int, sys.argv[2:5]))"
+)
+
+
+class Pipe:
+    """Objects to and from a parent or a child. `send` never blocks, and is for any thread."""
+
+    limit = sys.maxsize
+
+    def __init__(
+        self,
+        loop: Loop,
+        sock: socket.socket,
+        on_message: Tell = lambda _: None,
+        on_close: Callback = lambda: None,
+    ) -> None:
+        self._loop, self._on_message, self._on_close = loop, on_message, on_close
+        self._link = Link(loop, self)
+        self._link.adopt(sock)
+
+    def send(self, message: object) -> None:
+        self._link.send(Tag(), views([cloudpickle.dumps(message)]))
+
+    def flush(self) -> None:
+        """Run the loop until all that was sent has left."""
+        self._loop.run(lambda: self._link.idle)
+
+    def close(self) -> None:
+        self._link.close()
+
+    def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
+        data = bytearray(header.size)
+        return views([data]), lambda: self._on_message(pickle.loads(data))
+
+    def closed(self, link: Link, reason: str) -> None:
+        self._on_close()
+
+
+class Child:
+    """A process that we started, and our end of its pipe."""
+
+    def __init__(self, pid: int, sock: socket.socket) -> None:
+        self.pid, self.sock = pid, sock
+        self.code: int | None = None  # once it has ended; minus the signal, if one ended it
+        self.stopped = False
+
+    def poll(self) -> bool:
+        """Whether it has just ended, stopped or gone on. `code` and `stopped` say which."""
+        pid, status = os.waitpid(self.pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
+        if pid:
+            self.stopped = os.WIFSTOPPED(status)
+            if os.WIFEXITED(status) or os.WIFSIGNALED(status):
+                self.code = os.waitstatus_to_exitcode(status)
+        return bool(pid)
+
+    def signal(self, number: int) -> None:
+        if self.code is None:  # after that, the number may be another process's
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+    def end(self, patience: float = 0.0) -> str:
+        """Kill it if it still runs after `patience` seconds, wait for it, and say how it ended."""
+        deadline = time.monotonic() + patience
+        while self.code is None and time.monotonic() < deadline:
+            if not self.poll():
+                time.sleep(0.002)
+        if self.code is None:
+            self.signal(signal.SIGKILL)
+            self.code = -signal.SIGKILL
+            with suppress(ChildProcessError):  # the caller's program ignores SIGCHLD
+                self.code = os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1])
+        if self.code >= 0:
+            return f"exited with code {self.code}"
+        names = {number.value: number.name for number in signal.Signals}
+        return f"was killed by {names.get(-self.code, f'signal {-self.code}')}"
+
+
+class Minder:
+    """Tells of a child's death, and of a stop that lasts `timeout`. Call `check` on SIGCHLD.
+
+    The kernel reports stops, so a child that is merely starved of CPU is never suspected. A stop
+    is timed in ticks, which don't pass while this process is stopped too. Shorter stops add up,
+    less a third of the time between them, and are told of at twice `timeout`.
+    """
+
+    TICK = 0.25
+
+    def __init__(
+        self, loop: Loop, child: Child, timeout: float, on_end: Callable[[str], None]
+    ) -> None:
+        """`on_end(how)` is called once, unless the child was ended on purpose."""
+        self._loop, self._child, self._timeout, self._on_end = loop, child, timeout, on_end
+        self._stops = 0
+        self._held = self._last_tick = 0.0
+
+    def check(self) -> None:
+        child = self._child
+        if child.code is not None or not child.poll():
+            return
+        self._stops += 1
+        if child.code is not None:
+            self._on_end(child.end())
+        elif child.stopped:
+            self._tick(self._stops, 0.0)
+
+    def _tick(self, stop: int, waited: float) -> None:
+        if stop != self._stops or self._child.code is not None:
+            return
+        now = time.monotonic()
+        self._held += self.TICK if waited else -min(self._held, (now - self._last_tick) / 3)
+        self._last_tick = now
+        if waited >= self._timeout:
+            self._on_end(f"was stopped for more than {self._timeout:g} s")
+        elif self._held >= 2 * self._timeout:
+            self._on_end("was stopped again and again")
+        else:
+            self._loop.later(self.TICK, partial(self._tick, stop, waited + self.TICK))
+
+
+class Guard:
+    """Calls a user's `callback`. If that raises, the job is asked to `stop`, and so to save."""
+
+    def __init__(self, callback: Tell, stop: Callback) -> None:
+        self._callback, self._stop = callback, stop
+        self._error: BaseException | None = None
+
+    def __call__(self, message: object) -> None:
+        if self._error is None:
+            try:
+                self._callback(message)
+            except BaseException as error:
+                self._error = error
+                self._stop()
+
+    def reraise(self) -> None:
+        if self._error is not None:
+            raise self._error
+
+
+def end_all(children: list[Child]) -> None:
+    """Kill them all before waiting for any, so that they free their memory side by side."""
+    for child in children:
+        child.signal(signal.SIGKILL)
+    for child in children:
+        child.end()
+
+
+def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
+    """Run `main` in a child, with its end of the pipe. `name` is what `ps` and `top` show.
+
+    The child starts with the stop signals blocked. Terminals and schedulers send them to every
+    process of a job, and they are meant for the one that knows how to stop it well.
+    """
+    parent = os.getpid()
+    ours, theirs = socket.socketpair()
+    _flush_output()
+    with theirs, stop_signals_blocked():
+        try:
+            pid = os.fork()
+        except OSError as error:
+            raise Refused(
+                f"Can't start {name}: {error.strerror}. Use fewer ranks, or raise `ulimit -u`."
+            ) from None
+        if pid == 0:
+            ours.close()
+            _be_child(name, parent, lambda: main(theirs))
+    return Child(pid, ours)
+
+
+def spawn(name: str, main: Callable[[socket.socket], object], keep: Sequence[int] = ()) -> Child:
+    """Like `fork`, but in a new interpreter, which inherits only the descriptors in `keep`."""
+    ours, theirs = socket.socketpair()
+    with theirs, open(memory_file(), "w+b") as work:
+        try:
+            cloudpickle.dump(main, work)
+        except (pickle.PicklingError, TypeError) as error:
+            ours.close()
+            raise Refused(
+                f"The job can't be handed to its processes: {error}. "
+                "Open files and connections for each read, or leave them out in __getstate__."
+            ) from None
+        work.seek(0)
+        fds = [theirs.fileno(), work.fileno()]
+        pid = os.posix_spawn(
+            sys.executable,
+            [sys.executable, "-c", _BOOT, name, *map(str, [os.getpid(), *fds, *sys.path])],
+            {**os.environ, **ONE_THREAD},
+            file_actions=[(os.POSIX_SPAWN_DUP2, fd, fd) for fd in [*fds, *keep]],
+            setsigmask=STOP_SIGNALS,
+        )
+    return Child(pid, ours)
+
+
+def serve(name: str, parent: int, pipe: int, work: int) -> NoReturn:
+    """The new interpreter's side of `spawn`."""
+
+    def main() -> None:
+        with open(work, "rb") as file:
+            function = pickle.load(file)
+        os.set_inheritable(pipe, False)
+        function(socket.socket(fileno=pipe))
+
+    _be_child(name, parent, main)
+
+
+def run_clean(
+    function: Callable[[Tell], Result], on_message: Tell, *, pass_signals: bool = False
+) -> Result:
+    """Call `function(on_message)` in a process that may fork: this one, or a new interpreter.
+
+    With `pass_signals`, a new one gets our stop signals, and SIGTERM if `on_message` raises.
+    """
+    if _may_fork():
+        return function(on_message)
+    ends: list[tuple[str, Any]] = []
+    guard = Guard(on_message, lambda: pass_on(signal.SIGTERM))
+
+    def receive(message: tuple[str, Any]) -> None:
+        if message[0] == "message":
+            (guard if pass_signals else on_message)(message[1])
+        else:
+            ends.append(message)
+
+    def pass_on(number: int) -> None:
+        child.signal(number)
+        child.signal(signal.SIGCONT)
+
+    handlers = {number: partial(pass_on, number) for number in STOP_SIGNALS if pass_signals}
+    with closing(Loop()) as loop, stop_signals_blocked() if pass_signals else nullcontext():
+        child = spawn("samebits", partial(_call_for_parent, function))
+        try:
+            Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
+            with loop.signals(handlers, at_once=True):
+                loop.run(lambda: ends)
+        finally:
+            how = child.end()
+            child.sock.close()
+    kind, value = ends[0]
+    if kind == "closed":
+        ended = Unavailable if child.code == -signal.SIGKILL else SamebitsError
+        raise ended(f"The process that starts the ranks {how}.")
+    if kind == "error":
+        raise value
+    guard.reraise()
+    result: Result = value
+    return result
+
+
+def in_background(work: Callback, on_error: Callable[[BaseException], None]) -> threading.Thread:
+    """Start a thread that neither holds up an exit nor fails in silence."""
+
+    def guarded() -> None:
+        try:
+            work()
+        except BaseException as error:
+            on_error(error)
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+
+def portable(error: BaseException, where: str = "") -> SamebitsError:
+    """Our own errors as they are. Any other becomes its traceback, which can cross a pipe."""
+    if isinstance(error, SamebitsError):
+        return error
+    if refusal := out_of_files(error):
+        return refusal
+    text = "".join(traceback.format_exception(error)).rstrip()
+    return SamebitsError(f"{where} raised an exception.\n{text}" if where else text)
+
+
+def default_ranks(tp: int | None, threads: int | None, hosts: int = 1) -> int:
+    """Whole TP groups that fill this machine's cores, and at least a rank for each host."""
+    tp = tp or 1
+    return max(machine.core_count() // (threads or 1) // tp, -(-hosts // tp)) * tp
+
+
+def require_ranks(count: int) -> None:
+    """Refuse at once a number of ranks that one machine can't start."""
+    if not 1 <= count <= MAX_RANKS:
+        raise Refused(f"Can't start {count} ranks: a machine takes from 1 to {MAX_RANKS}.")
+
+
+def memory_file() -> int:
+    """`os.memfd_create`, which a Python built for an old C library lacks, as conda-forge's does."""
+    fd: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"samebits", _CLOSE_ON_EXEC)
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return fd
+
+
+def _may_fork() -> bool:
+    """A fork copies no threads, which leaves the locks and pools of their libraries broken."""
+    if threading.active_count() > 1 or {"torch", "obstore"} & set(sys.modules):
+        return False
+    if len(os.listdir("/proc/self/task")) > 1:
+        time.sleep(0.005)  # a thread that was just joined may still be listed
+    return len(os.listdir("/proc/self/task")) == 1
+
+
+def _call_for_parent(function: Callable[[Tell], object], sock: socket.socket) -> None:
+    pipe = Pipe(Loop(), sock)
+
+    def send(kind: str, value: object) -> None:
+        pipe.send((kind, value))
+        pipe.flush()
+
+    try:
+        send("result", function(partial(send, "message")))
+    except Exception as error:
+        send("error", portable(error))
+
+
+def _be_child(name: str, parent: int, main: Callable[[], object]) -> NoReturn:
+    code = 1
+    try:
+        prctl = ctypes.CDLL(None).prctl
+        prctl(_SET_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
+        prctl(_SET_NAME, name.encode())
+        if os.getppid() == parent:
+            gc.freeze()  # or the collector would touch, and so copy, every inherited page
+            signal.set_wakeup_fd(-1)
+            raise_file_limit()
+            if isinstance(sys.stdout, io.TextIOWrapper):  # most children end by being killed
+                sys.stdout.reconfigure(line_buffering=True)
+            main()
+            code = 0
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        _flush_output()
+        os._exit(code)
+
+
+def _flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with suppress(OSError, ValueError, AttributeError):  # closed, or None
+            stream.flush()

@@ -1,0 +1,1 @@
+"""Tensor parallelism: ranks that split each layer between them."""

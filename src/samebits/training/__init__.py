@@ -1,0 +1,1 @@
+"""The training loop and the step, as each rank runs them."""

@@ -1,0 +1,1 @@
+"""ZeRO: reduce-scatter the gradients, update each shard at its owner, all-gather the weights."""

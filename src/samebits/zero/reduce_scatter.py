@@ -1,0 +1,262 @@
+"""Gradients on their way to their owners, bucket by bucket, while backward still runs.
+
+A host with several subtrees sends a gradient for each. Those that are finished before the final
+passes go early, in messages of their own, so that the link has the whole step to carry them.
+"""
+
+import math
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from samebits.arithmetic import kernels, tree
+from samebits.arithmetic.kernels import Array, Call
+from samebits.arithmetic.tree import Span
+from samebits.graph.graph import Graph
+from samebits.layout.assignment import BatchAssignment, Part
+from samebits.optim.optimizer import add_squares
+from samebits.tensor_parallel.group import Sparse, add_sparse
+from samebits.transport.mesh import Mesh, Transfer
+from samebits.zero.host_memory import HostMemory
+from samebits.zero.partition import Piece, relay_for
+from samebits.zero.sharded_optimizer import ShardedOptimizer
+
+Source = tuple[int, bool]  # a relay, and whether the message is its early one
+
+
+class ReduceScatterPlan:
+    """For one rank and one sharing of the batch: which subtrees come from where, and go where."""
+
+    def __init__(
+        self,
+        graph: Graph,
+        shares: BatchAssignment,
+        rank: int,
+        memory: HostMemory,
+        owned: ShardedOptimizer,
+    ) -> None:
+        layout = shares.layout
+        self.graph = graph
+        self.root = shares.root
+        self.tp = layout.tp
+        self.rank = rank
+        self.memory = memory
+        self.owned = owned
+        column = rank % layout.tp
+        self.parts = shares.parts_on(memory.host, column)
+        self.leaving = {
+            node: [part for part in self.parts if node.lo <= part.leaves.lo < node.hi]
+            for node in shares.shipped_by(memory.host, column)
+        }
+        relayed = memory.relayed[rank] if self.parts else []
+        self.owners = [owner for owner in relayed if owner % layout.tp == column]
+        self.arriving: dict[int, list[Span]] = {}
+        self.early = set(shares.shipped_early(memory.host, column))
+        for host in range(len(layout.ranks) if owned.gradients else 0):
+            if host != memory.host and (nodes := shares.shipped_by(host, column)):
+                self.arriving[relay_for(layout, rank, host)] = nodes
+                self.early.update(shares.shipped_early(host, column))
+
+    def by_time(self, nodes: Iterable[Span]) -> dict[bool, list[Span]]:
+        """The nodes of the early message and of the other, for each that has any."""
+        groups: dict[bool, list[Span]] = {}
+        for node in nodes:
+            groups.setdefault(node in self.early, []).append(node)
+        return groups
+
+    def pieces(self, uses: range, owner: int) -> list[tuple[int, Piece]]:
+        pieces = (self.memory.ownership.piece(self.graph.uses[u].parameter, owner) for u in uses)
+        return [(use, piece) for use, piece in zip(uses, pieces, strict=True) if piece]
+
+    def is_first(self, use: int) -> bool:
+        """Whether no earlier use has added to this parameter's gradient."""
+        uses = self.graph.uses
+        return all(each.parameter != uses[use].parameter for each in uses[:use])
+
+
+class DenseBucket:
+    """Every addition is bound in advance, so a step costs a few calls for each owner."""
+
+    def __init__(self, routes: ReduceScatterPlan, uses: range) -> None:
+        self._routes = routes
+        self._sends = {
+            early: [
+                (owner, *self._plan_send(pieces, nodes))
+                for owner in routes.owners
+                if (pieces := routes.pieces(uses, owner))
+            ]
+            for early, nodes in routes.by_time(routes.leaving).items()
+        }
+        self.inboxes: dict[Source, list[Array] | None] = {}
+        self._finishes: list[Call] = []
+        if pieces := routes.pieces(uses, routes.rank):
+            self._plan_finish(pieces)
+
+    def _local(self, part: Part, use: int, piece: Piece) -> Array:
+        memory = self._routes.memory
+        whole = memory.stacks[part.rank].dense(use, memory.buckets.place(part))
+        return whole[piece.local_rows(self._routes.tp)].reshape(-1)
+
+    def _plan_send(
+        self, pieces: list[tuple[int, Piece]], nodes: list[Span]
+    ) -> tuple[list[Call], list[Array]]:
+        calls, buffers = [], []
+        for use, piece in pieces:
+            for node in nodes:
+                parts = self._routes.leaving[node]
+                values = [self._local(part, use, piece) for part in parts]
+                if len(parts) > 1:
+                    merges = tree.merges(node, [part.leaves for part in parts])
+                    merged = np.empty_like(values[0])
+                    calls.append(kernels.add.bind(merged, values, merges))
+                    values = [merged]
+                buffers.append(values[0])
+        return calls, buffers
+
+    def _plan_finish(self, pieces: list[tuple[int, Piece]]) -> None:
+        routes = self._routes
+        size = sum(math.prod(piece.shape) for _, piece in pieces)
+        sources = {
+            (relay, early): group
+            for relay, nodes in routes.arriving.items()
+            for early, group in routes.by_time(nodes).items()
+        }
+        unread = {
+            source: np.empty(len(nodes) * size, np.float32) for source, nodes in sources.items()
+        }
+        self.inboxes = {source: [inbox] for source, inbox in unread.items()}
+        for use, piece in pieces:
+            out = routes.owned.gradients[piece.info.name].reshape(-1)
+            values = {part.leaves: self._local(part, use, piece) for part in routes.parts}
+            for source, nodes in sources.items():
+                for node in nodes:
+                    values[node], unread[source] = np.split(unread[source], [out.size])
+            order = sorted(values)
+            terms, merges = [values[node] for node in order], tree.merges(routes.root, order)
+            if not routes.is_first(use):
+                terms, merges = [*terms, out], (*merges, 1)
+            if len(terms) > 1 or not np.may_share_memory(terms[0], out):
+                self._finishes.append(kernels.add.bind(out, terms, merges))
+
+    def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
+        for owner, calls, buffers in self._sends.get(early, ()):
+            for call in calls:
+                call()
+            yield owner, buffers
+
+    def finish(self, arrived: dict[Source, Transfer]) -> None:
+        for call in self._finishes:
+            call()
+
+
+class SparseBucket:
+    """An embedding's gradient: for each subtree, only the rows that it looked up.
+
+    A message is each subtree's count of rows, then each subtree's row numbers and values. It is
+    small, so none goes early.
+    """
+
+    def __init__(self, routes: ReduceScatterPlan, uses: range) -> None:
+        self._routes = routes
+        self._use = uses[0]
+        self._first = routes.is_first(self._use)
+        self._sent = [piece for owner in routes.owners for _, piece in routes.pieces(uses, owner)]
+        self._own = [piece for _, piece in routes.pieces(uses, routes.rank)]
+        self.inboxes: dict[Source, list[Array] | None] = {
+            (relay, False): None for relay in routes.arriving if self._own
+        }
+
+    def _local(self, parts: list[Part], piece: Piece) -> dict[Span, Sparse]:
+        stacks, rows = self._routes.memory.stacks, piece.local_rows(self._routes.tp)
+        return {
+            part.leaves: stacks[part.rank].read_sparse(self._use, part.level, rows)
+            for part in parts
+        }
+
+    def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
+        for piece in () if early else self._sent:
+            sums = [
+                tree.fold(node, self._local(parts, piece), _add_sparse)
+                for node, parts in self._routes.leaving.items()
+            ]
+            buffers = [np.array([len(rows) for rows, _ in sums], np.int32)]
+            for rows, values in sums:
+                buffers += [rows.astype(np.int32), values] if len(rows) else []
+            yield piece.owner, buffers
+
+    def finish(self, arrived: dict[Source, Transfer]) -> None:
+        routes = self._routes
+        for piece in self._own:
+            out = routes.owned.gradients[piece.info.name]
+            sums = self._local(routes.parts, piece)
+            for (relay, _), transfer in arrived.items():
+                nodes = routes.arriving[relay]
+                counts, rest = np.split(np.frombuffer(transfer.data, np.int32), [len(nodes)])
+                for node, count in zip(nodes, counts.tolist(), strict=True):
+                    rows, values, rest = np.split(rest, [count, count * (1 + out[0].size)])
+                    sums[node] = rows, values.view(np.float32).reshape(count, *out.shape[1:])
+            rows, values = tree.fold(routes.root, sums, _add_sparse)
+            if self._first:
+                out.fill(0)
+            out[rows] += values
+
+
+def _add_sparse(left: Sparse, right: Sparse) -> Sparse:
+    if not len(left[0]) or not len(right[0]):
+        return left if len(left[0]) else right
+    return add_sparse(left, right)
+
+
+class ReduceScatter:
+    """One rank's part in moving gradients: as a relay for other hosts' owners, and as an owner."""
+
+    def __init__(self, routes: ReduceScatterPlan, mesh: Mesh) -> None:
+        self._mesh = mesh
+        self._owned = routes.owned
+        self._has_early = bool(routes.owners and routes.early & routes.leaving.keys())
+        self._early = routes.memory.early_written[routes.rank % routes.tp]
+        self._written = routes.memory.gradients_written[routes.rank % routes.tp]
+        self._read = routes.memory.gradients_read[routes.rank % routes.tp]
+        self._buckets = [
+            (SparseBucket if bucket.sparse else DenseBucket)(routes, bucket.uses)
+            for bucket in routes.memory.buckets.buckets
+        ]
+
+    def run(self, step: int, steps: int) -> int | None:
+        """Finish this rank's gradients for `step`, its nth, and return their sum of squares."""
+        arriving = [
+            {
+                (relay, early): self._mesh.receive(relay, step, _operation(index, early), inbox)
+                for (relay, early), inbox in bucket.inboxes.items()
+            }
+            for index, bucket in enumerate(self._buckets)
+        ]
+        for index in range(len(self._buckets) if self._has_early else 0):
+            self._early.wait(index, steps)
+            self._send(index, step, early=True)
+        squares: list[int | None] = []
+        for index in range(len(self._buckets)):
+            self._written.wait(index, steps)
+            self._send(index, step, early=False)
+            # Waiting here for another host would hold up the next bucket's sends.
+            while (next_up := len(squares)) <= index and (
+                index == len(self._buckets) - 1 or all(t.done for t in arriving[next_up].values())
+            ):
+                squares.append(self._finish(next_up, arriving[next_up]))
+        return add_squares(squares)
+
+    def _send(self, index: int, step: int, early: bool) -> None:
+        for owner, buffers in self._buckets[index].messages(early):
+            self._mesh.send(owner, step, _operation(index, early), buffers, bulk=True)
+
+    def _finish(self, index: int, arriving: dict[Source, Transfer]) -> int | None:
+        for transfer in arriving.values():
+            transfer.wait()
+        with np.errstate(all="ignore"):  # what isn't finite is for the vote to report
+            self._buckets[index].finish(arriving)
+        self._read.arrive(index)
+        return self._owned.squares(index)
+
+
+def _operation(bucket: int, early: bool) -> str:
+    return f"{'early ' * early}gradients {bucket}"

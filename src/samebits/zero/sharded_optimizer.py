@@ -1,0 +1,160 @@
+"""The blocks that one rank owns: master weights, moments and summed gradients."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.kernels import Array
+from samebits.errors import Diverged
+from samebits.job import Job
+from samebits.layout.layout import Layout
+from samebits.optim import optimizer
+from samebits.spec import Spec
+from samebits.state import digest
+from samebits.state.blocks import Block
+from samebits.store import Manifest, Store, read_blocks
+from samebits.zero.all_gather import Checksum, WeightShard
+from samebits.zero.host_memory import HostMemory
+
+
+class _Stretch(NamedTuple):
+    """A few blocks that are checked, updated and digested while they are in cache."""
+
+    seal: Checksum
+    arrays: list[Array]
+    gradient: Array
+    blocks: list[tuple[Block, list[Array]]]
+    checksums: dict[int, int]  # by place in `arrays`, of those that are not the working copy
+
+    def renew(self) -> None:
+        self.seal.renew()
+        for slot in range(not self.seal.stretch.info.rounded, len(self.arrays)):
+            self.checksums[slot] = xxh3_64_intdigest(self.arrays[slot].data)
+
+    def check(self, rank: int) -> None:
+        """Raises unless every byte is as `renew` saw it."""
+        self.seal.check()
+        for slot, checksum in self.checksums.items():
+            if xxh3_64_intdigest(self.arrays[slot].data) != checksum:
+                piece, what = self.seal.stretch, "moments" if slot else "master weights"
+                raise Diverged(
+                    f"Rank {rank}'s {what} of {piece.info.name} changed in memory after they were "
+                    f"written, somewhere in rows {piece.rows.start} to {piece.rows.stop - 1}. No "
+                    "committed step or checkpoint holds the change. Test that host's memory, then "
+                    "resume."
+                )
+
+
+class ShardedOptimizer:
+    """Where the working copy is float32, its rows are the master weights, held just once."""
+
+    def __init__(
+        self, spec: Spec, layout: Layout, rank: int, memory: HostMemory, parcels: list[WeightShard]
+    ) -> None:
+        self._spec, self._rank = spec, rank
+        pieces = [piece for runs in memory.ownership.runs for piece in runs.get(rank, {}).values()]
+        self.gradients: dict[str, Array] = {}
+        shapes = []
+        for piece in pieces:
+            info = piece.info
+            count = optimizer.slots(spec, info) - (not info.rounded)
+            if (use := memory.buckets.in_place.get(info.name)) is not None:
+                whole = memory.stacks[rank].dense(use, 0)
+                self.gradients[info.name] = whole[piece.local_rows(layout.tp)]
+            elif info.trainable:
+                count += 1
+            shapes.append((count, *piece.shape))
+        held = {}
+        for piece, space in zip(pieces, _carve(shapes), strict=True):
+            name, arrays = piece.info.name, list(space)
+            if piece.info.trainable and name not in self.gradients:
+                self.gradients[name] = arrays.pop()
+            if not piece.info.rounded:
+                arrays.insert(0, memory.weights[name][piece.rows])
+            held[name] = piece, arrays
+
+        def stretch(seal: Checksum) -> _Stretch:
+            piece, arrays = held[seal.stretch.info.name]
+            rows = piece.within(seal.stretch.rows.start, seal.stretch.rows.stop)
+            blocks = [
+                (block, [array[piece.within(block.start, block.stop)] for array in arrays])
+                for block in seal.stretch.blocks
+            ]
+            gradient = self.gradients.get(piece.info.name, arrays[0])[rows]
+            return _Stretch(seal, [array[rows] for array in arrays], gradient, blocks, {})
+
+        self._buckets = [[stretch(seal) for seal in parcel.seals] for parcel in parcels]
+        self._gradient_blocks = [
+            [
+                each.gradient[each.seal.stretch.within(block.start, block.stop)]
+                for each in stretches
+                for block, _ in each.blocks
+            ]
+            for stretches in self._buckets
+        ]
+
+    def _stretches(self) -> Iterator[_Stretch]:
+        return (each for stretches in self._buckets for each in stretches)
+
+    def blocks(self) -> list[tuple[Block, list[Array]]]:
+        """Every owned block, with its rows of the master weights and moments."""
+        return [block for each in self._stretches() for block in each.blocks]
+
+    def initialize(self, job: Job) -> digest.Lanes:
+        for each in self._stretches():
+            piece = each.seal.stretch
+            each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
+        return self._settle()
+
+    def load(self, store: Store, manifest: Manifest) -> digest.Lanes:
+        read_blocks(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
+        return self._settle()
+
+    def _settle(self) -> digest.Lanes:
+        for each in self._stretches():
+            if each.seal.stretch.info.rounded:
+                kernels.convert(each.seal.values, each.arrays[0])
+            each.renew()
+        lanes = [self.update(bucket, None) for bucket in range(len(self._buckets))]
+        self.frozen_lanes = lanes[-1]
+        return digest.add(lanes)
+
+    def squares(self, bucket: int) -> int | None:
+        """The sum of squares of the gradients that this bucket finishes."""
+        return optimizer.add_squares(map(optimizer.squares, self._gradient_blocks[bucket]))
+
+    def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Lanes:
+        """Apply the step to one bucket's blocks, and return their lanes. None only checks them."""
+        lanes = []
+        for each in self._buckets[bucket]:
+            each.check(self._rank)
+            if decision:
+                info = each.seal.stretch.info
+                copy = each.seal.values if info.rounded else None
+                optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
+                each.renew()
+            lanes += [digest.block_lanes(*block) for block in each.blocks]
+        return digest.add(lanes)
+
+    def check_frozen(self) -> None:
+        """The blocks that no update reads."""
+        for each in self._buckets[-1]:
+            each.check(self._rank)
+
+    def check_all(self) -> None:
+        for each in self._stretches():
+            each.check(self._rank)
+
+
+def _carve(shapes: Sequence[tuple[int, ...]]) -> list[Array]:
+    """Zeroed arrays from one allocation, which is large enough to get huge pages."""
+    space = np.zeros(sum(map(math.prod, shapes)), np.float32)
+    arrays = []
+    for shape in shapes:
+        arrays.append(space[: math.prod(shape)].reshape(shape))
+        space = space[math.prod(shape) :]
+    return arrays

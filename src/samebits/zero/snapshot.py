@@ -1,0 +1,72 @@
+"""A checkpoint's view of a rank's blocks, which takes a copy of them all only if it must.
+
+Blocks don't change between one update and the next, so shards are copied from them one at a time,
+as they are written. Only those that are left when the next update comes are copied ahead.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from samebits.store import Shard, Store
+from samebits.store.files import THREADS
+from samebits.store.shards import Blocks, Draft, cut, size_of
+from samebits.system import machine
+
+SHARDS_A_HOST = 16  # being written at once
+
+
+def writers(ranks: int) -> int:
+    """How many shards each of a host's `ranks` writes at once."""
+    return min(THREADS, -(-SHARDS_A_HOST // ranks))
+
+
+class Snapshot:
+    """A rank's blocks as they were at a step's end. Call `detach` before any of them changes.
+
+    `check` raises if they were corrupted. It runs after the last copy, so that whatever had changed
+    by then is found.
+    """
+
+    def __init__(self, rank: int, ranks: int, blocks: Blocks, check: Callable[[], None]) -> None:
+        self.stall = 0.0  # seconds that `detach` held training up
+        self._rank, self._ranks, self._check = rank, ranks, check
+        self._live = dict(enumerate(cut(blocks)))
+        self._parts = len(self._live)
+        self._live_bytes = sum(size_of(arrays) for _, arrays in blocks)
+        self._drafts: dict[int, Draft] = {}
+        self._copied = threading.Condition()
+
+    def write(self, store: Store, step: int, generation: int) -> tuple[Shard, ...]:
+        """Make it durable. Any thread may call this, once."""
+
+        def write_part(part: int) -> Shard:
+            with self._copied:
+                if part in self._live:
+                    self._copy(part)
+                draft = self._drafts.pop(part)
+            return draft.write(store, step, generation, self._rank, part)
+
+        with ThreadPoolExecutor(writers(self._ranks)) as pool:
+            shards = tuple(pool.map(write_part, range(self._parts)))
+        with self._copied:  # so that `stall` is final
+            return shards
+
+    def detach(self) -> None:
+        """Let go of the blocks. Where the host has no room for their copies, wait for `write`."""
+        began = time.perf_counter()
+        while self._live:
+            with self._copied:
+                if self._live and 2 * self._ranks * self._live_bytes > machine.available_memory():
+                    self._copied.wait()
+                elif self._live:
+                    self._copy(max(self._live))
+                self.stall = time.perf_counter() - began
+
+    def _copy(self, part: int) -> None:
+        self._drafts[part] = Draft(self._live[part])
+        if len(self._live) == 1:
+            self._check()
+        self._live_bytes -= sum(size_of(arrays) for _, arrays in self._live.pop(part))
+        self._copied.notify()

@@ -1,0 +1,100 @@
+from functools import cache
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from samebits.config import LayoutWishes
+from samebits.errors import Refused
+from samebits.layout.choose import choose_layout
+from samebits.layout.costs import CostModel
+from samebits.layout.layout import HostShape
+from tests.training.harness import job_of, llama
+
+GIB = 1 << 30
+ANYTHING = LayoutWishes()
+
+
+@cache
+def small():
+    return job_of(*llama()).spec
+
+
+@cache
+def two_billion():
+    shape = {"dim": 2560, "layers": 26, "heads": 32, "kv_heads": 8, "head_dim": 80, "ffn": 6912}
+    model = llama(seq=2048, rows=2, vocab=49152, tied=False, dropout=0.0, **shape)
+    return job_of(*model, batch=192, max_tp=16).spec
+
+
+def hosts_of(*ranks, memory=8 * GIB):
+    return [HostShape(count, count, memory) for count in ranks]
+
+
+def test_wishes_are_granted():
+    wishes = LayoutWishes(tp=3, threads=2, micro_batch=2, recompute=True, isa="plain")
+    layout = choose_layout(small(), hosts_of(4, 2), wishes)
+    assert (layout.ranks, layout.tp, layout.threads) == ((4, 2), 3, (2, 2))
+    assert (layout.micro_batch, layout.recompute, layout.isa) == (2, True, "plain")
+
+
+def test_a_degree_that_the_model_does_not_allow_is_refused():
+    with pytest.raises(Refused, match="1, 2, 3, 4, 6, 8"):
+        choose_layout(small(), hosts_of(5), LayoutWishes(tp=5))
+
+
+def test_a_degree_that_the_ranks_do_not_allow_is_refused():
+    with pytest.raises(Refused, match=r"6 ranks can't form groups of 4.*works here: 1, 2, 3, 6"):
+        choose_layout(small(), hosts_of(3, 3), LayoutWishes(tp=4))
+
+
+@settings(max_examples=40)
+@given(st.lists(st.integers(1, 9), min_size=1, max_size=5), st.sampled_from([None, 1, 3, 8]))
+def test_a_resize_always_finds_a_layout(ranks, tp):
+    layout = choose_layout(small(), hosts_of(*ranks), LayoutWishes(tp=tp), resizing=True)
+    assert layout.size and layout.size % layout.tp == 0
+    assert all(used <= offered for used, offered in zip(layout.ranks, ranks, strict=True))
+    assert tp is None or tp > sum(ranks) or layout.tp == tp
+
+
+@given(st.lists(st.integers(1, 9), min_size=1, max_size=3))
+@settings(max_examples=20)
+def test_a_job_starts_on_all_the_ranks_that_it_was_given(ranks):
+    assert choose_layout(small(), hosts_of(*ranks), ANYTHING).ranks == tuple(ranks)
+
+
+def test_one_host_saves_memory_with_small_passes_and_several_hide_transfers_behind_one():
+    shape = {"dim": 256, "layers": 4, "heads": 8, "kv_heads": 8, "head_dim": 32, "ffn": 768}
+    spec = job_of(*llama(seq=256, vocab=4096, **shape), batch=32).spec
+    together, apart = (choose_layout(spec, hosts_of(*r), ANYTHING) for r in ([2], [1, 1]))
+    assert together.tp == 1 and together.micro_batch <= 4
+    assert apart.micro_batch == 16
+
+
+def test_the_target_cluster_fits_and_keeps_its_groups_inside_hosts():
+    spec = two_billion()
+    for hosts in 64, 63:
+        layout = choose_layout(spec, hosts_of(*[16] * hosts, memory=64 * 10**9), ANYTHING)
+        assert layout.ranks == (16,) * hosts and layout.tp > 1
+        assert CostModel(spec, layout).memory(0).total < 64 * 10**9
+
+
+def test_less_memory_gives_a_leaner_layout_and_then_a_refusal():
+    spec = two_billion()
+    roomy = choose_layout(spec, hosts_of(16, memory=1024 * GIB), ANYTHING)
+    needed = CostModel(spec, roomy).memory(0).total
+    tight = choose_layout(spec, hosts_of(16, memory=int(needed / 0.95) - 2), ANYTHING)
+    assert CostModel(spec, tight).memory(0).total < needed
+    with pytest.raises(
+        Refused, match=r"doesn't fit in memory.*host 1 needs .* and can use 7\.60 GiB"
+    ):
+        choose_layout(spec, [*hosts_of(16, memory=1024 * GIB), *hosts_of(16)], ANYTHING)
+
+
+def test_between_hosts_the_largest_pass_is_taken_unless_it_fills_memory_to_the_brim():
+    shape = {"dim": 256, "heads": 8, "kv_heads": 8, "head_dim": 32, "ffn": 704, "layers": 4}
+    spec, wishes = job_of(*llama(seq=256, **shape), batch=32).spec, LayoutWishes(tp=1)
+    roomy = choose_layout(spec, hosts_of(1, 1), wishes)
+    assert roomy.micro_batch == 16
+    needed = CostModel(spec, roomy).memory(0).total
+    assert choose_layout(spec, hosts_of(1, 1, memory=needed + 1), wishes).micro_batch == 8

@@ -1,0 +1,92 @@
+"""The estimates against real processes and sockets."""
+
+import re
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from pathlib import Path
+
+import pytest
+
+from samebits.layout.costs import CostModel, least_traffic
+from samebits.zero.host_memory import HostMemory
+from tests.training.harness import job_of, layout_of, llama, on_workers
+
+SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
+
+
+@pytest.mark.parametrize(
+    ("precision", "layout"),
+    [("fp32", layout_of([2, 2, 2, 2], tp=2)), ("bf16", layout_of([4, 4], micro_batch=1))],
+)
+def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout):
+    job = job_of(*llama(**SHAPE), batch=16, precision=precision)
+
+    def work(worker):
+        before = worker.mesh.sent_bytes
+        worker.step(1)
+        return worker.mesh.sent_bytes - before, worker.mesh.connections
+
+    sent, connections = zip(*on_workers(job, layout, work, small_buckets=False), strict=True)
+    hosts = len(layout.ranks)
+    assert max(connections) == hosts - 1
+    for host in range(hosts):
+        total = sum(sent[rank] for rank in layout.ranks_on(host))
+        assert total == pytest.approx(least_traffic(job.spec, hosts), rel=0.05)
+        assert total == pytest.approx(CostModel(job.spec, layout).traffic(host), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("precision", "layout"),
+    [
+        ("fp32", layout_of([4])),
+        ("bf16", layout_of([4], tp=2, micro_batch=1)),
+        ("bf16", layout_of([2, 2])),
+    ],
+)
+def test_memory_is_within_15_percent_of_the_estimate(precision, layout):
+    with ProcessPoolExecutor(1, get_context("spawn")) as fresh:  # or ranks inherit pytest's heap
+        estimated, measured = fresh.submit(memory_of, precision, layout).result()
+    assert estimated == pytest.approx(measured, rel=0.15)
+
+
+def memory_of(precision, layout):
+    job = job_of(*llama(seq=32, layers=6, **SHAPE), batch=8, precision=precision)
+
+    def work(worker):
+        worker.step(1)
+        snapshot = worker.snapshot()
+        worker.step(2)
+        text = Path("/proc/self/smaps_rollup").read_text()
+        worker.step(3)  # no rank frees anything until all have looked
+        return 1024 * int(re.search(r"Pss:\s+(\d+)", text)[1]) if snapshot else 0
+
+    measured = sum(on_workers(job, layout, work, small_buckets=False))
+    estimates = CostModel(job.spec, layout)
+    return sum(estimates.memory(host).total for host in range(len(layout.ranks))), measured
+
+
+def test_only_the_groups_that_span_hosts_go_without_shared_memory():
+    spec = job_of(*llama(seq=256, **SHAPE), batch=5).spec
+    mixed = layout_of([4, 7, 1, 1, 7], tp=4)
+    hosts = range(len(mixed.ranks))
+    sharing = [list(mixed.sharing_on(host)) for host in hosts]
+    assert sharing == [[0, 1, 2, 3], [4, 5, 6, 7], [], [], [16, 17, 18, 19]]
+    assert [host for host in hosts if mixed.all_share_on(host)] == [0]
+    groups = [list(HostMemory(spec, mixed, host).groups) for host in hosts]
+    assert groups == [[0], [4], [], [], [16]]
+
+    def activations(layout, host):
+        return CostModel(spec, layout).memory(host).activations
+
+    together = activations(layout_of([4] * 5, tp=4), 0)
+    apart = activations(layout_of([1] * 20, tp=4), 0)
+    assert together < 4 * apart
+    expected = [together, together + 3 * apart, apart, apart, together + 3 * apart]
+    assert [activations(mixed, host) for host in hosts] == expected
+
+
+def test_balance_shows_what_losing_a_host_costs():
+    spec = job_of(*llama(), batch=192).spec
+    whole, short = (CostModel(spec, layout_of([8] * n, tp=8)).balance() for n in (64, 63))
+    assert (whole.most, whole.efficiency, whole.subtrees) == (3, 1.0, 64)
+    assert (short.most, round(short.efficiency, 2)) == (4, 0.76)

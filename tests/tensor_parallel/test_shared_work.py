@@ -1,0 +1,85 @@
+"""Members' plans, checked for races in every order that their waits allow, without running them."""
+
+from itertools import combinations, product
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from samebits.graph.ops import products
+from samebits.models.gpt2 import GPT2, GPT2Config
+from samebits.models.llama import Llama, LlamaConfig
+from samebits.runtime import program
+from samebits.runtime.passes import pipeline
+from samebits.tensor_parallel import shared_work
+from samebits.tensor_parallel.group import MOST_AHEAD, GroupRank
+from tests.nn import harness
+from tests.nn.test_random_models import LENGTH, VOCAB, Random
+
+
+class Touch(NamedTuple):
+    arrivals: int  # that its member has made before it
+    waits: int
+    series: int  # of claims, if it is in one
+    writes: bool
+    array: np.ndarray
+
+
+def touches(plan, memory):
+    arrivals = waits = series = series_at = 0
+    for call in plan.calls:
+        arrivals += call.function is shared_work.arrive
+        waits += call.function is shared_work.wait
+        assert 0 <= arrivals - waits <= MOST_AHEAD
+        if claims := call.function is shared_work._claim:
+            assert waits > series_at or not series
+            series, series_at = series + 1, arrivals
+        for view in call.views():
+            if view.buffer.root.shared:
+                array = view.on(memory[plan.offsets[view.buffer.root] :])
+                yield Touch(arrivals, waits, series * claims, view.writes, array)
+    assert arrivals == waits
+
+
+def races(model, tp, recompute=False):
+    graph = harness.trace(model, harness.token_batch(8, LENGTH, VOCAB), precision="bf16", max_tp=4)
+    seats = (GroupRank(tp, member, True) for member in range(tp))
+    plans = [pipeline.plan(program._for_loss(graph, 8, seat, True, recompute)) for seat in seats]
+    memory = np.zeros(plans[0].shared_bytes, np.uint8)
+    members = [list(touches(plan, memory)) for plan in plans]
+    assert all(members)
+    return sum(
+        (x.writes or y.writes)
+        and x.waits <= y.arrivals
+        and y.waits <= x.arrivals
+        and not (x.writes and y.writes and x.series == y.series > 0)  # a block is claimed once
+        and np.shares_memory(x.array, y.array)
+        for pair in combinations(members, 2)
+        for x, y in product(*pair)
+    )
+
+
+def model_of(seed):
+    if seed < 4:
+        return Llama(LlamaConfig(16, 2, 4, 32, VOCAB, kv_heads=1 + seed % 2))
+    return GPT2(GPT2Config(16, 2, 4, VOCAB, LENGTH)) if seed < 6 else Random(seed)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_wait_lies_between_a_write_and_any_other_members_touch(seed, monkeypatch):
+    if seed % 2:  # products are pooled, cut both ways, and claimed
+        monkeypatch.setattr(products, "_PARTIAL_SUM_BYTES", 10**6)
+        monkeypatch.setattr(shared_work, "_TILE_COLUMNS", 3)
+        monkeypatch.setattr(shared_work, "_COLUMN_CUT_LINES", -(10**6))
+        monkeypatch.setattr(shared_work, "_LEAST_BLOCK", 1)
+    assert races(model_of(seed), 2 if seed % 3 else 4, recompute=seed % 4 > 1) == 0
+
+
+def test_a_place_that_is_reused_one_wait_too_early_is_found(monkeypatch):
+    places = pipeline._places
+
+    def hasty(lives):
+        return places({x: (first, max(first, last - 1)) for x, (first, last) in lives.items()})
+
+    monkeypatch.setattr(pipeline, "_places", hasty)
+    assert races(model_of(0), 2)

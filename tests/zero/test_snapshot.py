@@ -1,0 +1,108 @@
+"""A snapshot's copies, with the writer at any point when the next update comes."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from samebits.errors import Diverged
+from samebits.store import Store, read_blocks, read_manifest, shards, write_manifest
+from samebits.store.directory import Directory
+from samebits.zero import snapshot as snapshots
+from samebits.zero.snapshot import SHARDS_A_HOST, Snapshot
+
+PARTS = 6
+
+
+class Turnstile(Directory):
+    """Each shard waits for a permit."""
+
+    def __init__(self, root):
+        super().__init__(root)
+        self.waiting, self.permits = threading.Semaphore(0), threading.Semaphore(0)
+
+    def create(self, name, parts, private):
+        if name.endswith(".shard"):
+            self.waiting.release()
+            assert self.permits.acquire(timeout=60)
+        return super().create(name, parts, private)
+
+    def let_through(self, count):
+        """Returns once the shard after these has been copied and waits."""
+        for _ in range(count):
+            self.permits.release()
+        for _ in range(count + 1):
+            assert self.waiting.acquire(timeout=60)
+
+
+@pytest.fixture
+def state(monkeypatch):
+    state = np.arange(PARTS * 200, dtype=np.float32).reshape(PARTS, 2, 100)
+    monkeypatch.setattr(shards, "SHARD_BYTES", state[0].nbytes)
+    return state
+
+
+@pytest.fixture
+def store(tmp_path):
+    return Store(str(tmp_path), backend=Turnstile(tmp_path))
+
+
+def snapshot_of(state, check=lambda: None):
+    """On a host with so many ranks that each writes one shard at a time."""
+    return Snapshot(0, SHARDS_A_HOST, [(id, list(each)) for id, each in enumerate(state)], check)
+
+
+def loaded(store, written):
+    manifest = read_manifest(store, write_manifest(store, "", 1, 1, "", written, PARTS))
+    state = np.zeros((PARTS, 2, 100), np.float32)
+    read_blocks(store, manifest, {id: list(each) for id, each in enumerate(state)})
+    return state.tobytes()
+
+
+@pytest.mark.parametrize("done", range(PARTS))
+def test_an_update_copies_only_what_is_left_and_waits_for_no_store(state, store, done):
+    expected, snapshot = state.tobytes(), snapshot_of(state)
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(snapshot.write, store, 1, 1)
+        store.backend.let_through(done)
+        snapshot.detach()
+        state[:] = -1
+        assert len(snapshot._drafts) == PARTS - 1 - done
+        store.backend.permits.release(PARTS)
+    assert loaded(store, writing.result()) == expected
+
+
+def test_without_room_for_copies_an_update_waits_for_the_writer(state, store, monkeypatch):
+    monkeypatch.setattr(snapshots.machine, "available_memory", lambda: 0)
+    expected, snapshot = state.tobytes(), snapshot_of(state)
+    with ThreadPoolExecutor() as pool:
+        update = pool.submit(lambda: (snapshot.detach(), state.fill(-1)))
+        writing = pool.submit(snapshot.write, store, 1, 1)
+        store.backend.let_through(PARTS - 2)
+        assert not update.done()
+        assert not snapshot._drafts
+        store.backend.permits.release()
+        update.result(60)
+        store.backend.permits.release()
+    assert loaded(store, writing.result()) == expected
+    assert snapshot.stall > 0
+
+
+def test_a_failed_check_stops_both_the_update_and_the_writer(state, store):
+    def check():
+        raise Diverged("flipped")
+
+    snapshot = snapshot_of(state, check)
+    store.backend.permits.release(PARTS)
+    with pytest.raises(Diverged):
+        snapshot.detach()
+    with pytest.raises(Diverged):
+        snapshot.write(store, 1, 1)
+
+
+def test_the_check_comes_after_the_last_copy(state):
+    copies = []
+    snapshot = snapshot_of(state, lambda: copies.append(len(snapshot._drafts)))
+    snapshot.detach()
+    assert copies == [PARTS]
