@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.nn import penalties
+from samebits.runtime import penalties
 from samebits.runtime.builder import call
 from samebits.runtime.program import activation_bytes
 from tests.nn import harness
