@@ -19,7 +19,7 @@ from blake3 import blake3
 
 f32, f64 = np.float32, np.float64
 
-# docs/arithmetic.md: float32. NumPy rounds a Python number to float32 when it meets one.
+# arithmetic.md: float32. NumPy rounds a Python number to float32 when it meets one.
 
 
 def fma(a, b, c):
@@ -95,7 +95,7 @@ def flush(x):
     return np.where(abs(x) < 2**-100, 0, x)
 
 
-# docs/arithmetic.md: float64 functions, for the arguments that training gives them.
+# arithmetic.md: float64 functions, for the arguments that training gives them.
 
 LOG2E, L1, L2 = map(float.fromhex, ["1.71547652b82fep+0", "1.62e42feep-1", "1.a39ef35793c76p-33"])
 H1, H2, H3 = map(float.fromhex, ["1.921fb544p+0", "1.0b4611a6p-34", "1.3198a2e037073p-69"])
@@ -128,7 +128,7 @@ def sin_cos(x):
     return (s * even + c * odd) * sign, (c * even - s * odd) * sign
 
 
-# docs/arithmetic.md: random numbers. A stream is (seed, name, step).
+# arithmetic.md: random numbers. A stream is (seed, name, step).
 
 
 def key_words(seed, name, step):
@@ -166,7 +166,7 @@ def permute(seed, name, epoch, n, i):
             return i
 
 
-# docs/reference.md: the config and its defaults. docs/operations.md: the grain.
+# docs/reference/config.md: the config and its defaults. operations.md: the grain.
 
 DEFAULTS = tomllib.loads("""
 model = { tied = false, qkv_bias = false, dropout = 0, norm_eps = 1e-5, init_std = 0.02 }
@@ -196,7 +196,7 @@ V = math.ceil(model.vocab / grain) * grain
 L = train.batch // train.leaf_rows
 op = bf if train.precision == "bf16" else np.asarray
 
-# docs/data.md: the sample order.
+# docs/guides/data.md: the sample order.
 
 
 def batch(step):
@@ -209,7 +209,7 @@ def batch(step):
     return np.array(rows)[:, :-1].reshape(L, -1), np.array(rows)[:, 1:].reshape(L, -1)
 
 
-# docs/operations.md: layers. Activations are [leaf, token, feature]. A layer returns its result and
+# operations.md: layers. Activations are [leaf, token, feature]. A layer returns its result and
 # its backward pass, which adds each use of a parameter to `gradient` as step.md says.
 
 weight, gradient = {}, {}
@@ -330,7 +330,7 @@ def dropout(shape, step, number):
     return np.where(kept, f32(1 / (1 - model.dropout)), 0)
 
 
-# docs/operations.md: Llama.
+# operations.md: Llama.
 
 
 def parameters():
@@ -397,7 +397,7 @@ def forward_and_backward(step):
     return tree(rowsum(losses)).item()
 
 
-# docs/step.md
+# step.md
 
 
 def blocks():

@@ -51,7 +51,7 @@ folders a sweep took 24 ms, against 2 ms with none.
 
 A bucket that keeps versions costs more, since MinIO lists every folder that was ever deleted. A sweep took
 14 ms with 1 of them and 124 ms with 301. The sweep could remember what it has deleted, but would then miss a late
-`PUT`. [formats.md](../docs/formats.md) says to let old versions expire.
+`PUT`. [formats.md](../docs/reference/formats.md) says to let old versions expire.
 
 ## samebits took the remains for files
 

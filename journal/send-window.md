@@ -2,7 +2,7 @@
 
 **Decision:** weights and gradients wait in one line for all of a rank's peers, and leave as receipts come
 back. Buckets between hosts are cut as fine as a pass's compute pays for. The current figures are in
-`docs/networks.md`.
+`docs/benchmarks.md`.
 
 ## The problem
 
@@ -46,7 +46,7 @@ where it had sent 389. So for a while the baseline was the larger of the kernel'
 That hid a real fault, which a review found. With 16 ranks on one simulated link, one got 8 to 12 times the rate
 of another, where they had been within a tenth. On a shaped loopback the windows spread threefold, though finishing
 times didn't change. Sixteen ranks on a link is the target, and a distant proxy between ranks is not. So the guard
-is gone, the test has its first form again, and `docs/cluster.md` states the limit.
+is gone, the test has its first form again, and `docs/guides/cluster.md` states the limit.
 
 ## How fine to cut
 

@@ -35,7 +35,7 @@ of an old generation therefore hangs up on a new dialer, which tries again.
 and wakes the other thread only if the socket is full. asyncio can't be used that way, and its import
 took 19 ms. The loop that replaces it is 100 lines, and serves the agent and the pipes too. TLS in
 Python moves about as much as a host needs at the target with a whole process to itself, so
-encryption is left to the network, and docs/cluster.md says so.
+encryption is left to the network, and docs/guides/cluster.md says so.
 
 ## Spinning and pinning
 

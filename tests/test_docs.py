@@ -15,7 +15,7 @@ from tests import jobs
 from tests.jobs import ROOT
 from tests.models import folders
 
-PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
+PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").rglob("*.md"))]
 
 
 def blocks(page, language):
@@ -40,7 +40,8 @@ def test_a_pages_python_runs(tmp_path, page):
 
 
 def test_the_tours_commands_run(tmp_path):
-    shown = run(tmp_path, "bash", "-euc", "\n".join(blocks(ROOT / "docs" / "tour.md", "sh")))
+    commands = blocks(ROOT / "docs" / "guides" / "tour.md", "sh")
+    shown = run(tmp_path, "bash", "-euc", "\n".join(commands))
     assert "Finished at step 300" in shown
 
 
@@ -51,8 +52,9 @@ def test_a_pages_links_lead_somewhere(page):
     assert [target for target in targets if not (page.parent / target).exists()] == []
 
 
-def test_the_reference_page_has_every_key_command_and_public_name():
-    page = (ROOT / "docs" / "reference.md").read_text()
+def test_the_reference_pages_have_every_key_command_and_public_name():
+    folder = ROOT / "docs" / "reference"
+    page = "".join((folder / f"{n}.md").read_text() for n in ("config", "commands", "python-api"))
     sections = [config.Train, config.Optimizer, config.Schedule, config.Checkpoints]
     sections += [config.LayoutWishes, config.Cluster, config.Evaluation]
     words = [f"`{key}`" for section in sections for key in section.__struct_fields__]

@@ -1,1 +1,1 @@
-"""Benchmarks that need separate machines. docs/networks.md says how to run them."""
+"""Benchmarks that need separate machines. docs/benchmarks.md says how to run them."""

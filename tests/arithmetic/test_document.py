@@ -1,4 +1,4 @@
-"""The known answers and the code in docs/arithmetic.md are right."""
+"""The known answers and the code in docs/canonical-order/arithmetic.md are right."""
 
 import re
 from pathlib import Path
@@ -7,7 +7,7 @@ import numpy as np
 
 from samebits.arithmetic import elementary, floats, random
 
-PAGE = Path(__file__).parents[2] / "docs" / "arithmetic.md"
+PAGE = Path(__file__).parents[2] / "docs" / "canonical-order" / "arithmetic.md"
 F32, STREAM = np.float32, (1, "w", 2)
 
 

@@ -89,7 +89,7 @@ def _row_linear(*args, **options):
     return layer
 
 
-# Where docs/own-models.md gives a name other arguments than PyTorch does, or PyTorch lacks it.
+# Where own-models.md gives a name other arguments than PyTorch does, or PyTorch lacks it.
 _DIFFERENT = {
     "ColumnLinear": torch.nn.Linear,
     "RowLinear": _row_linear,

@@ -1,7 +1,7 @@
 """Elementary functions in float64, as fixed sequences of IEEE operations.
 
 libm and NumPy change these functions' last bits between processors and releases. These don't.
-Each takes a number or an array. docs/arithmetic.md gives the same sequences in words.
+Each takes a number or an array. docs/canonical-order/arithmetic.md says the same in words.
 """
 
 from collections.abc import Sequence

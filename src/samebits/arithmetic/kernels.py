@@ -1,4 +1,4 @@
-"""The fast kernels. `oracle` defines what each computes, and docs/arithmetic.md says it in words.
+"""The fast kernels. `oracle` defines what each computes, as does docs/canonical-order/.
 
 `kernel(...)` runs at once. `kernel.bind(...)` checks the shapes once and returns a call that can
 be repeated on the same buffers for almost nothing. Outputs come first. An array of uint16 is

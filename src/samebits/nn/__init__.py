@@ -1,4 +1,4 @@
-"""Write a model here much as in PyTorch. docs/own-models.md is the guide."""
+"""Write a model here much as in PyTorch. docs/guides/own-models.md is the guide."""
 
 from samebits.graph.nodes import Init
 from samebits.nn.functional import (

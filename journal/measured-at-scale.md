@@ -76,7 +76,7 @@ the 15 s time-out.
 
 Where more than four threads share each core, ranks lower their priority so that the agents'
 heartbeats get through. That has a limit. If other programs leave a job of this size about half a core,
-it [may take no step and lose its leader](../journal/starvation.md). On a machine that crowded, raise
+it [may take no step and lose its leader](starvation.md). On a machine that crowded, raise
 `cluster.timeout`.
 
 `python -m benchmarks.scale refusal` gives one host of the 64 another seed. All 64 exited with code 2
@@ -102,7 +102,7 @@ sockets for each peer. Frames, receipts included, are counted over a single step
 
 ## Drift without the tree
 
-![Weights that differ from one process, by step](drift.svg)
+![Weights that differ from one process, by step](../docs/drift.svg)
 
 `python -m benchmarks.drift docs/drift.svg` trains `examples/tiny.toml` with one sum changed: the
 replicas' gradients are added in rank order. After 300 steps 95.7% of the weights differ from one

@@ -1,7 +1,7 @@
 # Real networks
 
 What samebits did on separate machines: through faults, on capped links, and as hosts were added.
-Every timed step, redone ones included, had the reference's digest. [sizing.md](sizing.md) has the
+Every timed step, redone ones included, had the reference's digest. [sizing.md](../docs/guides/sizing.md) has the
 projections for larger jobs.
 
 | Goal | Result |
@@ -52,7 +52,7 @@ synced:
 | MinIO on one drive, with all four hosts losing power too | 6 | 0 | passed |
 
 MinIO can forget the last object that it acknowledged, so samebits
-[follows each log entry with another write](formats.md). MinIO on several drives wasn't tried.
+[follows each log entry with another write](../docs/reference/formats.md). MinIO on several drives wasn't tried.
 
 ## 64 hosts of 16 ranks
 
@@ -105,7 +105,7 @@ any run.
 - **Compute here includes some of the network's cost.** Beside a tunnel and the exchange, the average host's
   compute took 10 to 25% longer than in jobs that never talked.
 - **One slow host makes the ratio easier.** On 32 and 64 hosts the slowest took twice as long as the average.
-  Where it took less, 64 hosts [came to 1.15 and 1.16](../journal/send-window.md#on-more-even-machines).
+  Where it took less, 64 hosts [came to 1.15 and 1.16](send-window.md#on-more-even-machines).
 - Uneven shares shorten the slowest host's compute but hide less, since a host with two subtrees starts
   with a short pass. They are kept only while the step as a whole promises to be shorter. In the last row,
   steps took from 19% less to 7% more than in the runs with even shares.
@@ -196,4 +196,4 @@ python -m benchmarks.network.report benchmarks/network/deep.toml --run s3://runs
 | `peer` | runs PyTorch, on every host |
 | `control` | reads one-host runs that ran at the same time |
 | `namespaces` | caps links and slows a host on one machine, as root |
-| `preemptions` | checks [`plan`'s cost of a preemption](sizing.md#measured), on one machine |
+| `preemptions` | checks [`plan`'s cost of a preemption](../docs/guides/sizing.md#measured), on one machine |
