@@ -25,7 +25,7 @@ def widened(x: Array) -> Array:
     return (x.astype(np.uint32) << 16).view(F32) if x.dtype == BF16 else x
 
 
-def rounded(x: Array) -> Array:
+def to_bf16(x: Array) -> Array:
     """`x` as bfloat16: to nearest even, then +0 if under 2^-56, and NaN for NaN."""
     x = widened(x)
     bits = x.view(np.uint32)
@@ -130,3 +130,6 @@ def activate(x: Array, kind: str) -> tuple[Array, Array]:
             y = np.copysign(np.where(a < 0.625, near, 1 - 2 / (exp(a + a) + 1)), x)
             return y, fma(-y, y, 1.0)
     raise ValueError(f"unknown activation {kind!r}")
+
+
+rounded = to_bf16

@@ -274,7 +274,7 @@ def _converted(x: Array, dtype: type) -> Array:
     return out
 
 
-def rounded(x: Array) -> Array:
+def to_bf16(x: Array) -> Array:
     """A new array of `x` in bfloat16."""
     return _converted(x, BF16)
 
@@ -282,3 +282,6 @@ def rounded(x: Array) -> Array:
 def widened(x: Array) -> Array:
     """A new array of `x` in float32."""
     return _converted(x, F32)
+
+
+rounded = to_bf16

@@ -20,7 +20,7 @@ from samebits.arithmetic.floats import (
     fma,
     lane_sum,
     largest,
-    rounded,
+    to_bf16,
     widened,
 )
 
@@ -32,11 +32,11 @@ _quiet = np.errstate(all="ignore")
 
 
 def _put(out: Array, value: Array) -> None:
-    out[...] = rounded(value) if out.dtype == BF16 else value
+    out[...] = to_bf16(value) if out.dtype == BF16 else value
 
 
 def _operand(x: Array, bf16: bool) -> Array:
-    return widened(rounded(x) if bf16 else x)
+    return widened(to_bf16(x) if bf16 else x)
 
 
 def _stack_sum(values: Sequence[Array], merges: Sequence[int]) -> Array:

@@ -31,7 +31,7 @@ def _products() -> Iterator[Array]:
         a, b, out = _values(11, 111), _values(37, 111), _values(11, 37)
         kernels.matmul(out, a, b.T, 3, [out], bf16)
         yield out
-        kernels.matmul(a, kernels.rounded(out.T).T, kernels.rounded(b), bf16=bf16)
+        kernels.matmul(a, kernels.to_bf16(out.T).T, kernels.to_bf16(b), bf16=bf16)
         yield a
 
 

@@ -1,0 +1,36 @@
+"""What each value of `train.precision` means. Sums, and all that isn't a product, are float32."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Any, Literal
+
+import numpy as np
+
+PrecisionName = Literal["fp32", "bf16"]
+
+
+class Format(IntEnum):
+    """What a kernel turns a product's operands into. The numbers are those that the C takes."""
+
+    FP32 = 0
+    BF16 = 1
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        """The smallest type in which an operand can be kept without changing the product."""
+        return np.dtype(np.float32 if self is Format.FP32 else np.uint16)
+
+
+@dataclass(frozen=True, slots=True)
+class Precision:
+    linear: Format  # the products of linear layers, forward and backward
+    matmul: Format  # the products that a model writes with `@`
+    attention: Format  # the products inside attention, and so the key/value cache
+    weights: Format  # the working copies of linear layers' and embeddings' matrices
+
+
+PRECISIONS: Mapping[PrecisionName, Precision] = {
+    "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32),
+    "bf16": Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16),
+}
