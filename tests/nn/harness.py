@@ -45,7 +45,7 @@ class ThreadGroup:
         assert set(ops) == {op}
         return values
 
-    def reduce(self, op, leaves, out, fill, addends=()):
+    def all_reduce(self, op, leaves, out, fill, addends=()):
         share, root, mine = leaves // self.size, Span(0, leaves), {}
         for span in tree.cover(root, Span(self.index * share, (self.index + 1) * share)):
             mine[span] = np.full(out.shape, np.nan, np.float32)
@@ -57,7 +57,7 @@ class ThreadGroup:
     def total(self, root, parts):
         return tree.fold(root, parts, np.add)
 
-    def gather(self, op, part, out):
+    def all_gather(self, op, part, out):
         assert part.dtype == out.dtype
         out[...] = self.exchange(op, part.copy())
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.graph.ops import entropy
 from samebits.runtime.builder import Builder
 from samebits.runtime.passes import pipeline
+from samebits.tensor_parallel import cross_entropy
 from tests.nn import harness
 
 LENGTH, WIDTH, VOCAB = 3, 24, 11
@@ -98,7 +98,7 @@ def test_every_layout_equals_the_plainest_lowering(seed, monkeypatch):
     ]
     monkeypatch.setattr(pipeline, "_merged", list)
     monkeypatch.setattr(pipeline, "_narrow", lambda _: None)
-    monkeypatch.setattr(entropy, "_product_of", lambda *_: None)
+    monkeypatch.setattr(cross_entropy, "_product_of", lambda *_: None)
     monkeypatch.setattr(Builder, "remade", lambda _, x: x)
     plain = harness.run(graph, weights, batch)
     assert np.isfinite(plain.loss)

@@ -5,12 +5,12 @@ from samebits import nn
 from samebits.config import Train
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
-from samebits.graph.ops import attention
-from samebits.graph.ops.base import Op
+from samebits.graph.ops.base import WithoutProducts
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import decoding
 from samebits.runtime.decoding import Decoder, position_limit
+from samebits.runtime.ops import attention
 from samebits.runtime.program import Predictor
 from samebits.tensor_parallel.group import Alone
 from tests.nn import harness
@@ -119,12 +119,9 @@ def test_only_learned_positions_limit_the_length():
 
 
 def test_an_operation_that_does_not_say_that_it_is_local_is_refused(monkeypatch):
-    class RunningSum(Op):
+    class RunningSum(WithoutProducts):
         def infer(self, node, types):
             return types[0]
-
-        def lower(self, b, site):
-            raise NotImplementedError
 
     class Model(nn.Module):
         def __init__(self):

@@ -6,12 +6,11 @@ import pytest
 from samebits import nn
 from samebits.errors import Refused
 from samebits.graph.nodes import ParameterInfo
-from samebits.graph.ops import entropy, products
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.passes import pipeline
 from samebits.runtime.program import Program, activation_bytes
-from samebits.tensor_parallel import shared_work
+from samebits.tensor_parallel import cross_entropy, linear, shared_work
 from samebits.tensor_parallel.group import Alone
 from tests.nn import harness, peer
 from tests.nn.peer import torch
@@ -187,7 +186,7 @@ def test_fusing_and_narrowing_save_memory_and_change_no_bit(name, tp, monkeypatc
 @pytest.mark.parametrize("way", ["partial sums", "rows", "blocks", "claimed blocks"])
 @pytest.mark.parametrize("name", MODELS)
 def test_every_way_to_share_a_product_gives_the_same_bits(name, way, recompute, monkeypatch):
-    monkeypatch.setattr(products, "_PARTIAL_SUM_BYTES", 0 if way == "partial sums" else 10**6)
+    monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 0 if way == "partial sums" else 10**6)
     monkeypatch.setattr(shared_work, "_TILE_COLUMNS", 3)
     monkeypatch.setattr(shared_work, "_COLUMN_CUT_LINES", 10**6 if way == "rows" else -(10**6))
     monkeypatch.setattr(shared_work, "_LEAST_BLOCK", 1 if way == "claimed blocks" else 10**6)
@@ -218,10 +217,10 @@ def test_logits_in_pieces_equal_whole_ones(tp, precision, monkeypatch):
         result = harness.run(graph, harness.random_weights(graph), TOKENS, tp)
         return result.bits(), sum(activation_bytes(graph, 4, tp))
 
-    monkeypatch.setattr(entropy, "_PIECE_ROWS", 23)
-    monkeypatch.setattr(entropy, "_PIECE_LOGITS", 0)
+    monkeypatch.setattr(cross_entropy, "_PIECE_ROWS", 23)
+    monkeypatch.setattr(cross_entropy, "_PIECE_LOGITS", 0)
     bits, size = outcome()
-    monkeypatch.setattr(entropy, "_product_of", lambda *_: None)
+    monkeypatch.setattr(cross_entropy, "_product_of", lambda *_: None)
     whole_bits, whole_size = outcome()
     assert bits == whole_bits
     assert precision == "fp32" or size < 0.7 * whole_size

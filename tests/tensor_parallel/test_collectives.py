@@ -11,8 +11,9 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.program import Program
-from samebits.tensor_parallel.collectives import GroupMemory, MeshGroup, SharedGroup
 from samebits.tensor_parallel.group import MOST_AHEAD
+from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
+from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.spawn import run_ranks
 from tests.nn import harness
 
@@ -57,7 +58,7 @@ def test_every_member_gets_the_trees_sum(size, leaves):
         for shape in SHAPES:
             for extra in ([], addends(shape)):
                 out = np.empty(shape, np.float32)
-                group.reduce("sum", leaves, out, fill, extra)
+                group.all_reduce("sum", leaves, out, fill, extra)
                 results.append(out.tobytes())
         return results
 
@@ -80,7 +81,7 @@ def test_gather_takes_strided_parts_of_any_type_back_to_back(size):
         wrong = 0
         for turn in range(200):
             out = np.empty((size, 6, 5), part(0, turn).dtype)
-            group.gather("parts", part(group.index, turn), out)
+            group.all_gather("parts", part(group.index, turn), out)
             wrong += out.tobytes() != np.stack([part(i, turn) for i in range(size)]).tobytes()
         return wrong
 
@@ -92,14 +93,14 @@ def test_members_that_call_different_collectives_all_name_both():
         out = np.zeros((3, 4), np.float32)
         with pytest.raises(Refused) as refusal:
             if group.index == 2:
-                group.gather("blocks.0.keys", out[0].copy(), out)
+                group.all_gather("blocks.0.keys", out[0].copy(), out)
             else:
-                group.reduce("blocks.0.mlp.down", 3, out, lambda span, buffer: buffer.fill(1))
+                group.all_reduce("blocks.0.mlp.down", 3, out, lambda span, buffer: buffer.fill(1))
         return str(refusal.value)
 
     for message in on_members(3, disagree):
-        assert "member 0 called reduce [3, 4] for blocks.0.mlp.down" in message
-        assert "member 2 called gather [3, 4] for blocks.0.keys" in message
+        assert "member 0 called all_reduce [3, 4] for blocks.0.mlp.down" in message
+        assert "member 2 called all_gather [3, 4] for blocks.0.keys" in message
 
 
 def test_members_whose_programs_differ_are_all_refused_before_they_share_anything():

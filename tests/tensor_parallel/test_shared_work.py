@@ -6,12 +6,11 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
-from samebits.graph.ops import products
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
 from samebits.runtime.passes import pipeline
-from samebits.tensor_parallel import shared_work
+from samebits.tensor_parallel import linear, shared_work
 from samebits.tensor_parallel.group import MOST_AHEAD, GroupRank
 from tests.nn import harness
 from tests.nn.test_random_models import LENGTH, VOCAB, Random
@@ -68,7 +67,7 @@ def model_of(seed):
 @pytest.mark.parametrize("seed", range(20))
 def test_a_wait_lies_between_a_write_and_any_other_members_touch(seed, monkeypatch):
     if seed % 2:  # products are pooled, cut both ways, and claimed
-        monkeypatch.setattr(products, "_PARTIAL_SUM_BYTES", 10**6)
+        monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 10**6)
         monkeypatch.setattr(shared_work, "_TILE_COLUMNS", 3)
         monkeypatch.setattr(shared_work, "_COLUMN_CUT_LINES", -(10**6))
         monkeypatch.setattr(shared_work, "_LEAST_BLOCK", 1)

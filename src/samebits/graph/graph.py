@@ -1,7 +1,7 @@
 """A traced model. It is plain data, and all else about the model is worked out from it."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import Annotated
 
@@ -21,9 +21,7 @@ from samebits.graph.nodes import (
     Use,
     padded_size,
 )
-from samebits.graph.ops.base import require
-
-WEIGHTED = ("linear", "row_linear", "embedding")  # their second input is a weight matrix
+from samebits.graph.ops.base import Op, require
 
 
 class Graph(Data, frozen=True, dict=True):
@@ -85,7 +83,7 @@ class Graph(Data, frozen=True, dict=True):
     @cached_property
     def uses(self) -> tuple[Use, ...]:
         """Every use of a trainable parameter, in the order in which backward finishes them."""
-        tables = {node.inputs[1] for node in self.nodes if node.op == "embedding"}
+        tables = {index for op, index in _weights(self.nodes) if op.sparse}
         return tuple(
             Use(self.nodes[i].name, i in tables)
             for i in learning_nodes(self.nodes, self.types, self.loss)
@@ -95,13 +93,24 @@ class Graph(Data, frozen=True, dict=True):
     @cached_property
     def flops(self) -> int:
         """The operations in matrix products for one row of data, forward and backward."""
-        total = 0
+        return (
+            sum(op.flops(node, types, kind) for op, node, types, kind in self._operations())
+            // self.batch
+        )
+
+    @property
+    def cached(self) -> int:
+        """How many numbers decoding keeps for each past position."""
+        return sum(op.cached(node, types) for op, node, types, _ in self._operations())
+
+    def ranks_differ(self, tp: int) -> bool:
+        """Whether some ranks of a TP group need more memory than others."""
+        return any(op.ranks_differ(node, types, tp) for op, node, types, _ in self._operations())
+
+    def _operations(self) -> Iterator[tuple[Op, Node, list[Type], Type]]:
         for node, kind in zip(self.nodes, self.types, strict=True):
-            if node.op in ("linear", "row_linear", "matmul"):
-                total += 6 * kind.size * self.types[node.inputs[0]].shape[-1]
-            elif node.op == "attention":
-                total += (6 if node.ints[1] else 12) * kind.size * kind.shape[1]
-        return total // self.batch
+            if node.op in ops.OPS:
+                yield ops.OPS[node.op], node, [self.types[i] for i in node.inputs], kind
 
     @cached_property
     def known_sizes(self) -> dict[tuple[int, ...], tuple[int, int]]:
@@ -138,14 +147,21 @@ class Graph(Data, frozen=True, dict=True):
         require(self.grain == math.lcm(*self.degrees), "The grain doesn't fit the model.")
         read = [i for node in self.nodes for i in node.inputs if self.types[i].parameter]
         require(len(set(read)) == len(read), "Two nodes share one use of a parameter.")
-        for node in self.nodes:
-            if node.op == "attention":
-                rotary = [self.nodes[i].op for i in node.inputs[3:]]
-                require(rotary in ([], ["constant"]), "Rotary frequencies must be a constant.")
+        for op, node, _, _ in self._operations():
+            for at, source in enumerate(node.inputs):
+                if at in op.constants and self.nodes[source].op != "constant":
+                    raise Refused(f"Input {at} of {node.op} must be a constant.")
         expected = stored_parameters(
             self.parameters, self.nodes, self.types, self.loss, self.grain, self.precision
         )
         require(self.parameters == expected, "The parameters don't fit the nodes.")
+
+
+def _weights(nodes: Sequence[Node]) -> Iterator[tuple[Op, int]]:
+    """Each node that is read as a weight matrix, with the operation that reads it."""
+    for node in nodes:
+        if (op := ops.OPS.get(node.op)) and op.weight is not None:
+            yield op, node.inputs[op.weight]
 
 
 def input_type(field: Field, batch: int) -> Type:
@@ -165,11 +181,8 @@ def split_sizes(nodes: Sequence[Node], types: Sequence[Type]) -> list[tuple[str,
         if kind.even_split is None:
             continue
         layer = node.layer or "The model"
-        if node.op == "attention":
-            sizes.append((layer, node.ints[0], "query heads"))
-        elif node.op in ("linear", "split"):
-            what = "outputs" if node.op == "linear" else "inputs"
-            sizes.append((layer, kind.shape[kind.even_split], what))
+        if node.op in ops.OPS and (stated := ops.OPS[node.op].must_divide(node, kind)):
+            sizes.append((layer, *stated))
         else:
             what = f"entries on axis {kind.even_split} of shape {kind.shape}"
             sizes.append((kind.parameter or layer, kind.shape[kind.even_split], what))
@@ -211,7 +224,7 @@ def stored_parameters(
     """The parameters that the nodes read, with what follows from the tape as a whole."""
     by_name = {info.name: info for info in declared}
     learning = {types[i].parameter for i in learning_nodes(nodes, types, loss)}
-    matrices = {types[node.inputs[1]].parameter for node in nodes if node.op in WEIGHTED}
+    matrices = {types[index].parameter for _, index in _weights(nodes)}
     stored = []
     for name in dict.fromkeys(node.name for node in nodes if node.op == "parameter"):
         info = by_name[name]

@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
+from samebits.arithmetic.floats import Array
 from samebits.config import Count
-from samebits.tensor_parallel.group import Array
 
 DType = Literal["float32", "int32", "bool"]
 Shape = tuple[int, ...]

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from samebits.arithmetic import elementary
+from samebits.arithmetic.floats import Array
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
 from samebits.graph.ops.elementwise import Elementwise
@@ -16,7 +17,6 @@ from samebits.nn.loss import Loss
 from samebits.nn.parameter import Parameter
 from samebits.nn.statistics import shifted_logits
 from samebits.nn.tensor import Fixed, Operand, Tensor, as_tensor, chosen_by, record, where
-from samebits.tensor_parallel.group import Array
 
 
 def constant(value: ArrayLike) -> Tensor:
@@ -216,7 +216,7 @@ def _ends_in_classes(logits: Tensor) -> bool:
             return False
         node = on.nodes[source]
     by_weight = node.op == "matmul" and not on.types[node.inputs[1]].batch
-    return by_weight or node.op in ("linear", "row_linear", "embedding")
+    return by_weight or (node.op in OPS and OPS[node.op].weight is not None)
 
 
 def _require_mask(loss: str, mask: object) -> None:

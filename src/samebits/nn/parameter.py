@@ -7,12 +7,12 @@ from numbers import Real
 import numpy as np
 
 from samebits.arithmetic import random
+from samebits.arithmetic.floats import Array
 from samebits.graph.graph import parameter_type
 from samebits.graph.nodes import Init, Node, ParameterInfo, Type
 from samebits.graph.ops.base import require
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor
-from samebits.tensor_parallel.group import Array
 
 
 class Parameter(Tensor):

@@ -7,10 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.program import Arena, Bound, working_copy
-from samebits.tensor_parallel.group import Array, Group, GroupRank
+from samebits.tensor_parallel.group import Group, GroupRank
 
 
 class RowLosses(NamedTuple):

@@ -6,29 +6,21 @@ leaf by leaf until it reaches a parameter, and only there is the tree over the b
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from samebits.arithmetic import kernels
-from samebits.arithmetic.tree import Span
+from samebits.arithmetic.floats import Array
 from samebits.graph.nodes import Shape, Type, padded_size
+from samebits.runtime.gradients import GradientSink
 from samebits.runtime.views import Buffer, View
-from samebits.tensor_parallel.group import (
-    Alone,
-    Array,
-    Exchanging,
-    GradientSink,
-    Group,
-    GroupRank,
-    finishing_merges,
-    subtrees_by_member,
-)
+from samebits.tensor_parallel.group import Alone, Group, GroupRank
 
 Function = Callable[..., Any]
 
@@ -106,12 +98,12 @@ class Builder:
         self.leaf_rows = leaf_rows
         self.grain = grain
         self.bf16 = bf16
-        self.members, self.member = seat.members, seat.member
-        self.shares = seat.shares and seat.members > 1
+        self.tp_size, self.tp_rank = seat.tp_size, seat.tp_rank
+        self.shares = seat.shares and seat.tp_size > 1
         self.common = False  # whether what is being lowered is the same on every member
         self.training = training
         self.decoding = decoding
-        self.share = grain // self.members
+        self.share = grain // self.tp_size
         self.run = Run()
         self.calls: list[Call] = []
         self.weights: dict[str, View] = {}
@@ -130,7 +122,7 @@ class Builder:
         """The shape of this member's value of a tensor."""
         shape = list(self.leaf_shape(kind))
         if kind.split is not None:
-            shape[kind.split] = padded_size(shape[kind.split], self.grain) // self.members
+            shape[kind.split] = padded_size(shape[kind.split], self.grain) // self.tp_size
         return (self.leaves, *shape)
 
     def new(self, shape: Shape, dtype: DTypeLike = np.float32) -> View:
@@ -232,85 +224,16 @@ class Builder:
         if x.packed and y.packed:
             self.rowwise(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
             # Members may finish a term's rows for each other, so the addend must be common too.
-            self.calls[-1].movable = self.common or self.members == 1
+            self.calls[-1].movable = self.common or self.tp_size == 1
         else:
             self.rowwise(np.add, x, y, out.written)
             self.rowwise(np.add, out, 0.0, out.written)
         return out
 
-    def tree(
-        self, op: str, shape: Shape, part: Callable[[Span], Call], addends: Sequence[View] = ()
-    ) -> View:
-        """The tree over the grain's leaves, and then each addend, on every member.
-
-        `part(span)` is a call, less its first argument, that writes the value of one subtree. The
-        span counts from this member's first leaf.
-        """
-        out, more = self.new(shape), {"addends": list(addends)} if addends else {}
-        subtrees, first = subtrees_by_member(self.grain, self.members), self.member * self.share
-        spans = subtrees[self.member]
-        parts = [part(Span(span.lo - first, span.hi - first)) for span in spans]
-        if self.members == 1:
-            (whole,) = parts
-            target = out.result if whole.function is kernels.matmul else out.written
-            self.call(whole.function, target, *whole.args, **whole.options, **more)
-        elif self.shares:
-            values = self.shared((sum(map(len, subtrees)), *shape))
-            for at, each in enumerate(parts, sum(map(len, subtrees[: self.member]))):
-                self.call(each.function, values.at(0, at).written, *each.args, **each.options)
-            terms = [*(values.at(0, at) for at in range(values.shape[0])), *addends]
-            merges = finishing_merges(self.grain, self.members, len(addends))
-            with self.in_common():
-                self.rowwise(kernels.add, out.result, terms, merges)
-        else:
-            self.call(reduce, out.written, self.run, op, self.grain, tuple(spans), parts, **more)
-        return out
-
-    def stacked(self, op: str, x: View) -> View:
-        """Every member's `x`, along a new first axis."""
-        if self.members == 1 or self.shares:
-            return self.gathered(op, x.insert(0), 0)
-        out = self.new((self.members, *x.shape), x.buffer.dtype)
-        self.call(gather, out.result, self.run, op, x)
-        return out
-
-    def gathered(self, op: str, x: View, axis: int) -> View:
-        """Every member's `x`, joined along `axis`."""
-        if self.members == 1:
-            return x
-        shape = (*x.shape[:axis], self.members * x.shape[axis], *x.shape[axis + 1 :])
-        if self.shares:
-            out = self.shared(shape, x.buffer.dtype)
-            self.call(_put, self.own(out, axis).result, x)
-            return out
-        order = [*range(1, axis + 1), 0, *range(axis + 1, len(x.shape) + 1)]
-        return self.packed(self.stacked(op, x).permute(*order)).reshape(*shape)
-
     def own(self, x: View, axis: int) -> View:
         """This member's slice of `axis`."""
-        size = x.shape[axis] // self.members
-        return x.cut(axis, self.member * size, (self.member + 1) * size)
-
-    def total(self, op: str, x: View, axes: Sequence[int], split: int | None = None) -> View:
-        """The sum over `axes`, which stay with size 1.
-
-        The summed elements, in row-major order, are one row sum. If the axis `split` is among
-        them, each of its grain slices is a row sum, and the tree adds those.
-        """
-        shape = tuple(1 if axis in axes else size for axis, size in enumerate(x.shape))
-        count = math.prod(shape)
-        x = x.permute(*(axis for axis in range(len(shape)) if axis not in axes), *axes)
-        if split is None or split not in axes:
-            return self.row_sums(self.packed(x).reshape(count, -1)).reshape(*shape)
-        before = math.prod(x.shape[: len(shape) - len(axes) + axes.index(split)]) // count
-        slices = self.packed(x).reshape(count, before, self.share, -1).permute(2, 0, 1, 3)
-        sums = self.row_sums(self.packed(slices).reshape(self.share * count, -1))
-        sums = sums.reshape(self.share, count)
-
-        def part(span: Span) -> Call:
-            return call(kernels.column_sums, sums.cut(0, *span), leaves=span.size)
-
-        return self.tree(op, (count,), part).reshape(*shape)
+        size = x.shape[axis] // self.tp_size
+        return x.cut(axis, self.tp_rank * size, (self.tp_rank + 1) * size)
 
     def row_sums(self, x: View, y: View | None = None) -> View:
         out = self.new(x.shape[:1])
@@ -322,31 +245,3 @@ class Builder:
         if self.decoding:
             return self.outside(f"positions/{length}", (sequences, length), np.int32)
         return self.fixed(np.tile(np.arange(length, dtype=np.int32), (sequences, 1)))
-
-
-def reduce(
-    out: Array,
-    run: Run,
-    op: str,
-    leaves: int,
-    spans: Sequence[Span],
-    parts: Sequence[Call],
-    addends: Sequence[Array] = (),
-) -> None:
-    cast(Exchanging, run.group).reduce(op, leaves, out, partial(_fill, spans, parts), addends)
-
-
-def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) -> None:
-    parts[spans.index(span)].bind(out)()
-
-
-def gather(out: Array, run: Run, op: str, part: Array) -> None:
-    cast(Exchanging, run.group).gather(op, _like(out, part), out)
-
-
-def _put(out: Array, part: Array) -> None:
-    out[...] = _like(out, part)
-
-
-def _like(out: Array, part: Array) -> Array:
-    return part if part.dtype == out.dtype else kernels.rounded(part)

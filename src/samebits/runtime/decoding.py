@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import ArrayLike
 
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import padded_size
@@ -18,7 +19,7 @@ from samebits.runtime.builder import Builder, Decoding
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.program import Bound, working_copy
 from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Array, Group, GroupRank
+from samebits.tensor_parallel.group import Group, GroupRank
 
 # Prompts go through in pieces. Each length of piece has its own program, so there are few.
 _LONGEST_PIECE = 512

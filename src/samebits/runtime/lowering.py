@@ -10,11 +10,16 @@ from typing import cast
 import numpy as np
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, learning_nodes, needed_nodes
 from samebits.graph.nodes import Field, Shape
-from samebits.graph.ops import OPS
-from samebits.graph.ops.base import (
+from samebits.runtime import penalties
+from samebits.runtime.builder import Builder, Call, Decoding, Run, call
+from samebits.runtime.gradients import GradientSink
+from samebits.runtime.ops import LOWERINGS
+from samebits.runtime.passes.pipeline import needed_calls
+from samebits.runtime.site import (
     Backward,
     ColumnTerm,
     DenseGradient,
@@ -24,12 +29,10 @@ from samebits.graph.ops.base import (
     SliceTerm,
     SparseGradient,
 )
-from samebits.graph.ops.products import split_product, tree_of_products
-from samebits.runtime import penalties
-from samebits.runtime.builder import Builder, Call, Decoding, Run, call
-from samebits.runtime.passes.pipeline import needed_calls
 from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Array, GradientSink, GroupRank
+from samebits.tensor_parallel.collectives import all_gather
+from samebits.tensor_parallel.group import GroupRank
+from samebits.tensor_parallel.linear import split_product, tree_of_products
 
 
 class Lowering:
@@ -41,7 +44,7 @@ class Lowering:
         training: bool = False,
         decoding: Decoding | None = None,
     ) -> None:
-        graph.check_degree(seat.members)
+        graph.check_degree(seat.tp_size)
         leaf_rows = 1 if decoding else graph.leaf_rows
         if rows <= 0 or rows % leaf_rows:
             raise Refused(f"{rows} rows are not whole leaves of train.leaf_rows = {leaf_rows}.")
@@ -74,7 +77,7 @@ class Lowering:
         """Makes the program report the whole value of a node, whose calls are already made."""
         b, kind, value = self.b, self.graph.types[index], self._values[index]
         if kind.split is not None:
-            value = b.gathered("output", value, kind.split + 1)
+            value = all_gather(b, "output", value, kind.split + 1)
             value = value.cut(kind.split + 1, 0, kind.shape[kind.split])
         b.call(_report, b.run, value)
 
@@ -108,7 +111,7 @@ class Lowering:
         types = [self.graph.types[i] for i in node.inputs]
         site = Site(index, node, kind, types, inputs, self._known_gradient(index))
         with b.in_common(self._is_unsplit(index, *node.inputs)):
-            value, self._backwards[index] = OPS[node.op].lower(b, site)
+            value, self._backwards[index] = LOWERINGS[node.op](b, site)
         return value
 
     def _is_unsplit(self, *indices: int) -> bool:

@@ -10,15 +10,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
 from samebits.graph.graph import Graph, learning_nodes
 from samebits.graph.ops import OPS
-from samebits.graph.ops.elementwise import Elementwise
 from samebits.runtime.builder import Call
-from samebits.tensor_parallel.group import Array
-
-# With elementwise operations, those whose backward pass needs no other member of the group.
-_ALONE = ("parameter", "sum", "max", "reshape", "transpose", "slice", "gather")
 
 Penalty = tuple[int, ...]  # the nodes that get a gradient only through the scalar, which is first
 
@@ -46,7 +42,7 @@ def _sources(graph: Graph, root: int) -> set[int]:
     while waiting:
         node, kind = graph.nodes[index := waiting.pop()], graph.types[index]
         inputs = {i for i in node.inputs if graph.types[i].learns}
-        alone = node.op in _ALONE or isinstance(OPS[node.op], Elementwise)
+        alone = node.op == "parameter" or OPS[node.op].backward_alone
         # The gradient of a whole tensor that is broadcast over a split one is a sum over members.
         summed = kind.split is not None and any(graph.types[i].split is None for i in inputs)
         if kind.batch or summed or not alone:

@@ -7,13 +7,15 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from samebits import pages, text
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.builder import Builder, Call
+from samebits.runtime.gradients import GradientSink
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes.pipeline import plan
 from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Array, GradientSink, Group, GroupRank, Sharing
+from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 
 class Arena:
@@ -157,18 +159,7 @@ def activation_bytes(
 ) -> PassBytes:
     key = rows, tp, shares, recompute
     if key not in graph.known_sizes:
-        seats = (GroupRank(tp, i, shares) for i in range(tp if _members_differ(graph, tp) else 1))
+        seats = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
         plans = [plan(_for_loss(graph, rows, seat, True, recompute)) for seat in seats]
         graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
     return PassBytes(*graph.known_sizes[key])
-
-
-def _members_differ(graph: Graph, tp: int) -> bool:
-    """Whether some members' queries use more key/value heads than others' do."""
-    for node in graph.nodes:
-        if node.op == "attention":
-            queries, keys = (graph.types[i].size for i in node.inputs[:2])
-            kv_heads = node.ints[0] * keys // queries
-            if kv_heads % tp and tp % kv_heads:
-                return True
-    return False

@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from samebits.arithmetic.floats import Array
 from samebits.graph.nodes import Shape
-from samebits.tensor_parallel.group import Array
 
 
 @dataclass(eq=False, slots=True)

@@ -1,1 +1,14 @@
-"""Tensor parallelism: ranks that split each layer between them."""
+"""Tensor parallelism, as in Megatron: the ranks of a TP group split each layer between them.
+
+linear          column- and row-parallel layers
+embedding       the vocabulary-parallel embedding
+cross_entropy   the vocabulary-parallel loss
+collectives     `all_reduce` and `all_gather`, which those put into a rank's program
+group           the interface of a group, and the group of one
+shared_memory   a group inside one host
+tcp             a group that spans hosts
+shared_work     how ranks that share memory divide the calls that all of them would make
+
+Each operation in graph/ops says on which axis its inputs and its result are split. Attention is
+split by heads, in runtime/ops/attention.py.
+"""

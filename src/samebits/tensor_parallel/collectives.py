@@ -1,145 +1,122 @@
-"""The two kinds of TP group: one that shares memory inside a host, and one that spans hosts."""
+"""The collectives, as calls in one rank's program.
 
-from collections.abc import Iterator, Sequence
-from functools import cache
-from itertools import pairwise
+Each has three cases: a group of one, ranks that share memory, and ranks that exchange messages.
+An all-reduce adds in the canonical tree over the grain's leaves, so no TP degree changes its bits.
+"""
 
-import numpy as np
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import cast
 
 from samebits.arithmetic import kernels
-from samebits.errors import Refused
-from samebits.system import shared
-from samebits.tensor_parallel.group import (
-    MOST_AHEAD,
-    Array,
-    Fill,
-    finishing_merges,
-    subtrees_by_member,
-)
-from samebits.transport.mesh import Mesh
-
-LABEL_BYTES = 256
+from samebits.arithmetic.floats import Array
+from samebits.arithmetic.tree import Span
+from samebits.graph.nodes import Shape
+from samebits.runtime.builder import Builder, Call, Run, call
+from samebits.runtime.views import View
+from samebits.tensor_parallel.group import Exchanging, finishing_merges, subtrees_by_rank
+from samebits.tensor_parallel.shared_memory import GroupMemory as GroupMemory
+from samebits.tensor_parallel.shared_memory import SharedGroup as SharedGroup
+from samebits.tensor_parallel.tcp import MeshGroup as MeshGroup
 
 
-class GroupMemory:
-    """What the members of one group on one host share. Make it before they fork."""
+def all_reduce(
+    b: Builder, op: str, shape: Shape, part: Callable[[Span], Call], addends: Sequence[View] = ()
+) -> View:
+    """The tree over the grain's leaves, and then each addend, on every member.
 
-    def __init__(self, size: int) -> None:
-        self.size = size
-        self.activations = shared.Region()
-        # Two sets, used in turn: a member can be one pass ahead of the slowest.
-        self.labels = shared.array((2, size * LABEL_BYTES), np.uint8)
-        self.gates = shared.Barriers([size] * MOST_AHEAD)
-        self.claimed = shared.Counters(1)
-
-
-class SharedGroup:
-    """A member of a group inside one host. Its programs work in the group's memory directly."""
-
-    def __init__(self, memory: GroupMemory, index: int, spin: bool = False) -> None:
-        self.size, self.index = memory.size, index
-        self._memory, self._spin = memory, spin
-        self._labels = [labels.data for labels in memory.labels]
-        self._turn = self._arrivals = self._waits = self._claimed = 0
-
-    def memory(self, nbytes: int) -> Array:
-        return self._memory.activations.array(nbytes, self.index, self.size)
-
-    def arrive(self) -> None:
-        self._memory.gates.arrive(self._arrivals % MOST_AHEAD)
-        self._arrivals += 1
-
-    def wait(self) -> None:
-        rounds, gate = divmod(self._waits, MOST_AHEAD)
-        self._memory.gates.wait(gate, rounds + 1, self._spin)
-        self._waits += 1
-
-    def claims(self, count: int) -> Iterator[int]:
-        first = self._claimed + 1
-        self._claimed += count + self.size  # every member also draws one number that is too large
-        while (number := (self._memory.claimed.add(0) - first) % 2**32) < count:
-            yield number
-
-    def begin(self, label: str) -> None:
-        labels, mine = self._labels[self._turn], _padded(label)
-        self._turn ^= 1
-        labels[self.index * LABEL_BYTES : (self.index + 1) * LABEL_BYTES] = mine
-        self.arrive()
-        self.wait()
-        if (seen := labels.tobytes()) != mine * self.size:
-            _check_labels([seen[at : at + LABEL_BYTES] for at in range(0, len(seen), LABEL_BYTES)])
+    `part(span)` is a call, less its first argument, that writes the value of one subtree. The
+    span counts from this member's first leaf.
+    """
+    out, more = b.new(shape), {"addends": list(addends)} if addends else {}
+    subtrees, first = subtrees_by_rank(b.grain, b.tp_size), b.tp_rank * b.share
+    spans = subtrees[b.tp_rank]
+    parts = [part(Span(span.lo - first, span.hi - first)) for span in spans]
+    if b.tp_size == 1:
+        (whole,) = parts
+        target = out.result if whole.function is kernels.matmul else out.written
+        b.call(whole.function, target, *whole.args, **whole.options, **more)
+    elif b.shares:
+        values = b.shared((sum(map(len, subtrees)), *shape))
+        for at, each in enumerate(parts, sum(map(len, subtrees[: b.tp_rank]))):
+            b.call(each.function, values.at(0, at).written, *each.args, **each.options)
+        terms = [*(values.at(0, at) for at in range(values.shape[0])), *addends]
+        merges = finishing_merges(b.grain, b.tp_size, len(addends))
+        with b.in_common():
+            b.rowwise(kernels.add, out.result, terms, merges)
+    else:
+        b.call(exchange_sums, out.written, b.run, op, b.grain, tuple(spans), parts, **more)
+    return out
 
 
-class MeshGroup:
-    """A member of a group that spans hosts. `ranks` are its members' ranks, in order."""
-
-    def __init__(self, mesh: Mesh, ranks: Sequence[int]) -> None:
-        self.size, self.index = len(ranks), list(ranks).index(mesh.rank)
-        self._mesh, self._ranks = mesh, ranks
-        self._exchanges = 0
-
-    def reduce(
-        self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
-    ) -> None:
-        """Each member finishes some rows from everyone's subtrees, and hands them round."""
-        label, result = _padded(f"reduce {list(out.shape)} for {op}"), _rows(out)
-        subtrees = subtrees_by_member(leaves, self.size)
-        values = np.empty((len(subtrees[self.index]), *out.shape), np.float32)
-        for span, value in zip(subtrees[self.index], values, strict=True):
-            fill(span, value)
-        edges = [member * len(result) // self.size for member in range(self.size + 1)]
-        shares = [slice(*each) for each in pairwise(edges)]
-        received = self._exchange(label, [[_rows(x)[share] for x in values] for share in shares])
-        rows = shares[self.index]
-        terms = [
-            term
-            for data, spans in zip(received, subtrees, strict=True)
-            for term in data.view(np.float32).reshape(len(spans), *result[rows].shape)
-        ]
-        terms += [_rows(addend)[rows] for addend in addends]
-        if result[rows].size:
-            kernels.add(result[rows], terms, finishing_merges(leaves, self.size, len(addends)))
-        received = self._exchange(label, [[result[rows]]] * self.size)
-        for share, data in zip(shares, received, strict=True):
-            result[share] = data.view(out.dtype).reshape(result[share].shape)
-
-    def gather(self, op: str, part: Array, out: Array) -> None:
-        label = _padded(f"gather {list(out.shape)} for {op}")
-        received = self._exchange(label, [[np.ascontiguousarray(part)]] * self.size)
-        for member, data in enumerate(received):
-            out[member] = data.view(out.dtype).reshape(part.shape)
-
-    def _exchange(self, label: bytes, outgoing: Sequence[Sequence[Array]]) -> list[Array]:
-        """Send `outgoing[i]` to member i, and give the bytes that each member sent to this one."""
-        self._exchanges += 1
-        mesh, tag = self._mesh, (self._exchanges, "group")
-        others = [(member, rank) for member, rank in enumerate(self._ranks) if member != self.index]
-        receives = [mesh.receive(rank, *tag) for _, rank in others]
-        sends = [mesh.send(rank, *tag, [label, *outgoing[member]]) for member, rank in others]
-        received = [transfer.wait() for transfer in receives]
-        for transfer in sends:
-            transfer.wait()
-        received.insert(
-            self.index, bytearray().join([label, *(a.data for a in outgoing[self.index])])
-        )
-        _check_labels([bytes(data[:LABEL_BYTES]) for data in received])
-        return [np.frombuffer(data, np.uint8)[LABEL_BYTES:] for data in received]
+def all_gather(b: Builder, op: str, x: View, axis: int) -> View:
+    """Every member's `x`, joined along `axis`."""
+    if b.tp_size == 1:
+        return x
+    shape = (*x.shape[:axis], b.tp_size * x.shape[axis], *x.shape[axis + 1 :])
+    if b.shares:
+        out = b.shared(shape, x.buffer.dtype)
+        b.call(_put, b.own(out, axis).result, x)
+        return out
+    order = [*range(1, axis + 1), 0, *range(axis + 1, len(x.shape) + 1)]
+    return b.packed(all_gather_stacked(b, op, x).permute(*order)).reshape(*shape)
 
 
-def _rows(array: Array) -> Array:
-    return array.reshape(-1, array.shape[-1]) if array.ndim != 2 else array
+def all_gather_stacked(b: Builder, op: str, x: View) -> View:
+    """Every member's `x`, along a new first axis."""
+    if b.tp_size == 1 or b.shares:
+        return all_gather(b, op, x.insert(0), 0)
+    out = b.new((b.tp_size, *x.shape), x.buffer.dtype)
+    b.call(_exchange_parts, out.result, b.run, op, x)
+    return out
 
 
-@cache
-def _padded(label: str) -> bytes:
-    return label.encode()[:LABEL_BYTES].ljust(LABEL_BYTES)
+def sum_over(b: Builder, op: str, x: View, axes: Sequence[int], split: int | None = None) -> View:
+    """The sum over `axes`, which stay with size 1.
+
+    The summed elements, in row-major order, are one row sum. If the axis `split` is among
+    them, each of its grain slices is a row sum, and the tree adds those.
+    """
+    shape = tuple(1 if axis in axes else size for axis, size in enumerate(x.shape))
+    count = math.prod(shape)
+    x = x.permute(*(axis for axis in range(len(shape)) if axis not in axes), *axes)
+    if split is None or split not in axes:
+        return b.row_sums(b.packed(x).reshape(count, -1)).reshape(*shape)
+    before = math.prod(x.shape[: len(shape) - len(axes) + axes.index(split)]) // count
+    slices = b.packed(x).reshape(count, before, b.share, -1).permute(2, 0, 1, 3)
+    sums = b.row_sums(b.packed(slices).reshape(b.share * count, -1))
+    sums = sums.reshape(b.share, count)
+
+    def part(span: Span) -> Call:
+        return call(kernels.column_sums, sums.cut(0, *span), leaves=span.size)
+
+    return all_reduce(b, op, (count,), part).reshape(*shape)
 
 
-def _check_labels(labels: list[bytes]) -> None:
-    for member, label in enumerate(labels):
-        if label != labels[0]:
-            first, other = (text.decode(errors="replace").rstrip() for text in (labels[0], label))
-            raise Refused(
-                f"Ranks of one TP group called different collectives: member 0 called {first}, "
-                f"and member {member} called {other}. Run the same code on every host."
-            )
+def exchange_sums(
+    out: Array,
+    run: Run,
+    op: str,
+    leaves: int,
+    spans: Sequence[Span],
+    parts: Sequence[Call],
+    addends: Sequence[Array] = (),
+) -> None:
+    cast(Exchanging, run.group).all_reduce(op, leaves, out, partial(_fill, spans, parts), addends)
+
+
+def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) -> None:
+    parts[spans.index(span)].bind(out)()
+
+
+def _exchange_parts(out: Array, run: Run, op: str, part: Array) -> None:
+    cast(Exchanging, run.group).all_gather(op, _like(out, part), out)
+
+
+def _put(out: Array, part: Array) -> None:
+    out[...] = _like(out, part)
+
+
+def _like(out: Array, part: Array) -> Array:
+    return part if part.dtype == out.dtype else kernels.rounded(part)

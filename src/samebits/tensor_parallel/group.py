@@ -1,24 +1,23 @@
-"""What a program needs from the rank that runs it: its TP group, and a place for gradients."""
+"""The interface of a TP group, and the order in which its ranks' sums are added."""
 
 from collections.abc import Callable, Iterator, Sequence
 from functools import cache
 from itertools import pairwise
-from typing import Any, NamedTuple, Protocol, runtime_checkable
-
-import numpy as np
-from numpy.typing import NDArray
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from samebits.arithmetic import tree
+from samebits.arithmetic.floats import Array as Array
 from samebits.arithmetic.tree import Span
+from samebits.errors import Refused
+from samebits.runtime.gradients import GradientSink as GradientSink
+from samebits.runtime.gradients import Sparse as Sparse
+from samebits.runtime.gradients import Writer as Writer
+from samebits.runtime.gradients import add_sparse as add_sparse
 
-Array = NDArray[Any]
-Sparse = tuple[Array, Array]
 Fill = Callable[[Span, Array], None]
-# Given `out` and what to add to it in turn, a call that writes one use's gradient in every pass of
-# its program. `out` may be an addend. A writer is hashable, so that a sink can keep the call.
-Writer = Callable[[Array, Sequence[Array]], Callable[[], object]]
 
 MOST_AHEAD = 4
+LABEL_BYTES = 256
 
 
 class Group(Protocol):
@@ -64,7 +63,7 @@ class Sharing(Group, Protocol):
 class Exchanging(Group, Protocol):
     """Members that can only send each other messages. All call the same collectives in order."""
 
-    def reduce(
+    def all_reduce(
         self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
         """Write the tree over `leaves`, and then each addend in turn, into `out` on every member.
@@ -73,15 +72,15 @@ class Exchanging(Group, Protocol):
         one of this member's subtrees. Addends are the same on every member.
         """
 
-    def gather(self, op: str, part: Array, out: Array) -> None:
+    def all_gather(self, op: str, part: Array, out: Array) -> None:
         """Set `out[i]` to member i's `part`, on every member."""
 
 
 class GroupRank(NamedTuple):
     """All that a member's calls depend on."""
 
-    members: int
-    member: int
+    tp_size: int
+    tp_rank: int
     shares: bool
 
     @classmethod
@@ -90,7 +89,7 @@ class GroupRank(NamedTuple):
 
 
 @cache
-def subtrees_by_member(leaves: int, members: int) -> list[list[Span]]:
+def subtrees_by_rank(leaves: int, members: int) -> list[list[Span]]:
     """The subtrees that hold each member's equal run of the leaves."""
     edges = [member * leaves // members for member in range(members + 1)]
     return [tree.cover(Span(0, leaves), Span(*run)) for run in pairwise(edges)]
@@ -99,24 +98,20 @@ def subtrees_by_member(leaves: int, members: int) -> list[list[Span]]:
 @cache
 def finishing_merges(leaves: int, members: int, addends: int) -> tuple[int, ...]:
     """The schedule that adds all members' subtrees, and then so many addends."""
-    spans = [span for spans in subtrees_by_member(leaves, members) for span in spans]
+    spans = [span for spans in subtrees_by_rank(leaves, members) for span in spans]
     return tree.merges(Span(0, leaves), spans) + (1,) * addends
 
 
-class GradientSink(Protocol):
-    """Takes one micro-batch's gradient of the summed loss, for each use in `Graph.uses` in turn."""
-
-    def dense(self, use: int, writer: Writer) -> None:
-        """Have `writer` write the gradient somewhere."""
-
-    def sparse(self, use: int, rows: Array, values: Array) -> None:
-        """Take the gradient of these sorted, distinct local rows. The other rows' is zero."""
+@cache
+def padded_label(label: str) -> bytes:
+    return label.encode()[:LABEL_BYTES].ljust(LABEL_BYTES)
 
 
-def add_sparse(left: Sparse, right: Sparse) -> Sparse:
-    """The sum of two sparse gradients, each a pair of sorted rows and their values."""
-    rows = np.union1d(left[0], right[0])
-    values = np.zeros((len(rows), *left[1].shape[1:]), np.float32)
-    values[np.searchsorted(rows, left[0])] = left[1]
-    values[np.searchsorted(rows, right[0])] += right[1]
-    return rows, values
+def check_labels(labels: list[bytes]) -> None:
+    for member, label in enumerate(labels):
+        if label != labels[0]:
+            first, other = (text.decode(errors="replace").rstrip() for text in (labels[0], label))
+            raise Refused(
+                f"Ranks of one TP group called different collectives: member 0 called {first}, "
+                f"and member {member} called {other}. Run the same code on every host."
+            )

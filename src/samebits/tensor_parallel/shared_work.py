@@ -136,7 +136,7 @@ def _chosen(b: Builder, calls: Sequence[Call]) -> set[Call]:
         each
         for each in calls
         if each.divisible
-        and _result(each).shape[-2:][0] >= LEAST_ROWS * b.members
+        and _result(each).shape[-2:][0] >= LEAST_ROWS * b.tp_size
         and all(buffer.outside is None for buffer in _written(each))
     }
     while True:
@@ -167,10 +167,10 @@ def _part(b: Builder, each: Call) -> tuple[Call, list[_Touch]]:
     """This member's part of a call."""
     shape = _result(each).shape
     if each.function is not kernels.matmul:
-        return _block(each, (b.members, 1) if len(shape) > 1 else (1, b.members), b.member)
-    count = b.members * min(_MOST_BLOCKS, math.prod(shape) // (b.members * _LEAST_BLOCK))
-    if count <= b.members or type(each.args[1]) is not list:
-        return _block(each, grid(b.members, *shape), b.member)
+        return _block(each, (b.tp_size, 1) if len(shape) > 1 else (1, b.tp_size), b.tp_rank)
+    count = b.tp_size * min(_MOST_BLOCKS, math.prod(shape) // (b.tp_size * _LEAST_BLOCK))
+    if count <= b.tp_size or type(each.args[1]) is not list:
+        return _block(each, grid(b.tp_size, *shape), b.tp_rank)
     blocks = [_block(each, grid(count, *shape), index)[0] for index in range(count)]
     return call(_claim, b.run, blocks), _touches(each, object())
 

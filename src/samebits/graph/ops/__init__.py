@@ -1,27 +1,23 @@
-"""The operations that a graph can hold. docs/operations.md gives each one's exact order."""
+"""The operations that a graph can hold. docs/canonical-order/operations.md gives their order.
+
+To add one, give it the same name in three tables: its rules (an `Op`) here, its kernel calls in
+runtime/ops, and its plain forward and backward in reference/. Then `record` it in a function of nn.
+"""
 
 from collections.abc import Mapping, Sequence
 from types import MappingProxyType
 
 from samebits.graph.nodes import MAX_AXES, MAX_ELEMENTS, Node, Type
-from samebits.graph.ops import (
-    attention,
-    elementwise,
-    entropy,
-    numbers,
-    products,
-    reductions,
-    shapes,
-)
+from samebits.graph.ops import attention, elementwise, products, reductions, shapes
 from samebits.graph.ops.base import Op, require
 
 OPS: Mapping[str, Op] = MappingProxyType(
     {
         **dict.fromkeys(("add", "subtract", "multiply", "divide"), elementwise.Arithmetic()),
         **dict.fromkeys(("less", "less_equal", "equal"), elementwise.Compare()),
-        "power": numbers.Power(),
-        "integer": numbers.Integer(),
-        "index": numbers.Index(),
+        "power": elementwise.Power(),
+        "integer": elementwise.Integer(),
+        "index": elementwise.Index(),
         "where": elementwise.Where(),
         "detach": elementwise.Detach(),
         "function": elementwise.Function(),
@@ -43,7 +39,7 @@ OPS: Mapping[str, Op] = MappingProxyType(
         "matmul": products.Matmul(),
         "embedding": products.Embedding(),
         "attention": attention.Attention(),
-        "cross_entropy": entropy.CrossEntropy(),
+        "cross_entropy": reductions.CrossEntropy(),
     }
 )
 

@@ -1,56 +1,9 @@
-"""Attention with grouped queries, rotary positions and a key/value cache.
-
-A member holds whole query heads, but only columns of the keys and values. Where those are not
-whole heads, it gathers the heads that its queries use, and gets the gradient of its columns back.
-"""
+"""Attention with grouped queries and rotary positions."""
 
 from collections.abc import Sequence
-from functools import lru_cache
-from itertools import pairwise
-from typing import Any
 
-import numpy as np
-
-from samebits.arithmetic import elementary, kernels, random, tree
 from samebits.graph.nodes import Node, Type
-from samebits.graph.ops.base import Gradient, Lowered, Op, Site, require, require_dtype
-from samebits.runtime.builder import Builder, Decoding, Function, Run
-from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Array
-
-
-@lru_cache(maxsize=8)
-def _rotary_tables(frequencies: bytes, length: int) -> tuple[Array, Array]:
-    angles = np.arange(length, dtype=np.float64)[:, None] * np.frombuffer(frequencies, np.float32)
-    return elementary.cos(angles).astype(np.float32), elementary.sin(angles).astype(np.float32)
-
-
-def _dropout_seeds(out: Array, run: Run, name: str, per_row: int, heads: int, first: int) -> None:
-    start = run.first_row * per_row * heads
-    words = random.words(run.seed, name, run.step, start, len(out) * heads)
-    out[...] = words.reshape(-1, heads)[:, first : first + out.shape[1]]
-
-
-def _remember(cache: Array, new: Array, slots: Array, positions: Array) -> None:
-    cache[slots, positions] = new
-
-
-def _end_to_end(
-    out: Array,
-    q: Array,
-    k: Array,
-    v: Array,
-    scale: float,
-    edges: Array,
-    offsets: Array,
-    **rest: Any,
-) -> None:
-    """Attention for one row of queries, in which sequence i runs from edge i to the next."""
-    for slot, (start, stop) in enumerate(pairwise(edges.tolist())):
-        if start < stop:
-            new, own = np.s_[:, start:stop], np.s_[slot : slot + 1]
-            kernels.attention(out[new], q[new], k[own], v[own], scale, offsets=offsets[own], **rest)
-    out[:, edges[-1] :] = 0
+from samebits.graph.ops.base import Op, require, require_dtype
 
 
 class Attention(Op):
@@ -58,6 +11,8 @@ class Attention(Op):
 
     Ints: query heads, and 1 if causal. Floats: the scale of the scores, and the dropout rate.
     """
+
+    constants = (3,)
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         split = 2 if types[0].even_split == 2 else None
@@ -83,6 +38,7 @@ class Attention(Op):
             f"{k.shape[2]} key columns must be whole heads of {dim}, in a number that divides "
             f"the {heads} query heads.",
         )
+        require(len(rotary) <= 1, "attention takes one set of rotary frequencies at most.")
         require(scale > 0, f"The scale of attention must be above 0, not {scale}.")
         require(0 <= rate < 1, f"A dropout rate must be at least 0 and under 1, not {rate}.")
         require(
@@ -95,132 +51,16 @@ class Attention(Op):
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return bool(node.ints[1])  # a causal one finds the earlier positions in its cache
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        return _Heads(b, site).lower()
+    def flops(self, node: Node, types: Sequence[Type], result: Type) -> int:
+        return (6 if node.ints[1] else 12) * result.size * result.shape[1]
 
+    def must_divide(self, node: Node, result: Type) -> tuple[int, str] | None:
+        return node.ints[0], "query heads"
 
-class _Heads:
-    """One member's part of one attention node."""
+    def ranks_differ(self, node: Node, types: Sequence[Type], tp_size: int) -> bool:
+        """Some ranks' queries may use more key/value heads than others' do."""
+        kv_heads = node.ints[0] * types[1].size // types[0].size
+        return bool(kv_heads % tp_size and tp_size % kv_heads)
 
-    def __init__(self, b: Builder, site: Site) -> None:
-        self.b, self.site = b, site
-        self.heads = site.node.ints[0]
-        self.dim = site.type.shape[2] // self.heads
-        kv_heads = site.types[1].shape[2] // self.dim
-        self.group = self.heads // kv_heads
-        members, member = (1, 0) if site.type.split is None else (b.members, b.member)
-        self.held = self.heads // members
-        self.first = member * self.held
-        self.used = range(self.first // self.group, -(-(self.first + self.held) // self.group))
-        self.spans_members = kv_heads % members != 0
-        leaves, rows, self.length, _ = site.inputs[0].shape
-        self.sequences = leaves * rows
-        self.positions = b.positions(self.sequences, self.length)
-
-    def lower(self) -> Lowered:
-        b, site = self.b, self.site
-        (scale, rate), causal = site.node.floats, bool(site.node.ints[1])
-        q = self._rotated(self._by_head(site.inputs[0]))
-        k = self._rotated(self._used_heads(site.inputs[1], "keys"))
-        v = self._used_heads(site.inputs[2], "values")
-        q, k, v = (self._by_sequence(x) for x in (q, k, v))
-        options: dict[str, object] = {
-            "group": self.group,
-            "first": self.first % self.group,
-            "bf16": b.bf16,
-            "causal": causal,
-        }
-        attend: Function = kernels.attention
-        if b.decoding:
-            k, v = self._cached(k, "keys", b.decoding), self._cached(v, "values", b.decoding)
-            options["offsets"] = b.outside("offsets/", (b.decoding.slots,), np.int32)
-            if b.decoding.tokens > 1:
-                attend = _end_to_end
-                options["edges"] = b.outside("edges/", (b.decoding.slots + 1,), np.int32)
-        if rate and b.training:
-            seeds = b.new((self.sequences, self.held), np.uint32)
-            where = site.type.shape[0] // site.type.batch, self.heads, self.first
-            b.call(_dropout_seeds, seeds.written, b.run, site.node.name, *where)
-            options |= {"dropout": rate, "seeds": seeds}
-        operands = q.operand, k.operand, v.operand
-        out = b.new(q.shape)
-        b.call(attend, out.result, *operands, scale, **options)
-
-        def backward(dy: View) -> list[Gradient]:
-            dy = b.packed(dy).reshape(*q.shape)
-            each = [b.new(q.shape) for _ in range(3)]
-            results = (x.result for x in each)
-            b.call(kernels.attention_backward, *results, dy.operand, *operands, scale, **options)
-            dq, dk, dv = (x.reshape(-1, self.held, self.dim) for x in each)
-            dq = self._rotated(dq, inverse=True)
-            dk = self._own_columns(self._rotated(self._shared(dk, "keys"), inverse=True))
-            dv = self._own_columns(self._shared(dv, "values"))
-            shapes = (x.shape for x in site.inputs)
-            gradients: list[Gradient] = [b.packed(x).reshape(*next(shapes)) for x in (dq, dk, dv)]
-            return [*gradients, None][: len(site.inputs)]
-
-        return out.reshape(*b.shape(site.type)), backward
-
-    def _by_head(self, x: View) -> View:
-        return self.b.packed(x).reshape(self.sequences * self.length, -1, self.dim)
-
-    def _by_sequence(self, x: View) -> View:
-        return self.b.packed(x).reshape(self.sequences, self.length, -1, self.dim)
-
-    def _used_heads(self, x: View, what: str) -> View:
-        """The key or value heads that this member's queries use."""
-        if not self.spans_members:
-            return self._by_head(x)
-        whole = self._by_head(self.b.gathered(f"{self.site.label}.{what}", x, 3))
-        # Copied even by a member that uses all heads, so that all let go of `whole` together.
-        return self.b.copy(whole.cut(1, self.used.start, self.used.stop))
-
-    def _shared(self, x: View, what: str) -> View:
-        """For each head that this member uses, the tree over all query heads that share it."""
-        b, group, merges = self.b, self.group, tree.leaf_merges(self.group)
-        if group == 1:
-            return x
-        if not self.spans_members:
-            sharers = x.reshape(-1, group, self.dim)
-            out = b.new((sharers.shape[0], self.dim))
-            b.call(kernels.add, out.result, [sharers.at(1, i) for i in range(group)], merges)
-            return out.reshape(x.shape[0], -1, self.dim)
-        everyone = b.stacked(f"{self.site.label}.{what}.backward", x)
-        out = b.new((x.shape[0], len(self.used), self.dim))
-        for index, head in enumerate(self.used):
-            places = (divmod(head * group + i, self.held) for i in range(group))
-            values = [everyone.at(0, member).at(1, local) for member, local in places]
-            b.call(kernels.add, out.at(1, index).written, values, merges)
-        return out
-
-    def _own_columns(self, x: View) -> View:
-        """This member's columns always lie within the heads that its queries use."""
-        if not self.spans_members:
-            return x
-        width = self.site.inputs[1].shape[-1]
-        start = self.b.member * width - self.used.start * self.dim
-        return x.reshape(x.shape[0], -1).cut(1, start, start + width)
-
-    def _rotated(self, x: View, inverse: bool = False) -> View:
-        b = self.b
-        if len(self.site.inputs) == 3:
-            return x
-        frequencies = self.site.inputs[3].buffer.outside
-        if not isinstance(frequencies, np.ndarray):
-            raise TypeError("rotary frequencies must be a constant")
-        length = b.decoding.capacity if b.decoding else self.length
-        cos, sin = map(b.fixed, _rotary_tables(frequencies.tobytes(), length))
-        out = b.new(x.shape)
-        b.call(kernels.rotary, out.result, x, cos, sin, self.positions.reshape(-1), inverse)
-        return out
-
-    def _cached(self, x: View, what: str, decoding: Decoding) -> View:
-        b, dtype = self.b, np.uint16 if self.b.bf16 else np.float32
-        shape = (decoding.slots, decoding.capacity, *x.shape[2:])
-        cache = b.outside(f"{what}/{self.site.number}", shape, dtype)
-        if b.bf16:
-            x, exact = b.new(x.shape, dtype), x
-            b.call(kernels.convert, b.rows(x).written, b.rows(exact).operand)
-        slots = b.outside(f"slots/{self.length}", self.positions.shape, np.int32)
-        b.call(_remember, cache, x, slots, self.positions)
-        return cache
+    def cached(self, node: Node, types: Sequence[Type]) -> int:
+        return 2 * types[1].shape[-1]

@@ -1,77 +1,20 @@
-"""What every operation provides: a type rule, and its calls forward and backward."""
+"""The facts that every operation states about itself."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
 
 from samebits.errors import Refused
 from samebits.graph.nodes import DType, Node, Type
-from samebits.runtime.builder import Builder, Call
-from samebits.runtime.views import View
-
-
-class Site(NamedTuple):
-    """A node that is being lowered, with its type and its inputs' types and values."""
-
-    number: int
-    node: Node
-    type: Type
-    types: list[Type]
-    inputs: list[View]
-    gradient: View | None = None  # the result's, if it is already known to be this mask of 1 and 0
-
-    @property
-    def label(self) -> str:
-        return self.node.label(self.number)
-
-
-class ColumnTerm(NamedTuple):
-    """`dy @ weight` for a column-parallel layer, held back until all its siblings are known."""
-
-    dy: View
-    weight: View
-
-
-class DenseGradient(NamedTuple):
-    """A call that takes a parameter's tree over the leaves itself, given `out` and `addends`."""
-
-    call: Call
-
-
-class SparseGradient(NamedTuple):
-    """A call that returns a parameter's tree over the leaves, as rows and their values."""
-
-    call: Call
-
-
-class SliceTerm(NamedTuple):
-    """A gradient that is `dy` in one slice of an axis, and zero elsewhere."""
-
-    dy: View
-    axis: int
-    where: tuple[int, ...]
-
-
-class ProductTerm(NamedTuple):
-    """A matrix's gradient `by_leaf`, which is `left.T @ right` over each leaf's rows.
-
-    If it goes straight to a parameter, one product takes the tree, and `by_leaf` is never made.
-    """
-
-    by_leaf: View
-    left: View
-    right: View
-
-    def transposed(self) -> "ProductTerm":
-        return ProductTerm(self.by_leaf.T, self.right, self.left)
-
-
-Gradient = View | SliceTerm | ProductTerm | ColumnTerm | DenseGradient | SparseGradient | None
-Backward = Callable[[View], Sequence[Gradient]]
-Lowered = tuple[View, Backward | None]
 
 
 class Op(ABC):
+    """An operation's rules. A fact that is left unstated refuses, or takes the careful way."""
+
+    weight: int | None = None  # the input that is a weight matrix, kept in the run's precision
+    sparse = False  # the weight's gradient has only the rows that were read
+    constants: tuple[int, ...] = ()  # the inputs that must be constants, if they are given
+    backward_alone = False  # backward needs no other TP rank, unless it sums over a split axis
+
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         """The axis on which each input must be split. Tracing gathers or splits it to match."""
         return [None] * len(types)
@@ -81,11 +24,8 @@ class Op(ABC):
         """The result's type, apart from `learns`. Raises Refused if the inputs don't suit."""
 
     @abstractmethod
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        """Make the forward calls. Returns the value, and a function that makes the backward ones.
-
-        That function may make calls for every input: those that nothing needs are dropped later.
-        """
+    def flops(self, node: Node, types: Sequence[Type], result: Type) -> int:
+        """The FLOP in its matrix products for the whole batch, forward and backward."""
 
     def learns(self, node: Node, types: Sequence[Type]) -> bool:
         """Whether a gradient of the result would reach a trainable parameter."""
@@ -97,6 +37,28 @@ class Op(ABC):
         Decoding refuses every operation that doesn't say so.
         """
         return False
+
+    def must_divide(self, node: Node, result: Type) -> tuple[int, str] | None:
+        """What a TP degree must divide if the result is split, and what that counts.
+
+        With None, it is the entries on the split axis.
+        """
+        return None
+
+    def ranks_differ(self, node: Node, types: Sequence[Type], tp_size: int) -> bool:
+        """Whether some TP ranks need more memory for it than others."""
+        return False
+
+    def cached(self, node: Node, types: Sequence[Type]) -> int:
+        """How many numbers decoding keeps for each past position."""
+        return 0
+
+
+class WithoutProducts(Op):
+    """An operation whose cost is too small to count beside the matrix products."""
+
+    def flops(self, node: Node, types: Sequence[Type], result: Type) -> int:
+        return 0
 
 
 def same_at_every_position(types: Sequence[Type], result: Type) -> bool:

@@ -1,25 +1,13 @@
 """Operations on each element alone, with broadcasting."""
 
-from collections.abc import Callable, Sequence
-from types import MappingProxyType
+from collections.abc import Sequence
 
 import numpy as np
 
-from samebits.arithmetic import elementary, kernels, random
+from samebits.arithmetic import kernels
 from samebits.errors import Refused
 from samebits.graph.nodes import Node, Type
-from samebits.graph.ops.base import (
-    Gradient,
-    Lowered,
-    Op,
-    Site,
-    require,
-    require_dtype,
-    same_at_every_position,
-)
-from samebits.runtime.builder import Builder, Run
-from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Array
+from samebits.graph.ops.base import WithoutProducts, require, require_dtype, same_at_every_position
 
 
 def broadcast_splits(types: Sequence[Type], keep: int = 0) -> list[int | None]:
@@ -67,27 +55,14 @@ def broadcast(types: Sequence[Type]) -> Type:
     return Type(shape, types[0].dtype, batch, split)
 
 
-def unbroadcast(b: Builder, site: Site, index: int, gradient: View, keep: int = 0) -> View:
-    """The gradient of input `index`, summed over the axes along which it was repeated."""
-    kind, shape = site.types[index], b.leaf_shape(site.type)
-    own = (1,) * (len(shape) - len(kind.shape)) + b.leaf_shape(kind)
-    axes = [axis + 1 for axis in range(len(shape) - keep) if own[axis] != shape[axis]]
-    if axes:
-        split = None if site.type.split is None else site.type.split + 1
-        gradient = b.total(f"{site.label}.{index}", gradient, axes, split)
-    return b.packed(gradient).reshape(*site.inputs[index].shape)
+class Elementwise(WithoutProducts):
+    backward_alone = True
 
-
-class Elementwise(Op):
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         return broadcast_splits(types)
 
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return same_at_every_position(types, result)
-
-    @staticmethod
-    def stretched(b: Builder, site: Site) -> list[View]:
-        return [x.stretch(b.shape(site.type)) for x in site.inputs]
 
 
 class Arithmetic(Elementwise):
@@ -99,28 +74,6 @@ class Arithmetic(Elementwise):
         require_dtype(f"The inputs of {node.op}", "int32" if whole else "float32", x, y)
         return broadcast(types)
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        x, y = self.stretched(b, site)
-        op, dtype = site.node.op, site.type.dtype
-        if op == "add" and dtype == "float32":
-            out = b.add(x, y)
-        else:
-            out = b.map(getattr(np, op), x, y, dtype=dtype)
-
-        def backward(dy: View) -> list[Gradient]:
-            if op == "add":
-                left, right = dy, dy
-            elif op == "subtract":
-                left, right = dy, b.map(np.negative, dy)
-            elif op == "multiply":
-                left, right = b.map(np.multiply, dy, y), b.map(np.multiply, dy, x)
-            else:
-                left = b.map(np.divide, dy, y)
-                right = b.map(np.negative, b.map(np.multiply, left, out))
-            return [unbroadcast(b, site, 0, left), unbroadcast(b, site, 1, right)]
-
-        return out, backward
-
 
 class Compare(Elementwise):
     """less, less_equal and equal."""
@@ -130,14 +83,6 @@ class Compare(Elementwise):
         require_dtype(f"The inputs of {node.op}", x.dtype, y)
         return broadcast(types)._replace(dtype="bool")
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        return b.map(getattr(np, site.node.op), *self.stretched(b, site), dtype=bool), None
-
-
-def _where(condition: Array, x: Array | float, y: Array | float, out: Array) -> None:
-    np.copyto(out, y)
-    np.copyto(out, x, where=condition)
-
 
 class Where(Elementwise):
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
@@ -145,22 +90,6 @@ class Where(Elementwise):
         require_dtype("A condition or mask", "bool", condition)
         require_dtype("The choices of where", x.dtype, y)
         return broadcast(types)._replace(dtype=x.dtype)
-
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        condition, x, y = self.stretched(b, site)
-
-        def backward(dy: View) -> list[Gradient]:
-            return [
-                None,
-                unbroadcast(b, site, 1, b.map(_where, condition, dy, 0.0)),
-                unbroadcast(b, site, 2, b.map(_where, condition, 0.0, dy)),
-            ]
-
-        return b.map(_where, condition, x, y, dtype=site.type.dtype), backward
-
-
-def _cast(x: Array, out: Array) -> None:
-    out[...] = x
 
 
 class Detach(Elementwise):
@@ -173,62 +102,17 @@ class Detach(Elementwise):
     def learns(self, node: Node, types: Sequence[Type]) -> bool:
         return False
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        (x,) = site.inputs
-        return x if site.types[0].dtype == "float32" else b.map(_cast, x), None
-
-
-def _evaluate(function: Callable[[Array], Array], x: Array, out: Array) -> None:
-    out[...] = function(x)
-
-
-@np.errstate(all="ignore")
-def _log1p(x: Array) -> Array:
-    """log(1 + x). The factor makes up for what 1 + x rounds away."""
-    u = x.astype(np.float64) + 1
-    return np.where((u == 1) | (u == np.inf), x, elementary.log(u) * (x / (u - 1)))
-
 
 class Function(Elementwise):
     """Functions that have no kernel. They are taken in float64, and rounded once."""
 
-    FUNCTIONS = MappingProxyType(
-        {
-            "sqrt": np.sqrt,
-            "log": elementary.log,
-            "log1p": _log1p,
-            "sin": elementary.sin,
-            "cos": elementary.cos,
-        }
-    )
+    NAMES = ("sqrt", "log", "log1p", "sin", "cos")
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
         (x,) = types
-        require(node.name in self.FUNCTIONS, f"There is no function {node.name!r}.")
+        require(node.name in self.NAMES, f"There is no function {node.name!r}.")
         require_dtype(f"The input of {node.name}", "float32", x)
         return broadcast(types)
-
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        (x,), name = site.inputs, site.node.name
-
-        def evaluate(name: str) -> View:
-            out = b.new(x.shape)
-            b.call(_evaluate, self.FUNCTIONS[name], x, out.written)
-            return out
-
-        out = evaluate(name)
-
-        def backward(dy: View) -> list[Gradient]:
-            if name == "sqrt":
-                return [b.map(np.divide, dy, b.map(np.add, out, out))]
-            if name == "log":
-                return [b.map(np.divide, dy, x)]
-            if name == "log1p":
-                return [b.map(np.divide, dy, b.map(np.add, x, 1.0))]
-            slope = evaluate("cos") if name == "sin" else b.map(np.negative, evaluate("sin"))
-            return [b.map(np.multiply, dy, slope)]
-
-        return out, backward
 
 
 class Activation(Elementwise):
@@ -245,32 +129,6 @@ class Activation(Elementwise):
         )
         return broadcast(types)
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        shape, name = b.shape(site.type), site.node.name
-        x, *up = (b.rows(x) for x in site.inputs)
-        out = b.new(x.shape)
-        b.cheap_call(kernels.activation, out.result, x, name, *up)
-
-        def backward(dy: View) -> list[Gradient]:
-            dx, *dup = (b.new(x.shape) for _ in site.inputs)
-            dy, gated = b.rows(dy), [*up, *(view.result for view in dup)]
-            b.rowwise(kernels.activation_backward, dx.result, dy, x, name, *gated)
-            b.remake_too(out, dy)
-            return [view.reshape(*shape) for view in (dx, *dup)]
-
-        return out.reshape(*shape), backward
-
-
-def _dropout_factors(
-    out: Array, starts: Array, run: Run, name: str, rate: float, size: int
-) -> None:
-    """`starts` has each row's first index in the micro-batch, of which a row has `size`."""
-    draws = random.uniform(
-        run.seed, name, run.step, run.first_row * size + starts.item(0), out.size
-    )
-    kept = draws.reshape(out.shape) >= np.float32(rate)
-    np.multiply(kept, np.float32(1 / (1 - rate)), out=out)
-
 
 class Dropout(Elementwise):
     """Each element's draw depends on the node's name, the step and its index in the whole batch."""
@@ -281,17 +139,29 @@ class Dropout(Elementwise):
         require(0 <= rate < 1, f"A dropout rate must be at least 0 and under 1, not {rate}.")
         return broadcast(types)
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        (x,), (rate,), kind = site.inputs, site.node.floats, site.type
-        if not b.training:
-            return x, None
-        factors = b.new((b.leaves if kind.batch else 1, *b.leaf_shape(kind)))
-        row_size = kind.size // kind.batch if kind.batch else 0
-        rows = b.rows(factors)
-        starts = b.fixed(np.arange(0, rows.size, rows.shape[1])[:, None])
-        with b.in_common():
-            b.rowwise(_dropout_factors, rows.written, starts, b.run, site.node.name, rate, row_size)
-        if kind.split is not None:
-            factors = b.own(factors, kind.split + 1)
-        factors = factors.stretch(x.shape)
-        return b.map(np.multiply, x, factors), lambda dy: [b.map(np.multiply, dy, factors)]
+
+class Power(Elementwise):
+    """x ** y."""
+
+    def infer(self, node: Node, types: Sequence[Type]) -> Type:
+        x, y = types
+        require_dtype("The inputs of power", "float32", x, y)
+        return broadcast(types)
+
+
+class Integer(Elementwise):
+    """add, subtract or multiply on int32, which refuses a result that int32 can't hold."""
+
+    def infer(self, node: Node, types: Sequence[Type]) -> Type:
+        x, y = types
+        require(node.name in ("add", "subtract", "multiply"), f"There is no {node.name!r}.")
+        require_dtype(f"The inputs of {node.name}", "int32", x, y)
+        return broadcast(types)
+
+
+class Index(Elementwise):
+    """The same numbers as int32. It refuses any that is no index into `ints[0]` things."""
+
+    def infer(self, node: Node, types: Sequence[Type]) -> Type:
+        (x,), (_count,) = types, node.ints
+        return broadcast([x])._replace(dtype="int32")

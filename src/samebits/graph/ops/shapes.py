@@ -2,26 +2,14 @@
 
 import math
 from collections.abc import Sequence
-from itertools import accumulate, pairwise
 
-import numpy as np
-
-from samebits.graph.nodes import Node, Shape, Type, padded_size
-from samebits.graph.ops.base import (
-    Gradient,
-    Lowered,
-    Op,
-    Site,
-    SliceTerm,
-    require,
-    require_dtype,
-    require_inner_axis,
-)
-from samebits.runtime.builder import Builder
-from samebits.runtime.views import View
+from samebits.graph.nodes import Node, Shape, Type
+from samebits.graph.ops.base import WithoutProducts, require, require_dtype, require_inner_axis
 
 
-class Reshape(Op):
+class Reshape(WithoutProducts):
+    backward_alone = True
+
     @staticmethod
     def _new_split(x: Type, shape: Shape) -> int | None:
         """The axis of `shape` whose equal slices hold the same elements as those of `x`."""
@@ -51,14 +39,11 @@ class Reshape(Op):
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return True
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        (x,) = site.inputs
-        out = b.packed(x).reshape(*b.shape(site.type))
-        return out, lambda dy: [b.packed(dy).reshape(*x.shape)]
 
-
-class Transpose(Op):
+class Transpose(WithoutProducts):
     """Swaps two axes."""
+
+    backward_alone = True
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         return [kind.split for kind in types]
@@ -75,12 +60,10 @@ class Transpose(Op):
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return 1 not in node.ints
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        first, second = (axis + 1 for axis in site.node.ints)
-        return site.inputs[0].swap(first, second), lambda dy: [dy.swap(first, second)]
 
+class Slice(WithoutProducts):
+    backward_alone = True
 
-class Slice(Op):
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         return [None if kind.split == node.ints[0] else kind.split for kind in types]
 
@@ -98,12 +81,8 @@ class Slice(Op):
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return node.ints[0] != 1
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        (x,), (axis, *where) = site.inputs, site.node.ints
-        return x.cut(axis + 1, *where), lambda dy: [SliceTerm(dy, axis + 1, tuple(where))]
 
-
-class Concatenate(Op):
+class Concatenate(WithoutProducts):
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         split = types[0].even_split
         alike = all(kind.even_split == split for kind in types) and split != node.ints[0]
@@ -127,17 +106,11 @@ class Concatenate(Op):
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return node.ints[0] != 1
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        axis = site.node.ints[0] + 1
-        ranges = list(pairwise(accumulate((x.shape[axis] for x in site.inputs), initial=0)))
-        out = b.new(b.shape(site.type), site.type.dtype)
-        for x, where in zip(site.inputs, ranges, strict=True):
-            b.call(np.copyto, out.cut(axis, *where).written, x)
-        return out, lambda dy: [dy.cut(axis, *where) for where in ranges]
 
-
-class Gather(Op):
+class Gather(WithoutProducts):
     """Gives every member the whole of a split tensor, without its padding."""
+
+    backward_alone = True
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         return [kind.split for kind in types]
@@ -150,22 +123,8 @@ class Gather(Op):
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return True
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        axis = (site.types[0].split or 0) + 1
-        whole = b.gathered(site.label, site.inputs[0], axis)
-        size = site.type.shape[axis - 1]
 
-        def backward(dy: View) -> list[Gradient]:
-            if padded_size(size, b.grain) != size:
-                real, dy = dy, b.new(whole.shape)
-                b.call(np.copyto, dy.written, 0.0)
-                b.call(np.copyto, dy.cut(axis, 0, size).written, real)
-            return [b.own(dy, axis)]
-
-        return whole.cut(axis, 0, size), backward
-
-
-class Split(Op):
+class Split(WithoutProducts):
     """Leaves each member its own slice of one axis."""
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
@@ -176,12 +135,11 @@ class Split(Op):
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return node.ints[0] != 1
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        axis = site.node.ints[0] + 1
-        return b.own(site.inputs[0], axis), lambda dy: [b.gathered(site.label, dy, axis)]
+    def must_divide(self, node: Node, result: Type) -> tuple[int, str] | None:
+        return result.shape[node.ints[0]], "inputs"
 
 
-class Positions(Op):
+class Positions(WithoutProducts):
     """For a tensor of shape [batch, length, ...], each token's index along axis 1."""
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
@@ -197,7 +155,3 @@ class Positions(Op):
 
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:
         return True
-
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        leaves, rows, length = b.shape(site.type)
-        return b.positions(leaves * rows, length).reshape(leaves, rows, length), None

@@ -9,9 +9,10 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.graph.nodes import padded_size
-from samebits.runtime.builder import Builder, Call, reduce
+from samebits.runtime.builder import Builder, Call
 from samebits.runtime.views import Buffer, View
 from samebits.tensor_parallel import shared_work
+from samebits.tensor_parallel.collectives import exchange_sums
 
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.
 _LINE = 64
@@ -107,7 +108,7 @@ def _add_earlier(
     target = maker.args[0]
     if len(touches[buffer]) != 2 or not later.whole or made(earlier) == made(later):
         return None
-    if maker.function in (kernels.matmul, reduce) and target.whole:
+    if maker.function in (kernels.matmul, exchange_sums) and target.whole:
         addends = maker.options.get("addends", [])
         maker.options["addends"] = [*addends, earlier.reshape(*target.shape)]
     elif maker.function is kernels.norm_backward and "addend" not in maker.options:

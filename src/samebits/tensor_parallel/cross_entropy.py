@@ -1,24 +1,17 @@
-"""Cross-entropy over a last axis that may be split and padded."""
+"""The vocabulary-parallel cross-entropy, over a last axis that may be split and padded.
 
-from collections.abc import Sequence
+The logits stay where they are. Ranks all-gather three numbers for each target and grain leaf.
+"""
 
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.graph.nodes import Node, Type
-from samebits.graph.ops.base import (
-    Gradient,
-    Lowered,
-    Op,
-    Site,
-    require,
-    require_dtype,
-    require_inner_axis,
-)
-from samebits.graph.ops.products import check_ids
+from samebits.arithmetic.floats import Array
 from samebits.runtime.builder import Builder, Call
+from samebits.runtime.site import Gradient, Lowered, Site
 from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Array
+from samebits.tensor_parallel.collectives import all_gather
+from samebits.tensor_parallel.embedding import check_ids
 
 # With fewer rows in a piece, packing the weight again for each one starts to cost time.
 _PIECE_ROWS = 256
@@ -30,42 +23,23 @@ def _checked_targets(targets: Array, classes: int, out: Array) -> None:
     out[...] = targets
 
 
-class CrossEntropy(Op):
-    """-log softmax(logits)[target], for each target."""
+def cross_entropy(b: Builder, site: Site) -> Lowered:
+    shape, classes = site.inputs[0].shape, site.types[0].shape[-1]
+    logits, targets = b.rows(site.inputs[0]), b.packed(site.inputs[1]).reshape(-1)
+    targets = b.map(_checked_targets, targets, classes, dtype=np.int32)
+    losses, product = b.new(targets.shape), _product_of(b, logits)
+    if site.gradient is not None and product is not None:
+        dlogits = _in_pieces(b, site, product, targets, losses, site.gradient.reshape(-1))
+        return losses.reshape(*shape[:-1]), lambda _: [dlogits.reshape(*shape), None]
+    rows = _Rows(b, site, b.copy(logits), targets)  # the copy stays only if others read them
+    rows.finish(losses, b.fixed(np.ones(targets.size, np.float32)))
 
-    def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
-        logits, _ = types
-        return [logits.split if logits.split == len(logits.shape) - 1 else None, None]
+    def backward(dy: View) -> list[Gradient]:
+        dlogits = b.new(logits.shape) if b.bf16 else rows.exps
+        rows.differentiate(dlogits, b.new(targets.shape), b.packed(dy).reshape(-1))
+        return [dlogits.reshape(*shape), None]
 
-    def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        logits, targets = types
-        require_dtype("Logits", "float32", logits)
-        require_dtype("The targets of cross_entropy", "int32", targets)
-        require(
-            (logits.shape[:-1], logits.batch) == (targets.shape, targets.batch),
-            f"Logits of shape {logits.shape} need targets of shape {logits.shape[:-1]} from the "
-            f"batch, not {targets.shape}. Classes are on the last axis.",
-        )
-        require_inner_axis("A softmax over", logits, len(logits.shape) - 1)
-        return Type(targets.shape, "float32", targets.batch)
-
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        shape, classes = site.inputs[0].shape, site.types[0].shape[-1]
-        logits, targets = b.rows(site.inputs[0]), b.packed(site.inputs[1]).reshape(-1)
-        targets = b.map(_checked_targets, targets, classes, dtype=np.int32)
-        losses, product = b.new(targets.shape), _product_of(b, logits)
-        if site.gradient is not None and product is not None:
-            dlogits = _in_pieces(b, site, product, targets, losses, site.gradient.reshape(-1))
-            return losses.reshape(*shape[:-1]), lambda _: [dlogits.reshape(*shape), None]
-        rows = _Rows(b, site, b.copy(logits), targets)  # the copy stays only if others read them
-        rows.finish(losses, b.fixed(np.ones(targets.size, np.float32)))
-
-        def backward(dy: View) -> list[Gradient]:
-            dlogits = b.new(logits.shape) if b.bf16 else rows.exps
-            rows.differentiate(dlogits, b.new(targets.shape), b.packed(dy).reshape(-1))
-            return [dlogits.reshape(*shape), None]
-
-        return losses.reshape(*shape[:-1]), backward
+    return losses.reshape(*shape[:-1]), backward
 
 
 class _Rows:
@@ -74,11 +48,11 @@ class _Rows:
     def __init__(self, b: Builder, site: Site, logits: View, targets: View) -> None:
         self.b, self.exps, self.targets = b, logits, targets
         self.split, classes = site.types[0].split is not None, site.types[0].shape[-1]
-        self.first = b.member * logits.shape[1] if self.split else 0
+        self.first = b.tp_rank * logits.shape[1] if self.split else 0
         stats = b.new((b.share if self.split else 1, targets.size, 3))
         outputs = stats.written, logits.written
         b.call(kernels.cross_entropy_leaves, *outputs, targets, self.first, classes)
-        self.stats = b.gathered(site.label, stats, 0) if self.split else stats
+        self.stats = all_gather(b, site.label, stats, 0) if self.split else stats
 
     def finish(self, losses: View, weights: View) -> View:
         """Writes the weighted losses. Returns what turns the exponentials into their gradient."""

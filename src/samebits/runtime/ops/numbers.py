@@ -1,17 +1,15 @@
 """Powers, and the operations on whole numbers that refuse a result which would be wrong."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
 from samebits.arithmetic import elementary
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
-from samebits.graph.nodes import Node, Type
-from samebits.graph.ops.base import Gradient, Lowered, Site, require, require_dtype
-from samebits.graph.ops.elementwise import Elementwise, broadcast, unbroadcast
+from samebits.graph.nodes import Node
 from samebits.runtime.builder import Builder
+from samebits.runtime.ops.elementwise import stretched, unbroadcast
+from samebits.runtime.site import Gradient, Lowered, Site
 from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Array
 
 
 def _pow(x: Array, y: Array) -> Array:
@@ -41,24 +39,16 @@ def _exponent_slope(x: Array, y: Array, out: Array) -> None:
     out[...] = np.where((x == 0) & (y >= 0), 0.0, _pow(x, y) * elementary.log(x))
 
 
-class Power(Elementwise):
-    """x ** y."""
+def power(b: Builder, site: Site) -> Lowered:
+    x, y = stretched(b, site)
 
-    def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        x, y = types
-        require_dtype("The inputs of power", "float32", x, y)
-        return broadcast(types)
+    def backward(dy: View) -> list[Gradient]:
+        return [
+            unbroadcast(b, site, index, b.map(np.multiply, dy, b.map(slope, x, y)))
+            for index, slope in enumerate((_base_slope, _exponent_slope))
+        ]
 
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        x, y = self.stretched(b, site)
-
-        def backward(dy: View) -> list[Gradient]:
-            return [
-                unbroadcast(b, site, index, b.map(np.multiply, dy, b.map(slope, x, y)))
-                for index, slope in enumerate((_base_slope, _exponent_slope))
-            ]
-
-        return b.map(_power, x, y), backward
+    return b.map(_power, x, y), backward
 
 
 def narrow(node: Node, wide: Array, out: Array) -> None:
@@ -75,19 +65,10 @@ def _exact(node: Node, x: Array, y: Array, out: Array) -> None:
     narrow(node, getattr(np, node.name)(x, y, dtype=np.int64), out)
 
 
-class Integer(Elementwise):
-    """add, subtract or multiply on int32, which refuses a result that int32 can't hold."""
-
-    def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        x, y = types
-        require(node.name in ("add", "subtract", "multiply"), f"There is no {node.name!r}.")
-        require_dtype(f"The inputs of {node.name}", "int32", x, y)
-        return broadcast(types)
-
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        out = b.new(b.shape(site.type), np.int32)
-        b.call(_exact, site.node, *self.stretched(b, site), out.written)
-        return out, None
+def integer(b: Builder, site: Site) -> Lowered:
+    out = b.new(b.shape(site.type), np.int32)
+    b.call(_exact, site.node, *stretched(b, site), out.written)
+    return out, None
 
 
 def _checked_index(node: Node, index: Array, out: Array) -> None:
@@ -101,14 +82,7 @@ def _checked_index(node: Node, index: Array, out: Array) -> None:
     out[...] = index
 
 
-class Index(Elementwise):
-    """The same numbers as int32. It refuses any that is no index into `ints[0]` things."""
-
-    def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        (x,), (_count,) = types, node.ints
-        return broadcast([x])._replace(dtype="int32")
-
-    def lower(self, b: Builder, site: Site) -> Lowered:
-        out = b.new(b.shape(site.type), np.int32)
-        b.call(_checked_index, site.node, site.inputs[0], out.written)
-        return out, None
+def index(b: Builder, site: Site) -> Lowered:
+    out = b.new(b.shape(site.type), np.int32)
+    b.call(_checked_index, site.node, site.inputs[0], out.written)
+    return out, None

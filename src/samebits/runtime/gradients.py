@@ -1,0 +1,32 @@
+"""Where a program delivers its parameters' gradients."""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+
+Sparse = tuple[Array, Array]
+# Given `out` and what to add to it in turn, a call that writes one use's gradient in every pass of
+# its program. `out` may be an addend. A writer is hashable, so that a sink can keep the call.
+Writer = Callable[[Array, Sequence[Array]], Callable[[], object]]
+
+
+class GradientSink(Protocol):
+    """Takes one micro-batch's gradient of the summed loss, for each use in `Graph.uses` in turn."""
+
+    def dense(self, use: int, writer: Writer) -> None:
+        """Have `writer` write the gradient somewhere."""
+
+    def sparse(self, use: int, rows: Array, values: Array) -> None:
+        """Take the gradient of these sorted, distinct local rows. The other rows' is zero."""
+
+
+def add_sparse(left: Sparse, right: Sparse) -> Sparse:
+    """The sum of two sparse gradients, each a pair of sorted rows and their values."""
+    rows = np.union1d(left[0], right[0])
+    values = np.zeros((len(rows), *left[1].shape[1:]), np.float32)
+    values[np.searchsorted(rows, left[0])] = left[1]
+    values[np.searchsorted(rows, right[0])] += right[1]
+    return rows, values

@@ -1,0 +1,45 @@
+"""The lowering of each operation in graph/ops: the kernel calls that one TP rank makes for it.
+
+A lowering makes the forward calls. It returns the value, and a function that makes the backward
+ones. That function may make calls for every input: those that nothing needs are dropped later.
+"""
+
+from collections.abc import Callable, Mapping
+from types import MappingProxyType
+
+from samebits.runtime.builder import Builder
+from samebits.runtime.ops import attention, elementwise, numbers, products, reductions, shapes
+from samebits.runtime.site import Lowered, Site
+from samebits.tensor_parallel import cross_entropy, embedding, linear
+
+LOWERINGS: Mapping[str, Callable[[Builder, Site], Lowered]] = MappingProxyType(
+    {
+        **dict.fromkeys(("add", "subtract", "multiply", "divide"), elementwise.arithmetic),
+        **dict.fromkeys(("less", "less_equal", "equal"), elementwise.compare),
+        "power": numbers.power,
+        "integer": numbers.integer,
+        "index": numbers.index,
+        "where": elementwise.where,
+        "detach": elementwise.detach,
+        "function": elementwise.function,
+        "activation": elementwise.activation,
+        "dropout": elementwise.dropout,
+        "reshape": shapes.reshape,
+        "transpose": shapes.transpose,
+        "slice": shapes.slice_,
+        "concatenate": shapes.concatenate,
+        "gather": shapes.gather,
+        "split": shapes.split,
+        "positions": shapes.positions,
+        "sum": reductions.sum_,
+        "max": reductions.max_,
+        "softmax": reductions.softmax,
+        "norm": reductions.norm,
+        "matmul": products.matmul,
+        "attention": attention.attention,
+        "embedding": embedding.embedding,
+        "cross_entropy": cross_entropy.cross_entropy,
+        "linear": linear.column_parallel,
+        "row_linear": linear.row_parallel,
+    }
+)

@@ -1,0 +1,170 @@
+"""Operations on each element alone, with broadcasting."""
+
+from collections.abc import Callable
+from types import MappingProxyType
+
+import numpy as np
+
+from samebits.arithmetic import elementary, kernels, random
+from samebits.arithmetic.floats import Array
+from samebits.runtime.builder import Builder, Run
+from samebits.runtime.site import Gradient, Lowered, Site
+from samebits.runtime.views import View
+from samebits.tensor_parallel.collectives import sum_over
+
+
+def stretched(b: Builder, site: Site) -> list[View]:
+    return [x.stretch(b.shape(site.type)) for x in site.inputs]
+
+
+def unbroadcast(b: Builder, site: Site, index: int, gradient: View, keep: int = 0) -> View:
+    """The gradient of input `index`, summed over the axes along which it was repeated."""
+    kind, shape = site.types[index], b.leaf_shape(site.type)
+    own = (1,) * (len(shape) - len(kind.shape)) + b.leaf_shape(kind)
+    axes = [axis + 1 for axis in range(len(shape) - keep) if own[axis] != shape[axis]]
+    if axes:
+        split = None if site.type.split is None else site.type.split + 1
+        gradient = sum_over(b, f"{site.label}.{index}", gradient, axes, split)
+    return b.packed(gradient).reshape(*site.inputs[index].shape)
+
+
+def arithmetic(b: Builder, site: Site) -> Lowered:
+    x, y = stretched(b, site)
+    op, dtype = site.node.op, site.type.dtype
+    if op == "add" and dtype == "float32":
+        out = b.add(x, y)
+    else:
+        out = b.map(getattr(np, op), x, y, dtype=dtype)
+
+    def backward(dy: View) -> list[Gradient]:
+        if op == "add":
+            left, right = dy, dy
+        elif op == "subtract":
+            left, right = dy, b.map(np.negative, dy)
+        elif op == "multiply":
+            left, right = b.map(np.multiply, dy, y), b.map(np.multiply, dy, x)
+        else:
+            left = b.map(np.divide, dy, y)
+            right = b.map(np.negative, b.map(np.multiply, left, out))
+        return [unbroadcast(b, site, 0, left), unbroadcast(b, site, 1, right)]
+
+    return out, backward
+
+
+def compare(b: Builder, site: Site) -> Lowered:
+    return b.map(getattr(np, site.node.op), *stretched(b, site), dtype=bool), None
+
+
+def _where(condition: Array, x: Array | float, y: Array | float, out: Array) -> None:
+    np.copyto(out, y)
+    np.copyto(out, x, where=condition)
+
+
+def where(b: Builder, site: Site) -> Lowered:
+    condition, x, y = stretched(b, site)
+
+    def backward(dy: View) -> list[Gradient]:
+        return [
+            None,
+            unbroadcast(b, site, 1, b.map(_where, condition, dy, 0.0)),
+            unbroadcast(b, site, 2, b.map(_where, condition, 0.0, dy)),
+        ]
+
+    return b.map(_where, condition, x, y, dtype=site.type.dtype), backward
+
+
+def _cast(x: Array, out: Array) -> None:
+    out[...] = x
+
+
+def detach(b: Builder, site: Site) -> Lowered:
+    (x,) = site.inputs
+    return x if site.types[0].dtype == "float32" else b.map(_cast, x), None
+
+
+def _evaluate(function: Callable[[Array], Array], x: Array, out: Array) -> None:
+    out[...] = function(x)
+
+
+@np.errstate(all="ignore")
+def _log1p(x: Array) -> Array:
+    """log(1 + x). The factor makes up for what 1 + x rounds away."""
+    u = x.astype(np.float64) + 1
+    return np.where((u == 1) | (u == np.inf), x, elementary.log(u) * (x / (u - 1)))
+
+
+_FUNCTIONS = MappingProxyType(
+    {
+        "sqrt": np.sqrt,
+        "log": elementary.log,
+        "log1p": _log1p,
+        "sin": elementary.sin,
+        "cos": elementary.cos,
+    }
+)
+
+
+def function(b: Builder, site: Site) -> Lowered:
+    (x,), name = site.inputs, site.node.name
+
+    def evaluate(name: str) -> View:
+        out = b.new(x.shape)
+        b.call(_evaluate, _FUNCTIONS[name], x, out.written)
+        return out
+
+    out = evaluate(name)
+
+    def backward(dy: View) -> list[Gradient]:
+        if name == "sqrt":
+            return [b.map(np.divide, dy, b.map(np.add, out, out))]
+        if name == "log":
+            return [b.map(np.divide, dy, x)]
+        if name == "log1p":
+            return [b.map(np.divide, dy, b.map(np.add, x, 1.0))]
+        slope = evaluate("cos") if name == "sin" else b.map(np.negative, evaluate("sin"))
+        return [b.map(np.multiply, dy, slope)]
+
+    return out, backward
+
+
+def activation(b: Builder, site: Site) -> Lowered:
+    shape, name = b.shape(site.type), site.node.name
+    x, *up = (b.rows(x) for x in site.inputs)
+    out = b.new(x.shape)
+    b.cheap_call(kernels.activation, out.result, x, name, *up)
+
+    def backward(dy: View) -> list[Gradient]:
+        dx, *dup = (b.new(x.shape) for _ in site.inputs)
+        dy, gated = b.rows(dy), [*up, *(view.result for view in dup)]
+        b.rowwise(kernels.activation_backward, dx.result, dy, x, name, *gated)
+        b.remake_too(out, dy)
+        return [view.reshape(*shape) for view in (dx, *dup)]
+
+    return out.reshape(*shape), backward
+
+
+def _dropout_factors(
+    out: Array, starts: Array, run: Run, name: str, rate: float, size: int
+) -> None:
+    """`starts` has each row's first index in the micro-batch, of which a row has `size`."""
+    draws = random.uniform(
+        run.seed, name, run.step, run.first_row * size + starts.item(0), out.size
+    )
+    kept = draws.reshape(out.shape) >= np.float32(rate)
+    np.multiply(kept, np.float32(1 / (1 - rate)), out=out)
+
+
+def dropout(b: Builder, site: Site) -> Lowered:
+    (x,), (rate,), kind = site.inputs, site.node.floats, site.type
+    if not b.training:
+        return x, None
+    factors = b.new((b.leaves if kind.batch else 1, *b.leaf_shape(kind)))
+    row_size = kind.size // kind.batch if kind.batch else 0
+    rows = b.rows(factors)
+    starts = b.fixed(np.arange(0, rows.size, rows.shape[1])[:, None])
+    with b.in_common():
+        b.rowwise(_dropout_factors, rows.written, starts, b.run, site.node.name, rate, row_size)
+    if kind.split is not None:
+        factors = b.own(factors, kind.split + 1)
+    factors = factors.stretch(x.shape)
+    return b.map(np.multiply, x, factors), lambda dy: [b.map(np.multiply, dy, factors)]

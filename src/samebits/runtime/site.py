@@ -1,0 +1,69 @@
+"""What an operation's lowering is given, and the kinds of gradient that it may return."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from samebits.graph.nodes import Node, Type
+from samebits.runtime.builder import Call
+from samebits.runtime.views import View
+
+
+class Site(NamedTuple):
+    """A node that is being lowered, with its type and its inputs' types and values."""
+
+    number: int
+    node: Node
+    type: Type
+    types: list[Type]
+    inputs: list[View]
+    gradient: View | None = None  # the result's, if it is already known to be this mask of 1 and 0
+
+    @property
+    def label(self) -> str:
+        return self.node.label(self.number)
+
+
+class ColumnTerm(NamedTuple):
+    """`dy @ weight` for a column-parallel layer, held back until all its siblings are known."""
+
+    dy: View
+    weight: View
+
+
+class DenseGradient(NamedTuple):
+    """A call that takes a parameter's tree over the leaves itself, given `out` and `addends`."""
+
+    call: Call
+
+
+class SparseGradient(NamedTuple):
+    """A call that returns a parameter's tree over the leaves, as rows and their values."""
+
+    call: Call
+
+
+class SliceTerm(NamedTuple):
+    """A gradient that is `dy` in one slice of an axis, and zero elsewhere."""
+
+    dy: View
+    axis: int
+    where: tuple[int, ...]
+
+
+class ProductTerm(NamedTuple):
+    """A matrix's gradient `by_leaf`, which is `left.T @ right` over each leaf's rows.
+
+    If it goes straight to a parameter, one product takes the tree, and `by_leaf` is never made.
+    """
+
+    by_leaf: View
+    left: View
+    right: View
+
+    def transposed(self) -> "ProductTerm":
+        return ProductTerm(self.by_leaf.T, self.right, self.left)
+
+
+Gradient = View | SliceTerm | ProductTerm | ColumnTerm | DenseGradient | SparseGradient | None
+Backward = Callable[[View], Sequence[Gradient]]
+Lowered = tuple[View, Backward | None]

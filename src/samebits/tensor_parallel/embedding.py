@@ -1,0 +1,92 @@
+"""The vocabulary-parallel embedding.
+
+Each rank looks up the ids in its own rows of the table, with zeros for the rest, and an all-reduce
+adds the results. Ranks that share memory read the whole table instead.
+"""
+
+from functools import cache, partial
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
+from samebits.arithmetic.tree import Span
+from samebits.errors import Refused
+from samebits.runtime.builder import Builder, Call, call
+from samebits.runtime.gradients import Sparse
+from samebits.runtime.site import Gradient, Lowered, Site, SparseGradient
+from samebits.runtime.views import View
+from samebits.tensor_parallel.collectives import all_reduce
+from samebits.tensor_parallel.linear import whole_matrix
+
+
+def embedding(b: Builder, site: Site) -> Lowered:
+    kind, shape = site.types[1], b.shape(site.type)
+    ids, table = b.packed(site.inputs[0]).reshape(-1), b.weights[kind.parameter]
+    held, dim = table.shape
+    first = 0 if kind.split is None else b.tp_rank * held
+    look_up = partial(_look_up, count=kind.shape[0], what=f"The ids for {kind.parameter}")
+
+    def part(span: Span) -> Call:
+        lo, hi = (leaf * held // b.share for leaf in span)
+        return call(look_up, ids, table.cut(0, lo, hi), first + lo)
+
+    if kind.split is None or b.shares:
+        out = b.new((ids.size, dim))
+        with b.in_common():
+            # With one axis, the table isn't divided along with the rows.
+            b.rowwise(look_up, out.written, ids.insert(1), whole_matrix(table).reshape(-1), 0)
+    else:
+        out = all_reduce(b, site.label, (ids.size, dim), part)
+
+    def backward(dy: View) -> list[Gradient]:
+        by_leaf = ids.reshape(b.leaves, -1)
+        return [None, SparseGradient(call(_scatter, by_leaf, b.rows(dy), first, held))]
+
+    return out.reshape(*shape), backward
+
+
+def check_ids(ids: Array, count: int, what: str) -> None:
+    if ids.min() < 0 or ids.max() >= count:
+        bad = ids[(ids < 0) | (ids >= count)][0]
+        hint = " To skip those, pass ignore_index=-100 to cross_entropy." if bad == -100 else ""
+        raise Refused(f"{what} must be from 0 to {count - 1}, but the batch has {bad}.{hint}")
+
+
+def _look_up(out: Array, ids: Array, table: Array, first: int, count: int, what: str) -> None:
+    """Rows of `table`, which starts at id `first`, plus 0. Zeros stand for the rows it lacks."""
+    check_ids(ids, count, what)
+    rows, table = ids.reshape(-1) - first, table.reshape(-1, out.shape[1])
+    kernels.add(out, [table.take(rows, axis=0, mode="clip")])
+    if first or len(table) < count:
+        out[(rows < 0) | (rows >= len(table))] = 0
+
+
+@cache
+def _paths(leaves: int) -> tuple[int, ...]:
+    """Each leaf's way down the tree, one bit a level, with 0 for the levels that it lacks."""
+    if leaves == 1:
+        return (0,)
+    depth, paths = (leaves - 1).bit_length(), []
+    for side, half in enumerate(Span(0, leaves).halves()):
+        lacking = depth - 1 - (half.size - 1).bit_length()
+        paths += [side << (depth - 1) | path << lacking for path in _paths(half.size)]
+    return tuple(paths)
+
+
+def _scatter(ids: Array, dy: Array, first: int, count: int) -> Sparse:
+    """Each leaf adds up its own tokens' gradients in order, and the tree adds the leaves.
+
+    A key is a row and a path. Dropping the last bit of every path takes one level of the tree.
+    """
+    depth, rows = (len(ids) - 1).bit_length(), ids.astype(np.int64) - first
+    keys = np.where(rows < count, rows << depth | np.array(_paths(len(ids)))[:, None], -1).ravel()
+    for _ in range(depth + 1):
+        distinct = np.unique(keys[keys >= 0])
+        index = np.where(keys >= 0, np.searchsorted(distinct, keys), -1).astype(np.int32)
+        sums = np.zeros((len(distinct), dy.shape[-1]), np.float32)
+        if not len(distinct):
+            break
+        kernels.scatter_add(sums, index, dy)
+        keys, dy = distinct >> 1, sums
+    return distinct, sums

@@ -1,0 +1,58 @@
+"""A TP group inside one host. Its ranks work in shared memory, and meet at barriers."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.system import shared
+from samebits.tensor_parallel.group import LABEL_BYTES, MOST_AHEAD, check_labels, padded_label
+
+
+class GroupMemory:
+    """What the members of one group on one host share. Make it before they fork."""
+
+    def __init__(self, size: int) -> None:
+        self.size = size
+        self.activations = shared.Region()
+        # Two sets, used in turn: a member can be one pass ahead of the slowest.
+        self.labels = shared.array((2, size * LABEL_BYTES), np.uint8)
+        self.barriers = shared.Barriers([size] * MOST_AHEAD)
+        self.claimed = shared.Counters(1)
+
+
+class SharedGroup:
+    """A member of a group inside one host. Its programs work in the group's memory directly."""
+
+    def __init__(self, memory: GroupMemory, index: int, spin: bool = False) -> None:
+        self.size, self.index = memory.size, index
+        self._memory, self._spin = memory, spin
+        self._labels = [labels.data for labels in memory.labels]
+        self._turn = self._arrivals = self._waits = self._claimed = 0
+
+    def memory(self, nbytes: int) -> Array:
+        return self._memory.activations.array(nbytes, self.index, self.size)
+
+    def arrive(self) -> None:
+        self._memory.barriers.arrive(self._arrivals % MOST_AHEAD)
+        self._arrivals += 1
+
+    def wait(self) -> None:
+        rounds, barrier = divmod(self._waits, MOST_AHEAD)
+        self._memory.barriers.wait(barrier, rounds + 1, self._spin)
+        self._waits += 1
+
+    def claims(self, count: int) -> Iterator[int]:
+        first = self._claimed + 1
+        self._claimed += count + self.size  # every member also draws one number that is too large
+        while (number := (self._memory.claimed.add(0) - first) % 2**32) < count:
+            yield number
+
+    def begin(self, label: str) -> None:
+        labels, mine = self._labels[self._turn], padded_label(label)
+        self._turn ^= 1
+        labels[self.index * LABEL_BYTES : (self.index + 1) * LABEL_BYTES] = mine
+        self.arrive()
+        self.wait()
+        if (seen := labels.tobytes()) != mine * self.size:
+            check_labels([seen[at : at + LABEL_BYTES] for at in range(0, len(seen), LABEL_BYTES)])
