@@ -20,7 +20,7 @@ typedef struct {
     const uint32_t *seed; // NULL without dropout
     long position, keys;  // of the block's first query, and how many keys the block sees
     float *left_keys, *left_values, *right, *queries, *d_outs;
-    Line *scores, *slopes, *d_keys, *d_values;
+    Line *scores, *d_probs, *d_keys, *d_values;
 } Head;
 
 // Some positions of one head, as lines of features.
@@ -37,32 +37,36 @@ INLINE Words mix(Words x) {
 
 // Zeroes the dropped entries of `count` keys, and scales the rest.
 INLINE void drop(Head head, Line *x, long key, int count) {
-    if (__builtin_expect(head.seed != NULL, 0)) CELLS(i, j, count) {
+    if (__builtin_expect(head.seed == NULL, 1)) return;
+    CELLS(i, j, count) {
         Words query = (Words)lane_numbers() + (uint32_t)(*head.seed + head.position + j * LANES);
         Mask hash = (Mask)(mix(mix(query) + (uint32_t)(key + i) * 0x9E3779B9) >> 8);
-        x[i].at[j] *= (Floats)((Mask)all(head.kept) & (hash >= head.drop_under));
+        x[i].at[j] *= (Floats)((Mask)splat(head.kept) & (hash >= head.drop_under));
     }
 }
 
-// Fills `scores` from the queries, and returns each one's largest. Or fills `slopes` with dP, from
+// Fills `scores` from the queries, and returns each one's largest. Or fills `d_probs` with dP, from
 // the output's gradient. Each is a chain over features.
-INLINE Line score(Head head, Operand x, int slopes) {
+INLINE Line score(Head head, Operand x, int d_probs) {
     const long stride = head.line_stride, seen = head.causal ? head.position + 1 : head.keys;
-    const float *a = slopes ? head.left_values : head.left_keys, masked = slopes ? 0 : -INFINITY;
-    Line top, tile[TILE_ROWS], *out = slopes ? head.slopes : head.scores;
-    QUERIES(j) top.at[j] = all(-FLT_MAX);
-    pack_right(head.queries, 0, x, head.mode);
+    const float *a = d_probs ? head.left_values : head.left_keys;
+    const float masked = d_probs ? 0 : -INFINITY;
+    Line top, tile[TILE_ROWS], *out = d_probs ? head.d_probs : head.scores;
+    QUERIES(j) top.at[j] = splat(-FLT_MAX);
+    pack_b_panels(head.queries, 0, x, head.mode);
     for (long key = 0; key < head.keys; key += TILE_ROWS) {
         Panels panels = {a + key * stride, head.queries, TILE_ROWS, stride, 1};
-        chains(tile, NULL, &panels, words_for(x.depth, head.mode), head.mode);
-        if (key + TILE_ROWS > seen) CELLS(i, j, TILE_ROWS) {
-            long blind = key + i < head.keys ? key + i + 1 - seen : BLOCK;
-            tile[i].at[j] = first_lanes(blind - j * LANES, all(masked), tile[i].at[j]);
+        micro_kernel(tile, NULL, &panels, words_for(x.depth, head.mode), head.mode);
+        if (key + TILE_ROWS > seen) {
+            CELLS(i, j, TILE_ROWS) {
+                long blind = key + i < head.keys ? key + i + 1 - seen : BLOCK;
+                tile[i].at[j] = first_lanes(blind - j * LANES, splat(masked), tile[i].at[j]);
+            }
         }
-        if (slopes) drop(head, tile, key, TILE_ROWS);
+        if (d_probs) drop(head, tile, key, TILE_ROWS);
         CELLS(i, j, TILE_ROWS) {
             out[key + i].at[j] = tile[i].at[j];
-            top.at[j] = larger(tile[i].at[j], top.at[j]);
+            top.at[j] = maximum(tile[i].at[j], top.at[j]);
         }
     }
     return top;
@@ -71,23 +75,31 @@ INLINE Line score(Head head, Operand x, int slopes) {
 // Stores a few keys' lines as the words of chains over keys.
 INLINE void put_words(Line *words, long key, const Line *x, Mode mode) {
     words += key >> paired(mode);
-    if (paired(mode)) QUERIES(j) words->at[j] = pair_across(x[0].at[j], x[FEW - 1].at[j]);
-    else CELLS(i, j, FEW) words[i].at[j] = mode == EXACT ? x[i].at[j] : to_bf16(x[i].at[j]);
+    if (paired(mode)) {
+        QUERIES(j) words->at[j] = pair_across(x[0].at[j], x[FEW - 1].at[j]);
+    } else {
+        CELLS(i, j, FEW) words[i].at[j] = mode == AS_IS ? x[i].at[j] : to_bf16(x[i].at[j]);
+    }
 }
 
 // Turns scores into e = exp((score - top) * scale), and returns 1 / their sum in key order. With
-// `dots`, also takes the chain of e times the slopes. Without, leaves e dropped and as words.
+// `dots`, also takes the chain of e times the d_probs. Without, leaves e dropped and as words.
 INLINE Line exponentiate(Head head, Line top, Line *dots) {
     Line sum = {0}, e[FEW], *scores = head.scores;
     for (long key = 0; key < round_up(head.keys, TILE_ROWS); key += FEW) {
         Floats x[FEW][TILE_VECTORS];
         CELLS(i, j, FEW) x[i][j] = (scores[key + i].at[j] - top.at[j]) * head.scale;
         exp_together(*x, SOFTMAX_FLOOR);
-        CELLS(i, j, FEW) sum.at[j] += e[i].at[j] = x[i][j];
-        if (dots) CELLS(i, j, FEW)
-            dots->at[j] = fused(x[i][j], head.slopes[key + i].at[j], dots->at[j]);
-        else drop(head, e, key, FEW);
-        put_words(scores, key, e, dots ? EXACT : head.mode);
+        CELLS(i, j, FEW) {
+            e[i].at[j] = x[i][j];
+            sum.at[j] += x[i][j];
+        }
+        if (dots) {
+            CELLS(i, j, FEW) dots->at[j] = fmadd(x[i][j], head.d_probs[key + i].at[j], dots->at[j]);
+        } else {
+            drop(head, e, key, FEW);
+        }
+        put_words(scores, key, e, dots ? AS_IS : head.mode);
     }
     QUERIES(j) sum.at[j] = 1 / sum.at[j];
     return sum;
@@ -95,119 +107,170 @@ INLINE Line exponentiate(Head head, Line top, Line *dots) {
 
 // Writes lines of sums * scale + 0 to one panel of features.
 INLINE void put_lines(Operand to, long panel, const Line *sums, const float *scales) {
-    for (long i = 0; i < to.width; i++) QUERIES(j)
-        store((Row){to.at + i * to.line_step, to.depth, to.half}, panel * BLOCK + j * LANES,
-              sums[i].at[j] * (scales ? scales[i] : 1) + 0.0f);
+    for (long i = 0; i < to.width; i++) {
+        Row line = {to.at + i * to.line_step, to.depth, to.half};
+        QUERIES(j)
+            store(line, panel * BLOCK + j * LANES, sums[i].at[j] * (scales ? scales[i] : 1) + 0.0f);
+    }
 }
 
 // out[query][:] = the chain over keys of words[key][query] * the packed right operand.
 INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float *scales) {
     const int rows = BLOCK % TILE_ROWS ? 4 : TILE_ROWS;
     Line sums[BLOCK], tile[TILE_ROWS];
-    for (long panel = 0; panel < head.panels; panel++, head.right += head.key_stride) {
+    for (long panel = 0; panel < head.panels; panel++) {
         for (long row = 0; row < out.width; row += rows) {
-            long keys = head.causal ? least(head.keys, head.position + row + rows) : head.keys;
+            long keys = head.causal ? min(head.keys, head.position + row + rows) : head.keys;
             Panels panels = {(float *)words + row, head.right, rows, 1, BLOCK};
-            chains(tile, NULL, &panels, words_for(keys, head.mode), head.mode);
+            micro_kernel(tile, NULL, &panels, words_for(keys, head.mode), head.mode);
             CELLS(i, j, rows) sums[row + i].at[j] = tile[i].at[j];
         }
         put_lines(out, panel, sums, scales);
+        head.right += head.key_stride;
     }
 }
 
 // Continues a tile of sums[panel][key][:], the chain over queries of words[key][query] * b.
 INLINE void sum_over_queries(Head head, Line *sums, long key, const Line *words, const float *b,
                              long queries) {
-    const long blind = head.causal ? most(key - head.position, 0) >> paired(head.mode) : 0;
-    for (long panel = 0; panel < head.panels; panel++, sums += head.lines, b += head.query_stride) {
-        Line tile[TILE_ROWS], *start = head.position > (head.causal ? key : 0) ? sums + key : NULL;
+    const long blind = head.causal ? max(key - head.position, 0) >> paired(head.mode) : 0;
+    for (long panel = 0; panel < head.panels; panel++) {
+        Line tile[TILE_ROWS];
+        Line *start = head.position > (head.causal ? key : 0) ? sums + key : NULL;
         Panels panels = {(float *)words + blind, b + blind * BLOCK, TILE_ROWS, BLOCK, 1};
-        chains(tile, start, &panels, words_for(queries, head.mode) - blind, head.mode);
+        micro_kernel(tile, start, &panels, words_for(queries, head.mode) - blind, head.mode);
         CELLS(i, j, TILE_ROWS) sums[key + i].at[j] = tile[i].at[j];
+        sums += head.lines;
+        b += head.query_stride;
     }
 }
 
 // P and dS = P * (dP - sum(P * dP)) * scale are made a tile at a time, and used at once.
-INLINE void differentiate(Head head, Operand dq, Operand q, Operand d_out) {
+INLINE void backward_block(Head head, Operand dq, Operand q, Operand d_out) {
     const Mode mode = head.mode;
-    Line top = score(head, q, 0), mean = {0}, p[FEW], ds[FEW], along[2][TILE_ROWS];
+    Line top = score(head, q, 0);
+    Line mean = {0}, p[FEW], ds[FEW], along[2][TILE_ROWS];
     score(head, d_out, 1);
     Line inverse = exponentiate(head, top, &mean);
     QUERIES(j) mean.at[j] *= inverse.at[j];
-    pack_right(head.queries, head.query_stride, transposed(q), mode);
-    pack_right(head.d_outs, head.query_stride, transposed(d_out), mode);
+    pack_b_panels(head.queries, head.query_stride, transposed(q), mode);
+    pack_b_panels(head.d_outs, head.query_stride, transposed(d_out), mode);
     for (long key = 0; key < head.keys; key += TILE_ROWS) {
-        _Pragma("GCC unroll 1") for (long at = key; at < key + TILE_ROWS; at += FEW) {
+#pragma GCC unroll 1
+        for (long at = key; at < key + TILE_ROWS; at += FEW) {
             CELLS(i, j, FEW) p[i].at[j] = head.scores[at + i].at[j] * inverse.at[j];
             CELLS(i, j, FEW)
-                ds[i].at[j] = p[i].at[j] * (head.slopes[at + i].at[j] - mean.at[j]) * head.scale;
+                ds[i].at[j] = p[i].at[j] * (head.d_probs[at + i].at[j] - mean.at[j]) * head.scale;
             drop(head, p, at, FEW);
-            put_words(head.slopes, at, ds, mode);
-            if (!paired(mode)) put_words(along[0], at - key, p, mode);
-            else UNROLLED(i, FEW) UNROLLED(n, 2) along[n][at - key + i].at[0] =
-                pair_along((n ? ds : p)[i].at[0], (n ? ds : p)[i].at[1]);
+            put_words(head.d_probs, at, ds, mode);
+            if (!paired(mode)) {
+                put_words(along[0], at - key, p, mode);
+                continue;
+            }
+            UNROLLED(i, FEW) {
+                along[0][at - key + i].at[0] = pair_along(p[i].at[0], p[i].at[1]);
+                along[1][at - key + i].at[0] = pair_along(ds[i].at[0], ds[i].at[1]);
+            }
         }
-        const Line *slopes = paired(mode) ? along[1] : head.slopes + key;
-        sum_over_queries(head, head.d_keys, key, slopes, head.queries, q.width);
+        const Line *d_probs = paired(mode) ? along[1] : head.d_probs + key;
+        sum_over_queries(head, head.d_keys, key, d_probs, head.queries, q.width);
         sum_over_queries(head, head.d_values, key, along[0], head.d_outs, q.width);
     }
-    sum_over_keys(head, dq, head.slopes, NULL);
+    sum_over_keys(head, dq, head.d_probs, NULL);
+}
+
+// Takes `floats` of working memory at `*at`.
+INLINE void *carve(uintptr_t *at, long floats) {
+    void *part = (void *)*at;
+    *at += 4 * floats;
+    return part;
+}
+
+// Lays a head's buffers out from the address `at`, and returns their end. From 0, that is their
+// size.
+INLINE uintptr_t lay_out(Head *head, uintptr_t at, int backward) {
+    const long left = head->lines * head->line_stride, scores = head->lines * BLOCK;
+    head->left_keys = carve(&at, left);
+    head->right = carve(&at, head->panels * head->key_stride);
+    head->scores = carve(&at, scores);
+    head->queries = carve(&at, head->panels * head->query_stride);
+    head->d_outs = carve(&at, head->panels * head->query_stride);
+    if (backward) {
+        head->d_probs = carve(&at, scores);
+        head->left_values = carve(&at, left);
+        head->d_keys = carve(&at, head->panels * scores);
+        head->d_values = carve(&at, head->panels * scores);
+    }
+    return at;
 }
 
 INLINE int attend(const Job *job, int backward, Mode mode) {
     const Array *x = job->array, *seeds = &x[SEEDS];
     const long length = SIZE('T'), group = job->integer[GROUP], capacity = x[KEY].size[1];
     const long first_head = job->integer[FIRST_HEAD] + job->start['H' - 'A'];
-    Head head = {mode, job->integer[CAUSAL], capacity + TILE_ROWS, pieces(SIZE('D'), BLOCK),
-                 round_up(words_for(SIZE('D'), mode), LANES), stride_for(capacity, BLOCK),
-                 stride_for(BLOCK, BLOCK), job->real[0], job->real[1], job->integer[DROP_UNDER]};
-    for (uintptr_t pass = 0, at = 0; pass < 2; pass++) { // to measure the memory, and to use it
-        if (pass && !(at = (uintptr_t)scratch(at))) return -1;
-#define TAKE(part, floats) head.part = (void *)at, at += 4 * (floats)
-        long left = head.lines * head.line_stride, lines = head.lines * BLOCK, n = head.panels;
-        TAKE(left_keys, left), TAKE(right, n * head.key_stride), TAKE(scores, lines);
-        TAKE(queries, n * head.query_stride), TAKE(d_outs, n * head.query_stride);
-        if (backward) TAKE(slopes, lines), TAKE(left_values, left);
-        if (backward) TAKE(d_keys, n * lines), TAKE(d_values, n * lines);
-    }
-    for (long b = 0; b < SIZE('B'); b++) for (long h = 0; h < SIZE('H'); h++) {
-        long offset = !backward && x[OFFSETS].at ? index_at(&x[OFFSETS], b) : 0;
-        long keys = head.causal ? offset + length : capacity;
-        long sharing = least(group - (first_head + h) % group, SIZE('H') - h);
-        if (seeds->at) head.seed = (void *)(seeds->at + b * seeds->step[0] + h * seeds->step[1]);
-        if (h == 0 || (first_head + h) % group == 0) {
-            Operand k = positions(&x[KEY], b, (first_head + h) / group, 0, keys);
-            Operand v = positions(&x[VALUE], b, (first_head + h) / group, 0, keys);
-            pack_right(head.right, head.key_stride, transposed(backward ? k : v), mode);
-            pack_lines(head.left_keys, head.line_stride, k, mode);
-            if (backward) pack_lines(head.left_values, head.line_stride, v, mode);
-        }
-        for (long first = 0; first < length; first += BLOCK) {
-            Operand q = positions(&x[QUERY], b, h, first, least(BLOCK, length - first));
-            Operand out = positions(&x[OUT], b, h, first, q.width);
-            head.position = offset + first;
-            head.keys = head.causal ? head.position + q.width : keys;
-            if (backward) {
-                differentiate(head, out, q, positions(&x[D_OUT], b, h, first, q.width));
-                continue;
+    Head head = {
+        .mode = mode,
+        .causal = job->integer[CAUSAL],
+        .lines = capacity + TILE_ROWS,
+        .panels = ceil_div(SIZE('D'), BLOCK),
+        .line_stride = round_up(words_for(SIZE('D'), mode), LANES),
+        .key_stride = stride_for(capacity, BLOCK),
+        .query_stride = stride_for(BLOCK, BLOCK),
+        .scale = job->real[0],
+        .kept = job->real[1],
+        .drop_under = job->integer[DROP_UNDER],
+    };
+    void *memory = scratch(lay_out(&head, 0, backward));
+    if (!memory) return -1;
+    lay_out(&head, (uintptr_t)memory, backward);
+
+    for (long b = 0; b < SIZE('B'); b++) {
+        for (long h = 0; h < SIZE('H'); h++) {
+            long offset = !backward && x[OFFSETS].at ? index_at(&x[OFFSETS], b) : 0;
+            long keys = head.causal ? offset + length : capacity;
+            long sharing = min(group - (first_head + h) % group, SIZE('H') - h);
+            if (seeds->at)
+                head.seed = (void *)(seeds->at + b * seeds->step[0] + h * seeds->step[1]);
+            if (h == 0 || (first_head + h) % group == 0) {
+                Operand k = positions(&x[KEY], b, (first_head + h) / group, 0, keys);
+                Operand v = positions(&x[VALUE], b, (first_head + h) / group, 0, keys);
+                pack_b_panels(head.right, head.key_stride, transposed(backward ? k : v), mode);
+                pack_lines(head.left_keys, head.line_stride, k, mode);
+                if (backward) pack_lines(head.left_values, head.line_stride, v, mode);
             }
-            if (length == 1 && !head.seed) {
-                // A decoding step fills its lanes with the heads that share these keys.
-                q.line_step = x[QUERY].step[2], out.line_step = x[OUT].step[2];
-                q.width = out.width = least(sharing, BLOCK), h += q.width - 1;
+            for (long first = 0; first < length; first += BLOCK) {
+                Operand q = positions(&x[QUERY], b, h, first, min(BLOCK, length - first));
+                Operand out = positions(&x[OUT], b, h, first, q.width);
+                head.position = offset + first;
+                head.keys = head.causal ? head.position + q.width : keys;
+                if (backward) {
+                    backward_block(head, out, q, positions(&x[D_OUT], b, h, first, q.width));
+                    continue;
+                }
+                if (length == 1 && !head.seed) {
+                    // A decoding step fills its lanes with the heads that share these keys.
+                    q.line_step = x[QUERY].step[2];
+                    out.line_step = x[OUT].step[2];
+                    q.width = out.width = min(sharing, BLOCK);
+                    h += q.width - 1;
+                }
+                Line inverse = exponentiate(head, score(head, q, 0), NULL);
+                sum_over_keys(head, out, head.scores, (float *)&inverse);
             }
-            Line inverse = exponentiate(head, score(head, q, 0), NULL);
-            sum_over_keys(head, out, head.scores, (float *)&inverse);
-        }
-        for (long i = 0, at = 0; backward && i < head.panels; i++, at += head.lines) {
-            put_lines(positions(&x[D_KEY], b, h, 0, keys), i, head.d_keys + at, NULL);
-            put_lines(positions(&x[D_VALUE], b, h, 0, keys), i, head.d_values + at, NULL);
+            for (long i = 0, at = 0; backward && i < head.panels; i++, at += head.lines) {
+                put_lines(positions(&x[D_KEY], b, h, 0, keys), i, head.d_keys + at, NULL);
+                put_lines(positions(&x[D_VALUE], b, h, 0, keys), i, head.d_values + at, NULL);
+            }
         }
     }
     return 0;
 }
 
-#define ATTEND(backward) \
-    job->integer[ATTEND_BF16] ? attend(job, backward, mode_of(1)) : attend(job, backward, EXACT)
-static int attention(const Job *job) { return ATTEND(0); }
-static int attention_backward(const Job *job) { return ATTEND(1); }
+// Each precision and direction gets its own copy of the loops.
+static int attention(const Job *job) {
+    return job->integer[ATTEND_BF16] ? attend(job, 0, mode_of(1)) : attend(job, 0, AS_IS);
+}
+
+static int attention_backward(const Job *job) {
+    return job->integer[ATTEND_BF16] ? attend(job, 1, mode_of(1)) : attend(job, 1, AS_IS);
+}

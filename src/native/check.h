@@ -7,13 +7,22 @@
 
 // Fits a buffer to `rank` axes. Extra leading axes are merged. Missing ones have size -1.
 static const char *fit_axes(Array *x, const Py_buffer *view, int rank) {
-    for (int i = 0; i < rank; i++) x->size[i] = -1, x->step[i] = 0;
-    for (int from = view->ndim - 1, to = rank - 1; from >= 0; from--, to -= to > 0) {
+    for (int i = 0; i < rank; i++) {
+        x->size[i] = -1;
+        x->step[i] = 0;
+    }
+    for (int from = view->ndim - 1; from >= 0; from--) {
+        int to = max(rank - view->ndim + from, 0);
         long size = view->shape[from], step = view->strides[from];
         if (size > 1 && step % view->itemsize) return "is not aligned";
-        if (x->size[to] == -1 || x->size[to] == 1) x->size[to] = size, x->step[to] = step;
-        else if (size < 2 || !view->len || step == x->size[to] * x->step[to]) x->size[to] *= size;
-        else return "has leading axes that can't be merged without a copy";
+        if (x->size[to] == -1 || x->size[to] == 1) {
+            x->size[to] = size;
+            x->step[to] = step;
+        } else if (size < 2 || !view->len || step == x->size[to] * x->step[to]) {
+            x->size[to] *= size;
+        } else {
+            return "has leading axes that can't be merged without a copy";
+        }
     }
     return view->len && (uintptr_t)view->buf % view->itemsize ? "is not aligned" : NULL;
 }
@@ -21,8 +30,10 @@ static const char *fit_axes(Array *x, const Py_buffer *view, int rank) {
 // Fills `x` from a buffer that must match `rule`, one array of a signature in job.h. `sizes` has
 // what is known of each letter, or -1. Returns what is wrong, or NULL.
 static const char *fit(Array *x, const Py_buffer *view, const char *rule, long *sizes) {
-    const char *axes = strchr(rule, ':') + 1, *format = view->format + strspn(view->format, "@=<");
-    int rank = strcspn(axes, " "), flags = axes - rule, written = memchr(rule, '!', flags) != NULL;
+    const char *axes = strchr(rule, ':') + 1;
+    const char *format = view->format + strspn(view->format, "@=<");
+    int rank = strcspn(axes, " "), flags = axes - rule;
+    int written = memchr(rule, '!', flags) != NULL;
     char type = axes[-2], code = strlen(format) == 1 ? *format : 0;
     if (type == 'i' && code != 'i' && code != 'I') return "must be of 32-bit integers";
     if (type == 'f' && code != 'f') return "must be float32";
@@ -30,9 +41,11 @@ static const char *fit(Array *x, const Py_buffer *view, const char *rule, long *
     if (written && view->readonly) return "is read-only";
     const char *problem = fit_axes(x, view, rank);
     if (problem) return problem;
-    x->at = view->buf, x->half = view->itemsize == 2;
+    x->at = view->buf;
+    x->half = view->itemsize == 2;
     for (int i = 0; i < rank; i++) {
-        long *known = &sizes[(int)(x->axes[i] = axes[i])];
+        x->axes[i] = axes[i];
+        long *known = &sizes[(int)axes[i]];
         if (x->size[i] == -1) x->size[i] = *known == -1 || written ? 1 : *known; // inputs broadcast
         if (*known != -1 && *known != x->size[i]) return "has a size that doesn't match the others";
         *known = x->size[i];
@@ -44,8 +57,11 @@ static const char *fit(Array *x, const Py_buffer *view, const char *rule, long *
 
 static int is_schedule(const long *merges, long count) {
     long top = 0;
-    for (long i = 0; i < count; top -= merges[i++])
-        if (++top > MAX_DEPTH || merges[i] < 0 || merges[i] >= top) return 0;
+    for (long i = 0; i < count; i++) {
+        top++;
+        if (top > MAX_DEPTH || merges[i] < 0 || merges[i] >= top) return 0;
+        top -= merges[i];
+    }
     return top == 1;
 }
 
@@ -55,9 +71,10 @@ static int all_within(const Array *indices, long largest) {
     return 1;
 }
 
+#define NEED(condition, problem) if (!(condition)) return problem
+
 // What is wrong with a job's numbers and indices, or NULL. Indices can change between calls.
 static const char *check_values(int kernel, const Job *job) {
-#define NEED(condition, problem) if (!(condition)) return problem
     const long *n = job->integer, spare_keys = SIZE('S') - SIZE('T');
     if (kernel == KERNEL_matmul) {
         NEED(is_schedule(n + 1, job->ints - 1), "the merges are not a schedule");

@@ -6,8 +6,8 @@
 enum { MAX_RANK = 4, MAX_DEPTH = 32 };
 
 typedef struct {
-    char *at;                // NULL for an optional array that wasn't given
-    long step[MAX_RANK];     // bytes from one index to the next
+    char *at;            // NULL for an optional array that wasn't given
+    long step[MAX_RANK]; // bytes from one index to the next
     long size[MAX_RANK];
     char axes[MAX_RANK + 1]; // a letter for each axis
     int half;                // bfloat16, not float32
@@ -29,6 +29,7 @@ typedef struct {
 // An array is "flags:axes". Its type is f (float32), x (float32 or bfloat16) or i (32-bit integer);
 // ! is written, ? is optional, ~ may have any strides. The arrays after * repeat. Equal letters
 // are equal sizes; a small letter holds for one repetition.
+// clang-format off
 #define KERNELS(X)                                                                                 \
     X(matmul, "!x:MN * ~x:Mk ~x:kN ?x:MN", 2, 0, "MN")                                             \
     X(add, "!x:RC * x:RC", 1, 0, "RC")                                                             \
@@ -47,6 +48,7 @@ typedef struct {
     X(cross_entropy_backward, "!x:RC f:RC ~f:LR ~i:R ~f:R", 1, 0, "R")                             \
     X(adamw, "!f:RC !f:RC !f:RC f:RC !?x:RC", 0, 9, "RC")                                          \
     X(sgd, "!f:RC !f:RC f:RC !?x:RC", 0, 4, "RC")
+// clang-format on
 
 #define X(name, ...) KERNEL_##name,
 enum { KERNELS(X) KERNEL_COUNT };
@@ -62,9 +64,9 @@ extern const Loop loops_plain[], loops_avx2[], loops_avx512[], loops_avx512bf16[
 // This thread's working memory, aligned to a cache line. It is valid until the next call.
 void *scratch(size_t bytes);
 
-static inline long least(long a, long b) { return a < b ? a : b; }
-static inline long most(long a, long b) { return a > b ? a : b; }
-static inline long pieces(long n, long size) { return (n + size - 1) / size; }
-static inline long round_up(long n, long size) { return pieces(n, size) * size; }
+static inline long min(long a, long b) { return a < b ? a : b; }
+static inline long max(long a, long b) { return a > b ? a : b; }
+static inline long ceil_div(long n, long size) { return (n + size - 1) / size; }
+static inline long round_up(long n, long size) { return ceil_div(n, size) * size; }
 
 static inline int index_at(const Array *x, long i) { return *(int32_t *)(x->at + i * x->step[0]); }

@@ -2,7 +2,8 @@
 // small stack, so the tree costs a few adds for each leaf.
 //
 // The summed axis is cut into chunks. For each, a block of A is packed, and then each block of B,
-// sized to stay in the second-level cache while the rows of A pass by.
+// sized to stay in the second-level cache while the rows of A pass by. In BLIS's terms a chunk
+// is KC deep, a block is MC by NC, and a tile is MR by NR.
 #pragma once
 #include "tile.h"
 
@@ -18,23 +19,36 @@ enum {
 
 // A stretch of words for one tile. The chains start from +0 or resume from the stack at `top`.
 // They end by being added to the `merges` values under `top`, and are left on the stack.
-typedef struct { int words, resumes, top, merges; } Stretch;
-typedef struct { long leaf, pair, k; int top, started; } Cursor;
-typedef struct { const Array *a; long k, depth; } Slice;
+typedef struct {
+    int words, resumes, top, merges;
+} Stretch;
+
+// How far along the summed axis the chunks have come.
+typedef struct {
+    long leaf, pair, k;
+    int top, started;
+} Cursor;
+
+// A range of k in one pair of operands. B is the array after A.
+typedef struct {
+    const Array *a;
+    long k, depth;
+} Slice;
+
 typedef struct {
     int slices, stretches;
     Slice slice[CHUNK_SLICES];
     Stretch stretch[CHUNK_SLICES];
 } Chunk;
 
-// Fills `chunk` with up to `room` words from `at`, and moves `at` past them.
-static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long room, Mode mode) {
+// Fills `chunk` with up to `kc` words from `at`, and moves `at` past them.
+static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long kc, Mode mode) {
     long leaves = job->ints - 1, pairs = job->arrays / 3;
     Stretch *open = NULL;
     chunk->slices = chunk->stretches = 0;
-    while (at->leaf < leaves && most(chunk->slices, chunk->stretches) < CHUNK_SLICES) {
+    while (at->leaf < leaves && max(chunk->slices, chunk->stretches) < CHUNK_SLICES) {
         const Array *a = &job->array[1 + 3 * at->pair];
-        long size = a->size[1] / leaves, depth = least(size - at->k, room << paired(mode));
+        long size = a->size[1] / leaves, depth = min(size - at->k, kc << paired(mode));
         if (depth == 0 && at->k < size) break;
         if (!open) {
             open = &chunk->stretch[chunk->stretches++];
@@ -42,10 +56,16 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long room, Mode
         }
         Slice *next = &chunk->slice[chunk->slices];
         int joins = chunk->slices && next[-1].a == a && !(next[-1].depth & paired(mode));
-        if (joins) next[-1].depth += depth;
-        else if (depth) *next = (Slice){a, at->leaf * size + at->k, depth}, chunk->slices++;
-        open->words += words_for(depth, mode), room -= words_for(depth, mode);
-        at->k += depth, at->started = 1;
+        if (joins) {
+            next[-1].depth += depth;
+        } else if (depth) {
+            *next = (Slice){a, at->leaf * size + at->k, depth};
+            chunk->slices++;
+        }
+        open->words += words_for(depth, mode);
+        kc -= words_for(depth, mode);
+        at->k += depth;
+        at->started = 1;
         if (at->k < size) break;
         at->k = 0;
         if (++at->pair < pairs) continue;
@@ -66,22 +86,26 @@ INLINE Operand operand(Slice s, int right, long from, long count) {
 static void pack(float *to, long stride, const Chunk *chunk, int right, long from, long count,
                  Mode mode) {
     for (const Slice *s = chunk->slice; s < chunk->slice + chunk->slices; s++) {
-        if (right) pack_right(to, stride, operand(*s, 1, from, count), mode);
-        else read_operand((Sink){to, stride, TILE_ROWS}, operand(*s, 0, from, count), mode);
+        if (right) pack_b_panels(to, stride, operand(*s, 1, from, count), mode);
+        else read_operand((Destination){to, stride, TILE_ROWS}, operand(*s, 0, from, count), mode);
         to += words_for(s->depth, mode) * (right ? TILE_COLUMNS : TILE_ROWS);
     }
 }
 
 // A leaf whose sibling comes next waits for it with HELD_ROWS of its rows in spare registers.
-INLINE void follow(Line *stack, const Chunk *chunk, Panels p, Mode mode) {
+INLINE void follow_schedule(Line *stack, const Chunk *chunk, Panels p, Mode mode) {
     for (const Stretch *s = chunk->stretch, *end = s + chunk->stretches; s < end; s++) {
         Line sums[TILE_ROWS], held[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
         const int waits = HELD_ROWS && !s->merges && s + 1 < end && s[1].merges;
-        chains(sums, s->resumes ? top : NULL, &p, s->words, mode);
+        micro_kernel(sums, s->resumes ? top : NULL, &p, s->words, mode);
         if (waits) {
-            CELLS(i, j, TILE_ROWS) (i < HELD_ROWS ? held : top)[i].at[j] = sums[i].at[j];
+            CELLS(i, j, TILE_ROWS) {
+                Line *keep = i < HELD_ROWS ? held : top;
+                keep[i].at[j] = sums[i].at[j];
+            }
             __asm__("" ::: "memory"); // or GCC holds the other rows too, and spills
-            chains(sums, NULL, &p, (++s)->words, mode);
+            s++;
+            micro_kernel(sums, NULL, &p, s->words, mode);
             CELLS(i, j, TILE_ROWS) sums[i].at[j] += (i < HELD_ROWS ? held : top)[i].at[j];
         }
         for (int merges = s->merges - waits; merges > 0; merges--) {
@@ -93,10 +117,11 @@ INLINE void follow(Line *stack, const Chunk *chunk, Panels p, Mode mode) {
 }
 
 // Not inlined, so that the accumulators have the registers to themselves.
-static __attribute__((noinline)) void run_chunk(Line *stack, const Chunk *chunk, const float *a,
-                                                const float *b, Mode mode) {
-    if (paired(mode)) follow(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, PAIRED);
-    else follow(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, EXACT);
+static __attribute__((noinline)) void run_tile(Line *stack, const Chunk *chunk, const float *a,
+                                               const float *b, Mode mode) {
+    if (paired(mode))
+        follow_schedule(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, BF16_PAIRS);
+    else follow_schedule(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, AS_IS);
 }
 
 // Asks for a tile's output and addends, which arrive while its chains run.
@@ -107,44 +132,51 @@ INLINE void prefetch_tile(const Job *job, long row, long column) {
 }
 
 // Adds the addends in order and then +0, and writes the sums out. Their rows are `width` apart.
-INLINE void finish(const Job *job, float *sums, long width, long row, long rows, long column,
-                   long count) {
+INLINE void epilogue(const Job *job, float *sums, long width, long row, long rows, long column,
+                     long count) {
     for (const Array *x = job->array + 3; x < job->array + job->arrays; x += 3)
         for (long i = 0; x->at && i < rows; i++) {
             Row addend = row_of(x, row + i, column, count);
             VECTORS(j, count) *(Floats *)(sums + i * width + j) += load(addend, j);
         }
     const Array out = *job->array;
-    for (long i = 0; i < rows; i++) VECTORS(j, count)
-        store(row_of(&out, row + i, column, count), j, *(Floats *)(sums + i * width + j) + 0.0f);
+    for (long i = 0; i < rows; i++) {
+        Row to = row_of(&out, row + i, column, count);
+        VECTORS(j, count) store(to, j, *(Floats *)(sums + i * width + j) + 0.0f);
+    }
 }
 
 // The size of the fewest equal blocks, each a multiple of `unit` and about `limit` at most.
 INLINE long block_size(long n, long limit, long unit) {
-    return round_up(pieces(n, pieces(n, most(limit, unit))), unit);
+    return round_up(ceil_div(n, ceil_div(n, max(limit, unit))), unit);
 }
 
 // With few rows, as in decoding, the time goes into reading B. So B is used as it is read.
 static int thin_product(const Job *job, long words, long depth, Mode mode) {
     const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1;
-    const long rows = m > 1 ? round_up(m, 4) : 1, wide = block_size(n, 2 * STACK_SIDE, 32) + 16;
-    const long level = rows * wide, a_stride = round_up(words / leaves, 32) + 16;
+    const long rows = m > 1 ? round_up(m, 4) : 1;
+    const long wide = block_size(n, 2 * STACK_SIDE, 32) + 16;
+    const long level = rows * wide; // floats in one level of the stack
+    const long a_stride = round_up(words / leaves, 32) + 16;
     float *a = scratch(4 * (rows * a_stride + depth * level));
     if (!a) return -1;
     for (long left = 0; left < n; left += wide - 16) {
-        const long size = least(wide - 16, n - left);
+        const long size = min(wide - 16, n - left);
         float *top = a + rows * a_stride;
         for (long leaf = 0; leaf < leaves; leaf++, top += level) {
             memset(top, 0, 4 * level);
             for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3) {
                 Slice s = {x, x->size[1] / leaves * leaf, x->size[1] / leaves};
                 pack_lines(a, a_stride, operand(s, 0, 0, m), mode);
-                read_operand((Sink){top, wide, 0, a, m, a_stride}, operand(s, 1, left, size), mode);
+                read_operand((Destination){top, wide, 0, a, m, a_stride}, operand(s, 1, left, size),
+                             mode);
             }
-            for (long merges = job->integer[1 + leaf]; merges > 0; merges--, top -= level)
+            for (long merges = job->integer[1 + leaf]; merges > 0; merges--) {
                 VECTORS(i, level) *(Floats *)(top - level + i) += *(Floats *)(top + i);
+                top -= level;
+            }
         }
-        finish(job, top - level, wide, 0, m, left, size);
+        epilogue(job, top - level, wide, 0, m, left, size);
     }
     return 0;
 }
@@ -153,49 +185,63 @@ static int matmul(const Job *job) {
     const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1;
     const Mode mode = mode_of(job->integer[0]);
     long words = 0, depth = 1, top = 0, thin = m <= THIN_ROWS;
-    for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3)
-        words += leaves * words_for(x->size[1] / leaves, mode), thin &= x->step[1] == 4 >> x->half;
-    for (long i = 1; i <= leaves; i++) depth = most(depth, ++top), top -= job->integer[i];
+    for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3) {
+        words += leaves * words_for(x->size[1] / leaves, mode);
+        thin &= x->step[1] == 4 >> x->half; // the rows of A must be contiguous
+    }
+    for (long i = 1; i <= leaves; i++) {
+        top++;
+        depth = max(depth, top);
+        top -= job->integer[i];
+    }
     if (thin) return thin_product(job, words, depth, mode);
 
     Chunk chunk;
     Cursor at = {0};
-    const long room = block_size(most(words, 1), CHUNK_WORDS, LANES);
-    next_chunk(job, &at, &chunk, room, mode);
+    const long kc = block_size(max(words, 1), CHUNK_WORDS, LANES);
+    next_chunk(job, &at, &chunk, kc, mode);
     const int whole = at.leaf == leaves;
     const long wide = whole ? n : block_size(n, STACK_SIDE, TILE_COLUMNS);
-    const long narrow = block_size(wide, RIGHT_WORDS / room, TILE_COLUMNS);
-    const int one_right = whole && narrow >= n; // then B is packed once, and A a little at a time
-    const long tallest = one_right ? 96 : least(LEFT_WORDS / room, STACK_SIDE);
-    const long tall = block_size(m, tallest, 2 * TILE_ROWS);
+    const long nc = block_size(wide, RIGHT_WORDS / kc, TILE_COLUMNS);
+    const int one_b_block = whole && nc >= n; // then B is packed once, and A a little at a time
+    const long max_mc = one_b_block ? 96 : min(LEFT_WORDS / kc, STACK_SIDE);
+    const long mc = block_size(m, max_mc, 2 * TILE_ROWS);
 
-    const long a_stride = stride_for(room, TILE_ROWS), b_stride = stride_for(room, TILE_COLUMNS);
-    const long a_room = pieces(tall + LANES, TILE_ROWS) * a_stride;
-    const long b_room = narrow / TILE_COLUMNS * b_stride;
-    float *a = scratch(4 * (a_room + b_room + depth * (whole ? TILE : tall * wide)));
+    const long a_stride = stride_for(kc, TILE_ROWS), b_stride = stride_for(kc, TILE_COLUMNS);
+    const long a_room = ceil_div(mc + LANES, TILE_ROWS) * a_stride;
+    const long b_room = nc / TILE_COLUMNS * b_stride;
+    float *a = scratch(4 * (a_room + b_room + depth * (whole ? TILE : mc * wide)));
     if (!a) return -1;
     float *b = a + a_room;
 
-    for (long left = 0; left < n; left += wide) for (long row = 0; row < m; row += tall) {
-        const long rows = least(tall, m - row), right = least(left + wide, n);
-        for (at = (Cursor){0}; at.leaf < leaves;) {
-            float *stack = b + b_room;
-            next_chunk(job, &at, &chunk, room, mode);
-            // So much of the next tile's stack was left by the last chunk, and is no longer cached.
-            const long kept = (chunk.stretch->top + chunk.stretch->resumes) * TILE;
-            pack(a, a_stride, &chunk, 0, row, rows, mode);
-            for (long column = left; column < right; column += narrow) {
-                const long count = least(narrow, right - column), last = at.leaf == leaves;
-                if (!one_right || row == 0) pack(b, b_stride, &chunk, 1, column, count, mode);
-                for (long i = 0; i < rows; i += TILE_ROWS)
-                    for (long j = 0; j < count; j += TILE_COLUMNS, stack += !whole * depth * TILE) {
-                        if (last) prefetch_tile(job, row + i, column + j);
-                        for (long p = 0; p < kept; p += 16) prefetch(stack + depth * TILE + p);
-                        run_chunk((Line *)stack, &chunk, a + i / TILE_ROWS * a_stride,
-                                  b + j / TILE_COLUMNS * b_stride, mode);
-                        if (last) finish(job, stack, TILE_COLUMNS, row + i,
-                            least(rows - i, TILE_ROWS), column + j, least(count - j, TILE_COLUMNS));
+    for (long left = 0; left < n; left += wide) {
+        for (long row = 0; row < m; row += mc) {
+            const long rows = min(mc, m - row), right = min(left + wide, n);
+            for (at = (Cursor){0}; at.leaf < leaves;) {
+                float *stack = b + b_room;
+                next_chunk(job, &at, &chunk, kc, mode);
+                // So much of the next tile's stack was left by the last chunk, and is no longer
+                // cached.
+                const long kept = (chunk.stretch->top + chunk.stretch->resumes) * TILE;
+                pack(a, a_stride, &chunk, 0, row, rows, mode);
+                for (long column = left; column < right; column += nc) {
+                    const long count = min(nc, right - column), last = at.leaf == leaves;
+                    if (!one_b_block || row == 0) pack(b, b_stride, &chunk, 1, column, count, mode);
+                    for (long i = 0; i < rows; i += TILE_ROWS) {
+                        const float *a_panel = a + i / TILE_ROWS * a_stride;
+                        for (long j = 0; j < count; j += TILE_COLUMNS) {
+                            const float *b_panel = b + j / TILE_COLUMNS * b_stride;
+                            if (last) prefetch_tile(job, row + i, column + j);
+                            for (long p = 0; p < kept; p += 16) prefetch(stack + depth * TILE + p);
+                            run_tile((Line *)stack, &chunk, a_panel, b_panel, mode);
+                            if (last)
+                                epilogue(job, stack, TILE_COLUMNS, row + i,
+                                         min(rows - i, TILE_ROWS), column + j,
+                                         min(count - j, TILE_COLUMNS));
+                            stack += !whole * depth * TILE;
+                        }
                     }
+                }
             }
         }
     }

@@ -1,20 +1,30 @@
 // The Python module: binding a kernel to its arrays, the choice of instruction set, and waiting.
 #include "check.h"
-#include "team.h"
+#include "thread_pool.h"
 
 enum { MAX_ARRAYS = 4100 }; // a thread copies their descriptions to its stack
 
 #define X(name, arrays, ints, reals, split) {#name, arrays, split, ints, reals},
-typedef struct { const char *name, *arrays, *split; int ints, reals; } Kernel;
+typedef struct {
+    const char *name, *arrays, *split;
+    int ints, reals;
+} Kernel;
 static const Kernel kernels[] = {KERNELS(X)};
 
 #define REFUSE(...) PyErr_Format(PyExc_ValueError, __VA_ARGS__)
 
-static struct { const char *name; const Loop *loops; } usable[4];
+typedef struct {
+    const char *name;
+    const Loop *loops;
+} InstructionSet;
+
+static InstructionSet usable[4]; // the fastest first
 static _Atomic int chosen;
 static int usable_count;
 
-#define OFFER(isa) (usable[usable_count].name = #isa, usable[usable_count++].loops = loops_##isa)
+static void offer(const char *name, const Loop *loops) {
+    usable[usable_count++] = (InstructionSet){name, loops};
+}
 
 static void find_instruction_sets(void) {
 #if defined(__x86_64__)
@@ -22,14 +32,14 @@ static void find_instruction_sets(void) {
     int avx2 = HAS("avx2") && HAS("fma");
     int avx512 = avx2 && HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl");
 #ifdef HAS_AVX512BF16
-    if (avx512 && HAS("avx512bf16")) OFFER(avx512bf16);
+    if (avx512 && HAS("avx512bf16")) offer("avx512bf16", loops_avx512bf16);
 #endif
-    if (avx512) OFFER(avx512);
-    if (avx2) OFFER(avx2);
+    if (avx512) offer("avx512", loops_avx512);
+    if (avx2) offer("avx2", loops_avx2);
 #elif defined(__aarch64__)
-    OFFER(neon);
+    offer("neon", loops_neon);
 #endif
-    OFFER(plain);
+    offer("plain", loops_plain);
 }
 
 static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
@@ -44,8 +54,8 @@ static PyObject *configure(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "ii", &isa, &threads)) return NULL;
     if (isa < 0 || isa >= usable_count || threads < 1) return REFUSE("out of range");
     chosen = isa;
-    team.threads = threads;
-    wake_all(&team.threads);
+    pool.threads = threads;
+    wake_all(&pool.threads);
     Py_RETURN_NONE;
 }
 
@@ -91,19 +101,32 @@ static int bind_arrays(Bound *bound, PyObject *arrays) {
     memset(sizes, -1, sizeof sizes);
     int i = 0;
     for (; i < job->arrays && (*rule || repeat); i++) {
-        if (*rule == '*') repeat = rule += 2;
-        if (!*rule) rule = repeat, memset(sizes + 'a', -1, 26 * sizeof *sizes);
+        if (*rule == '*') {
+            rule += 2;
+            repeat = rule;
+        }
+        if (!*rule) { // the next repetition, with its own small letters
+            rule = repeat;
+            memset(sizes + 'a', -1, 26 * sizeof *sizes);
+        }
         PyObject *array = PyTuple_GetItem(arrays, i);
         if (array != Py_None || !memchr(rule, '?', strcspn(rule, ":"))) {
             Py_buffer *view = &bound->views[i];
             if (PyObject_GetBuffer(array, view, PyBUF_RECORDS_RO)) return -1;
             const char *problem = fit(&job->array[i], view, rule, sizes);
-            if (problem) return REFUSE("array %d %s", i, problem), -1;
+            if (problem) {
+                REFUSE("array %d %s", i, problem);
+                return -1;
+            }
             bound->elements += view->len / view->itemsize;
         }
-        rule += strcspn(rule, " "), rule += *rule == ' ';
+        rule += strcspn(rule, " ");
+        if (*rule == ' ') rule++;
     }
-    if (*rule || i < job->arrays) return REFUSE("wrong number of arrays"), -1;
+    if (*rule || i < job->arrays) {
+        REFUSE("wrong number of arrays");
+        return -1;
+    }
     memcpy(job->size, sizes + 'A', sizeof job->size);
     return 0;
 }
@@ -125,10 +148,16 @@ static PyObject *bind_kernel(PyObject *module, PyObject *args) {
     size_t bytes = count * (sizeof(Py_buffer) + sizeof(Array)) + int_count * sizeof(long);
     Bound *bound = calloc(1, sizeof(Bound) + bytes);
     PyObject *capsule = bound ? PyCapsule_New(bound, NULL, release) : PyErr_NoMemory();
-    if (!capsule) return free(bound), NULL;
+    if (!capsule) {
+        free(bound);
+        return NULL;
+    }
     Job *job = &bound->job;
-    bound->kernel = kernel, job->arrays = count, job->ints = int_count;
-    job->array = (Array *)(bound->views + count), job->integer = (long *)(job->array + count);
+    bound->kernel = kernel;
+    job->arrays = count;
+    job->ints = int_count;
+    job->array = (Array *)(bound->views + count);
+    job->integer = (long *)(job->array + count);
     for (long i = 0; i < int_count && !PyErr_Occurred(); i++) {
         job->integer[i] = PyLong_AsLong(PyTuple_GetItem(ints, i));
         if (job->integer[i] != (int32_t)job->integer[i]) REFUSE("an integer is over 32 bits");
@@ -149,7 +178,8 @@ static Word *word_of(PyObject *args, const char *format, void *a, void *b, void 
     if (!PyArg_ParseTuple(args, format, &words, &index, a, b, c)) return NULL;
     if (PyObject_GetBuffer(words, &view, PyBUF_WRITABLE | PyBUF_C_CONTIGUOUS)) return NULL;
     Word *at = view.buf;
-    const Py_ssize_t count = view.len / 4, good = view.itemsize == 4 && (uintptr_t)at % 4 == 0;
+    const Py_ssize_t count = view.len / 4;
+    const int good = view.itemsize == 4 && (uintptr_t)at % 4 == 0;
     PyBuffer_Release(&view);
     if (good && 0 <= index && index < count) return at + index;
     if (!good) REFUSE("words must be an aligned array of uint32");
@@ -187,10 +217,8 @@ static PyObject *word_wait(PyObject *module, PyObject *args) {
     double seconds;
     Word *word = word_of(args, "OnIld", &old, &spins, &seconds);
     if (!word) return NULL;
-    Py_BEGIN_ALLOW_THREADS
-    if (!spin(word, old, spins)) sleep_on(word, old, seconds);
-    Py_END_ALLOW_THREADS
-    return PyLong_FromUnsignedLong(atomic_load(word));
+    Py_BEGIN_ALLOW_THREADS if (!spin(word, old, spins)) sleep_on(word, old, seconds);
+    Py_END_ALLOW_THREADS return PyLong_FromUnsignedLong(atomic_load(word));
 }
 
 static PyMethodDef functions[] = {
@@ -212,7 +240,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     static PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, functions};
     if (!usable_count) {
         find_instruction_sets();
-        if (pthread_key_create(&scratch_key, free) || pthread_atfork(NULL, NULL, forget_team))
+        if (pthread_key_create(&scratch_key, free) || pthread_atfork(NULL, NULL, forget_pool))
             return PyErr_NoMemory();
     }
     return PyModule_Create(&module);

@@ -2,6 +2,7 @@
 #pragma once
 #include "functions.h"
 
+// Row r of the job's array n: as it is, known to be float32, and its first value.
 #define ROWS(r) for (long r = 0; r < SIZE('R'); r++)
 #define ROW(n, r) row_of(&job->array[n], r, 0, SIZE('C'))
 #define FLOAT_ROW(n, r) ((Row){ROW(n, r).at, SIZE('C'), 0})
@@ -17,18 +18,20 @@ enum { STRIP = TOGETHER * LANES };
 // A stack machine on strips short enough that its stack stays in the first-level cache. The
 // processor's own prefetching loses track of many inputs.
 static int add(const Job *job) {
-    ROWS(r) STRIPS(SIZE('C')) {
-        Floats stack[MAX_DEPTH][TOGETHER], sum[TOGETHER];
-        for (int i = 1, top = 0; i < job->arrays; i++, top++) {
-            Row x = ROW(i, r);
-            UNROLLED(j, TOGETHER) sum[j] = load(IN(x));
-            UNROLLED(line, STRIP / 16) prefetch(columns(x, at, 0).at + 1024 + 64 * line);
-            for (long merges = job->integer[i - 1]; merges > 0; merges--, top--)
-                UNROLLED(j, TOGETHER) sum[j] = stack[top - 1][j] + sum[j];
-            UNROLLED(j, TOGETHER) stack[top][j] = sum[j];
+    ROWS(r) {
+        STRIPS(SIZE('C')) {
+            Floats stack[MAX_DEPTH][TOGETHER], sum[TOGETHER];
+            for (int i = 1, top = 0; i < job->arrays; i++, top++) {
+                Row x = ROW(i, r);
+                UNROLLED(j, TOGETHER) sum[j] = load(IN(x));
+                UNROLLED(line, STRIP / 16) prefetch(columns(x, at, 0).at + 1024 + 64 * line);
+                for (long merges = job->integer[i - 1]; merges > 0; merges--, top--)
+                    UNROLLED(j, TOGETHER) sum[j] = stack[top - 1][j] + sum[j];
+                UNROLLED(j, TOGETHER) stack[top][j] = sum[j];
+            }
+            Row out = ROW(0, r);
+            UNROLLED(j, TOGETHER) store(IN(out), sum[j] + 0.0f);
         }
-        Row out = ROW(0, r);
-        UNROLLED(j, TOGETHER) store(IN(out), sum[j] + 0.0f);
     }
     return 0;
 }
@@ -45,8 +48,8 @@ static int row_sums(const Job *job) {
     ROWS(r) {
         Row x = ROW(1, r), y = ROW(2, r);
         Sum sum = {0};
-        VECTORS(i, x.size) accumulate(&sum, i, load(x, i), y.at ? load(y, i) : all(1));
-        FLOAT(0, r) = total(sum);
+        VECTORS(i, x.size) accumulate(&sum, i, load(x, i), y.at ? load(y, i) : splat(1));
+        FLOAT(0, r) = horizontal_sum(sum);
     }
     return 0;
 }
@@ -65,14 +68,16 @@ static int scatter_add(const Job *job) {
 INLINE int activate_rows(const Job *job, long kind, int backward) {
     ROWS(r) {
         Row dx = ROW(0, r), dy = FLOAT_ROW(1, r), x = FLOAT_ROW(1 + backward, r);
-        Row up = FLOAT_ROW(2 + backward, r), dup = ROW(4 * backward, r), out = ROW(5 * backward, r);
+        Row up = FLOAT_ROW(2 + backward, r);
+        Row dup = ROW(4 * backward, r), out = ROW(5 * backward, r);
         STRIPS(x.size) {
             Floats e[TOGETHER];
             UNROLLED(j, TOGETHER) e[j] = exponent(load(IN(x)), kind);
             if (kind != RELU) exp_together(e, EXP_FLOOR);
             UNROLLED(j, TOGETHER) {
                 Activated y = activate(load(IN(x)), e[j], kind);
-                Floats u = up.at ? load(IN(up)) : all(1), g = backward ? load(IN(dy)) : u;
+                Floats u = up.at ? load(IN(up)) : splat(1);
+                Floats g = backward ? load(IN(dy)) : u;
                 if (out.at) store(IN(out), y.value * u);
                 if (backward) store(IN(dx), g * u * y.slope);
                 if (backward && dup.at) store(IN(dup), g * y.value);
@@ -83,23 +88,32 @@ INLINE int activate_rows(const Job *job, long kind, int backward) {
 }
 
 // SwiGLU is common enough for a loop of its own.
-#define ACTIVATE(backward) job->integer[0] == SILU ? activate_rows(job, SILU, backward) \
-                                                   : activate_rows(job, job->integer[0], backward)
-static int activation(const Job *job) { return ACTIVATE(0); }
-static int activation_backward(const Job *job) { return ACTIVATE(1); }
+static int activation(const Job *job) {
+    long kind = job->integer[0];
+    return kind == SILU ? activate_rows(job, SILU, 0) : activate_rows(job, kind, 0);
+}
+
+static int activation_backward(const Job *job) {
+    long kind = job->integer[0];
+    return kind == SILU ? activate_rows(job, SILU, 1) : activate_rows(job, kind, 1);
+}
 
 // A normalized row is (x - mean) * scale.
-typedef struct { float mean, scale; } Moments;
+typedef struct {
+    float mean, scale;
+} Moments;
 
 INLINE Moments moments(Row x, int center, float eps) {
     Sum sum = {0}, squares = {0};
-    if (center) VECTORS(i, x.size) accumulate(&sum, i, load(x, i), all(1));
-    float mean = center ? total(sum) / x.size : 0;
+    if (center) {
+        VECTORS(i, x.size) accumulate(&sum, i, load(x, i), splat(1));
+    }
+    float mean = center ? horizontal_sum(sum) / x.size : 0;
     VECTORS(i, x.size) {
-        Floats d = first_lanes(x.size - i, load(x, i) - mean, all(0));
+        Floats d = first_lanes(x.size - i, load(x, i) - mean, splat(0));
         accumulate(&squares, i, d, d);
     }
-    return (Moments){mean, 1 / sqrtf(total(squares) / x.size + eps)};
+    return (Moments){mean, 1 / sqrtf(horizontal_sum(squares) / x.size + eps)};
 }
 
 static int norm(const Job *job) {
@@ -126,12 +140,13 @@ static int norm_backward(const Job *job) {
         VECTORS(i, x.size) {
             Floats g = load(dy, i) * load(gain, i);
             accumulate(&dots, i, g, (load(x, i) - m.mean) * m.scale);
-            if (center) accumulate(&sum, i, g, all(1));
+            if (center) accumulate(&sum, i, g, splat(1));
         }
-        float along = total(dots) / x.size, mean = center ? total(sum) / x.size : 0;
+        float along = horizontal_sum(dots) / x.size,
+              mean = center ? horizontal_sum(sum) / x.size : 0;
         VECTORS(i, x.size) {
             Floats d = load(dy, i), unit = (load(x, i) - m.mean) * m.scale;
-            Floats g = fused(unit, all(-along), d * load(gain, i) - mean) * m.scale;
+            Floats g = fmadd(unit, splat(-along), d * load(gain, i) - mean) * m.scale;
             store(dx, i, addend.at ? g + load(addend, i) : g);
             store(products, i, d * unit);
         }
@@ -162,10 +177,11 @@ static int rotary(const Job *job) {
 
 // Writes exp(x - max x) and returns its sum. The maximum ignores NaN, which the exp passes on.
 INLINE float exponentials(Row out, Row x, float *largest) {
-    Floats tops = all(-FLT_MAX);
-    VECTORS(i, x.size) tops = larger(first_lanes(x.size - i, load(x, i), tops), tops);
-    UNROLLED(pass, __builtin_ctz(LANES)) tops = larger(zip(tops, tops, 0), zip(tops, tops, 1));
-    float top = *largest = tops[0] + 0.0f;
+    Floats tops = splat(-FLT_MAX);
+    VECTORS(i, x.size) tops = maximum(first_lanes(x.size - i, load(x, i), tops), tops);
+    UNROLLED(pass, __builtin_ctz(LANES)) tops = maximum(zip(tops, tops, 0), zip(tops, tops, 1));
+    float top = tops[0] + 0.0f;
+    *largest = top;
     Sum sum = {0};
     STRIPS(x.size) {
         Floats e[TOGETHER];
@@ -173,15 +189,16 @@ INLINE float exponentials(Row out, Row x, float *largest) {
         exp_together(e, SOFTMAX_FLOOR);
         UNROLLED(j, TOGETHER) store(IN(out), e[j]);
         UNROLLED(j, TOGETHER)
-            accumulate(&sum, j * LANES, first_lanes(n - j * LANES, e[j], all(0)), all(1));
+            accumulate(&sum, j * LANES, first_lanes(n - j * LANES, e[j], splat(0)), splat(1));
     }
-    return total(sum);
+    return horizontal_sum(sum);
 }
 
 static int softmax(const Job *job) {
     ROWS(r) {
         Row out = FLOAT_ROW(0, r);
-        float top, inverse = 1 / exponentials(out, ROW(1, r), &top);
+        float top;
+        float inverse = 1 / exponentials(out, ROW(1, r), &top);
         VECTORS(i, out.size) store(out, i, load(out, i) * inverse);
     }
     return 0;
@@ -189,34 +206,39 @@ static int softmax(const Job *job) {
 
 static int cross_entropy_leaves(const Job *job) {
     long width = SIZE('C') / SIZE('L');
-    ROWS(r) for (long leaf = 0; leaf < SIZE('L'); leaf++) {
-        long first = job->integer[0] + leaf * width, target = index_at(&job->array[2], r) - first;
-        long unpadded = least(width, most(job->integer[1] - first, 0));
-        Row x = columns(FLOAT_ROW(1, r), leaf * width, unpadded);
-        float *stats = (float *)(ROW(0, leaf).at + r * job->array[0].step[1]);
-        stats[2] = 0 <= target && target < x.size ? ((float *)x.at)[target] : 0;
-        stats[1] = exponentials(x, x, &stats[0]);
-        if (x.size < width) memset(x.at + 4 * x.size, 0, 4 * (width - x.size));
+    ROWS(r) {
+        for (long leaf = 0; leaf < SIZE('L'); leaf++) {
+            long first = job->integer[0] + leaf * width;
+            long target = index_at(&job->array[2], r) - first;
+            long unpadded = min(width, max(job->integer[1] - first, 0));
+            Row x = columns(FLOAT_ROW(1, r), leaf * width, unpadded);
+            float *stats = (float *)(ROW(0, leaf).at + r * job->array[0].step[1]);
+            stats[2] = 0 <= target && target < x.size ? ((float *)x.at)[target] : 0;
+            stats[1] = exponentials(x, x, &stats[0]);
+            if (x.size < width) memset(x.at + 4 * x.size, 0, 4 * (width - x.size));
+        }
     }
     return 0;
 }
 
 static int cross_entropy_backward(const Job *job) {
     long width = SIZE('C') / SIZE('L');
-    ROWS(r) for (long leaf = 0; leaf < SIZE('L'); leaf++) {
-        Row out = columns(ROW(0, r), leaf * width, width);
-        Row e = columns(FLOAT_ROW(1, r), leaf * width, width);
-        float factor = *(float *)(ROW(2, leaf).at + r * job->array[2].step[1]), hit = 0;
-        long target = index_at(&job->array[3], r) - job->integer[0] - leaf * width;
-        int here = 0 <= target && target < width;
-        if (here) hit = ((float *)e.at)[target] * factor - FLOAT(4, r);
-        VECTORS(i, width) store(out, i, load(e, i) * factor);
-        if (here) store(columns(out, target, 1), 0, all(hit));
+    ROWS(r) {
+        for (long leaf = 0; leaf < SIZE('L'); leaf++) {
+            Row out = columns(ROW(0, r), leaf * width, width);
+            Row e = columns(FLOAT_ROW(1, r), leaf * width, width);
+            float factor = *(float *)(ROW(2, leaf).at + r * job->array[2].step[1]), hit = 0;
+            long target = index_at(&job->array[3], r) - job->integer[0] - leaf * width;
+            int here = 0 <= target && target < width;
+            if (here) hit = ((float *)e.at)[target] * factor - FLOAT(4, r);
+            VECTORS(i, width) store(out, i, load(e, i) * factor);
+            if (here) store(columns(out, target, 1), 0, splat(hit));
+        }
     }
     return 0;
 }
 
-INLINE Floats flushed(Floats x) { return if_less(magnitude(x), all(0x1p-100f), all(0), x); }
+INLINE Floats flushed(Floats x) { return if_less(absolute(x), splat(0x1p-100f), splat(0), x); }
 
 static int adamw(const Job *job) {
     const float *n = job->real, scale = n[0], old1 = n[1], new1 = n[2], old2 = n[3], new2 = n[4];
@@ -225,10 +247,13 @@ static int adamw(const Job *job) {
         Row weight = FLOAT_ROW(0, r), first = FLOAT_ROW(1, r), second = FLOAT_ROW(2, r);
         Row grad = FLOAT_ROW(3, r), copy = ROW(4, r);
         VECTORS(i, weight.size) {
-            Floats g = load(grad, i) * scale, v = flushed(load(second, i) * old2 + g * g * new2);
+            Floats g = load(grad, i) * scale;
+            Floats v = flushed(load(second, i) * old2 + g * g * new2);
             Floats m = (Floats)((Mask)flushed(load(first, i) * old1 + g * new1) & (v != 0));
-            Floats w = load(weight, i) * decay - m * step / (root(v) * correction + eps);
-            store(first, i, m), store(second, i, v), store(weight, i, w);
+            Floats w = load(weight, i) * decay - m * step / (square_root(v) * correction + eps);
+            store(first, i, m);
+            store(second, i, v);
+            store(weight, i, w);
             if (copy.at) store(copy, i, w);
         }
     }
@@ -241,10 +266,12 @@ static int sgd(const Job *job) {
         Row weight = FLOAT_ROW(0, r), velocity = FLOAT_ROW(1, r), grad = FLOAT_ROW(2, r);
         Row copy = ROW(3, r);
         VECTORS(i, weight.size) {
-            Floats w = load(weight, i), g = load(grad, i) * scale + w * decay;
+            Floats w = load(weight, i);
+            Floats g = load(grad, i) * scale + w * decay;
             Floats v = flushed(load(velocity, i) * momentum + g);
             w -= v * lr;
-            store(velocity, i, v), store(weight, i, w);
+            store(velocity, i, v);
+            store(weight, i, w);
             if (copy.at) store(copy, i, w);
         }
     }

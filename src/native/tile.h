@@ -1,4 +1,5 @@
-// What products are made of: reading an operand in blocks, and a tile of FMA chains.
+// What products are made of: packing an operand into panels, and the micro-kernel, which runs a
+// register tile of FMA chains.
 //
 // Lanes run across outputs and each output's chain runs in ascending k, so no size here can
 // change a bit.
@@ -8,20 +9,24 @@
 enum { TILE_COLUMNS = TILE_VECTORS * LANES, TILE = TILE_ROWS * TILE_COLUMNS };
 
 // What a packed 32-bit word holds: a float32, one rounded to bfloat16, or two bfloat16 for `dot`.
-typedef enum { EXACT, ROUNDED, PAIRED } Mode;
+typedef enum { AS_IS, BF16, BF16_PAIRS } Mode;
 
-INLINE Mode mode_of(long bf16) { return !bf16 ? EXACT : HAS_DOT ? PAIRED : ROUNDED; }
-INLINE int paired(Mode mode) { return HAS_DOT && mode == PAIRED; }
+INLINE Mode mode_of(long bf16) { return !bf16 ? AS_IS : HAS_DOT ? BF16_PAIRS : BF16; }
+INLINE int paired(Mode mode) { return HAS_DOT && mode == BF16_PAIRS; }
 INLINE long words_for(long depth, Mode mode) { return (depth + paired(mode)) >> paired(mode); }
 
 // One step of the chains: a word of A in every lane, times a vector of words of B.
-INLINE Floats step(const float *a, Floats b, Floats sum, Mode mode) {
+INLINE Floats chain_step(const float *a, Floats b, Floats sum, Mode mode) {
     Floats word = (Floats)((Words){0} | *(const uint32_t *)a);
-    return paired(mode) ? dot(word, b, sum) : fused(word, b, sum);
+    return paired(mode) ? dot(word, b, sum) : fmadd(word, b, sum);
 }
 
 // An operand: `width` lines of `depth` values, and the bytes from one line and one k to the next.
-typedef struct { char *at; long width, depth, line_step, k_step; int half; } Operand;
+typedef struct {
+    char *at;
+    long width, depth, line_step, k_step;
+    int half;
+} Operand;
 
 INLINE Operand transposed(Operand x) {
     return (Operand){x.at, x.depth, x.width, x.k_step, x.line_step, x.half};
@@ -29,11 +34,11 @@ INLINE Operand transposed(Operand x) {
 
 // The words of a line, from value k on.
 INLINE Floats words_along(Row line, long k, Mode mode) {
-    if (!paired(mode)) return mode == EXACT || line.half ? load(line, k) : to_bf16(load(line, k));
+    if (!paired(mode)) return mode == AS_IS || line.half ? load(line, k) : to_bf16(load(line, k));
     if (!line.half) return pair_along(load(line, k), load(line, k + LANES));
     long left = line.size - k;
     char *at = line.at + 2 * k;
-    Words x = (Words)(left >= 2 * LANES ? *(LooseFloats *)at : load_short(at, 2 * left));
+    Words x = (Words)(left >= 2 * LANES ? *(UnalignedFloats *)at : load_masked(at, 2 * left));
     return (Floats)(x << 16 | x >> 16);
 }
 
@@ -50,7 +55,7 @@ INLINE Floats take_across(Operand *x, long ahead) {
     prefetch(row.at + ahead);
     if (__builtin_expect(x->line_step == item, 1)) return load(row, 0);
     Floats gathered = {0};
-    for (long i = 0; i < least(LANES, row.size); i++)
+    for (long i = 0; i < min(LANES, row.size); i++)
         memcpy((char *)&gathered + i * item, row.at + i * x->line_step, item);
     return load((Row){(char *)&gathered, LANES, x->half}, 0);
 }
@@ -58,101 +63,130 @@ INLINE Floats take_across(Operand *x, long ahead) {
 // Where an operand's words go. With a `panel` size they are packed: panels of that many lines,
 // laid out [word][line] and `stride` floats apart. With none they are used at once, to continue
 // `rows` rows of chains that are `stride` floats apart, with the words a[row][k].
-typedef struct { float *to; long stride; int panel; const float *a; long rows, a_stride; } Sink;
+typedef struct {
+    float *to;
+    long stride;
+    int panel;
+    const float *a;
+    long rows, a_stride;
+} Destination;
 
 // How many words or lines are read together, and how many bytes ahead memory is asked for.
 enum { ACROSS = 8, BAND = 16, AHEAD = 8192 };
 
-// Continues the sink's chains, `rows` at a time so that they hide each other's latency.
-INLINE void use_block(Sink s, int rows, const Floats *block, int count, int words, long line,
-                      long k, Mode mode) {
-    for (long row = 0; row < s.rows; row += rows) {
-        float *to = s.to + row * s.stride + line;
-        const float *a = s.a + row * s.a_stride + k;
+// Continues the destination's chains, `rows` at a time so that they hide each other's latency.
+INLINE void use_block(Destination dest, int rows, const Floats *block, int count, int words,
+                      long line, long k, Mode mode) {
+    for (long row = 0; row < dest.rows; row += rows) {
+        float *to = dest.to + row * dest.stride + line;
+        const float *a = dest.a + row * dest.a_stride + k;
         OPAQUE(a);
         Floats sums[4];
-        UNROLLED(r, rows) sums[r] = *(Floats *)(to + r * s.stride);
-        UNROLLED(i, count) if (i < words)
-            UNROLLED(r, rows) sums[r] = step(a + r * s.a_stride + i, block[i], sums[r], mode);
-        UNROLLED(r, rows) *(Floats *)(to + r * s.stride) = sums[r];
+        UNROLLED(r, rows) sums[r] = *(Floats *)(to + r * dest.stride);
+        UNROLLED(i, count) {
+            if (i >= words) continue;
+            UNROLLED(r, rows)
+                sums[r] = chain_step(a + r * dest.a_stride + i, block[i], sums[r], mode);
+        }
+        UNROLLED(r, rows) *(Floats *)(to + r * dest.stride) = sums[r];
     }
 }
 
-// Reads the first LANES lines of `x`, which are at (line, k) of the whole, into the sink.
-INLINE void read_block(Sink s, Operand x, int along, long line, long k, long ahead, Mode mode) {
+// Reads the first LANES lines of `x`, which are at (line, k) of the whole, into the destination.
+INLINE void read_block(Destination dest, Operand x, int along, long line, long k, long ahead,
+                       Mode mode) {
     Floats block[LANES + ACROSS];
     const int count = along ? LANES : ACROSS, words = words_for(x.depth, mode);
-    UNROLLED(i, count) if (along) {
-        OPAQUE(x.at);
-        block[i] = words_along((Row){x.at, i < x.width ? x.depth : 0, x.half}, 0, mode);
-        prefetch(x.at + ahead);
-        if (paired(mode) && !x.half) prefetch(x.at + ahead + 64);
-        x.at += x.line_step;
-    } else if (!paired(mode)) {
-        block[i] = take_across(&x, ahead);
-        if (mode != EXACT) block[i] = to_bf16(block[i]);
-    } else {
-        Floats high = take_across(&x, ahead), low = take_across(&x, ahead);
-        block[i] = x.half ? (Floats)((Words)high | (Words)low >> 16) : pair_across(high, low);
+    UNROLLED(i, count) {
+        if (along) {
+            OPAQUE(x.at);
+            block[i] = words_along((Row){x.at, i < x.width ? x.depth : 0, x.half}, 0, mode);
+            prefetch(x.at + ahead);
+            if (paired(mode) && !x.half) prefetch(x.at + ahead + 64);
+            x.at += x.line_step;
+        } else if (!paired(mode)) {
+            block[i] = take_across(&x, ahead);
+            if (mode != AS_IS) block[i] = to_bf16(block[i]);
+        } else {
+            Floats high = take_across(&x, ahead), low = take_across(&x, ahead);
+            block[i] = x.half ? (Floats)((Words)high | (Words)low >> 16) : pair_across(high, low);
+        }
     }
     if (along) transpose(block);
     k >>= paired(mode);
-    if (!s.panel && s.rows == 1) use_block(s, 1, block, count, words, line, k, mode);
-    else if (!s.panel) use_block(s, 4, block, count, words, line, k, mode);
-    else {
-        float *to = s.to + line / s.panel * s.stride + line % s.panel + k * s.panel;
-        OPAQUE(to);
-        UNROLLED(i, count) if (2 * s.panel != LANES) *(LooseFloats *)(to + i * s.panel) = block[i];
-        else UNROLLED(j, 2) // the vector's halves go to two panels
-            memcpy(to + j * s.stride + i * s.panel, (float *)&block[i] + j * s.panel, 2 * LANES);
+    if (!dest.panel) {
+        if (dest.rows == 1) use_block(dest, 1, block, count, words, line, k, mode);
+        else use_block(dest, 4, block, count, words, line, k, mode);
+        return;
+    }
+    float *to = dest.to + line / dest.panel * dest.stride + line % dest.panel + k * dest.panel;
+    OPAQUE(to);
+    UNROLLED(i, count) {
+        if (2 * dest.panel != LANES) {
+            *(UnalignedFloats *)(to + i * dest.panel) = block[i];
+        } else { // the vector's halves go to two panels
+            UNROLLED(j, 2)
+                memcpy(to + j * dest.stride + i * dest.panel, (float *)&block[i] + j * dest.panel,
+                       2 * LANES);
+        }
     }
 }
 
-static __attribute__((noinline)) void read_edge(Sink s, Operand x, int along, long line, long k,
-                                                long ahead, Mode mode) {
-    if (along) read_block(s, x, 1, line, k, ahead, mode);
-    else read_block(s, x, 0, line, k, ahead, mode);
+static __attribute__((noinline)) void read_edge(Destination dest, Operand x, int along, long line,
+                                                long k, long ahead, Mode mode) {
+    if (along) read_block(dest, x, 1, line, k, ahead, mode);
+    else read_block(dest, x, 0, line, k, ahead, mode);
 }
 
 // Goes through `x` in about the order that it is stored. Whole blocks get code with no edge tests.
-INLINE void read_blocks(Sink s, Operand x, int along, int half, Mode mode) {
+INLINE void read_blocks(Destination dest, Operand x, int along, int half, Mode mode) {
     const long item = half ? 2 : 4, values = (along ? LANES : ACROSS) << paired(mode);
-    const long group = s.panel && s.panel < LANES ? LANES / s.panel * s.panel : LANES;
-    const long width = round_up(x.width, s.panel ? s.panel : 1);
+    const long group = dest.panel && dest.panel < LANES ? LANES / dest.panel * dest.panel : LANES;
+    const long width = round_up(x.width, dest.panel ? dest.panel : 1);
     const long band = along ? round_up(BAND, group) : width;
-    const long ahead = along ? band * x.line_step : most(values, AHEAD / item / width) * x.k_step;
-    for (long first = 0; first < width; first += band) for (long k = 0; k < x.depth; k += values)
-        for (long line = first; line < least(first + band, width); line += group) {
-            char *at = x.at + line * x.line_step + k * x.k_step;
-            long depth = least(x.depth - k, values), line_step = along ? x.line_step : item;
-            Operand edge = {at, x.width - line, depth, x.line_step, x.k_step, half};
-            Operand whole = {at, LANES, values, line_step, x.k_step, half};
-            int inside = edge.width >= LANES && depth == values && line_step == x.line_step;
-            if (__builtin_expect(inside, 1)) read_block(s, whole, along, line, k, ahead, mode);
-            else read_edge(s, edge, along, line, k, ahead, mode);
+    const long ahead = along ? band * x.line_step : max(values, AHEAD / item / width) * x.k_step;
+    for (long first = 0; first < width; first += band) {
+        for (long k = 0; k < x.depth; k += values) {
+            for (long line = first; line < min(first + band, width); line += group) {
+                char *at = x.at + line * x.line_step + k * x.k_step;
+                long depth = min(x.depth - k, values), line_step = along ? x.line_step : item;
+                Operand edge = {at, x.width - line, depth, x.line_step, x.k_step, half};
+                Operand whole = {at, LANES, values, line_step, x.k_step, half};
+                int inside = edge.width >= LANES && depth == values && line_step == x.line_step;
+                if (__builtin_expect(inside, 1))
+                    read_block(dest, whole, along, line, k, ahead, mode);
+                else read_edge(dest, edge, along, line, k, ahead, mode);
+            }
         }
+    }
+}
+
+// `along` means that k is the contiguous axis, so that blocks are transposed in registers.
+INLINE void read_either_layout(Destination dest, Operand x, int half, Mode mode) {
+    if (x.k_step == (half ? 2 : 4)) read_blocks(dest, x, 1, half, mode);
+    else read_blocks(dest, x, 0, half, mode);
 }
 
 // Each layout and format gets its own copy of the loop. Lines past the last count as zeros.
-INLINE void read_operand(Sink s, Operand x, Mode mode) {
-#define READ(half, mode) \
-    x.k_step == (half ? 2 : 4) ? read_blocks(s, x, 1, half, mode) : read_blocks(s, x, 0, half, mode)
-    if (x.half && paired(mode)) READ(1, PAIRED);
-    else if (x.half) READ(1, EXACT);
-    else if (mode == EXACT) READ(0, EXACT);
-    else READ(0, mode_of(1));
+INLINE void read_operand(Destination dest, Operand x, Mode mode) {
+    if (x.half && paired(mode)) read_either_layout(dest, x, 1, BF16_PAIRS);
+    else if (x.half) read_either_layout(dest, x, 1, AS_IS);
+    else if (mode == AS_IS) read_either_layout(dest, x, 0, AS_IS);
+    else read_either_layout(dest, x, 0, mode_of(1));
 }
 
-static void pack_right(float *to, long stride, Operand x, Mode mode) {
-    read_operand((Sink){to, stride, TILE_COLUMNS}, x, mode);
+static void pack_b_panels(float *to, long stride, Operand x, Mode mode) {
+    read_operand((Destination){to, stride, TILE_COLUMNS}, x, mode);
 }
 
 // Packs lines whose values are contiguous as they are, [line][word], `stride` floats apart.
 INLINE void pack_lines(float *to, long stride, Operand x, Mode mode) {
-    for (long i = 0; i < x.width; i++) VECTORS(k, words_for(x.depth, mode)) {
-        Row line = {x.at + i * x.line_step, x.depth, x.half};
-        prefetch(columns(line, k << paired(mode), 0).at + BAND * x.line_step);
-        *(Floats *)(to + i * stride + k) = words_along(line, k << paired(mode), mode);
+    for (long i = 0; i < x.width; i++) {
+        VECTORS(k, words_for(x.depth, mode)) {
+            Row line = {x.at + i * x.line_step, x.depth, x.half};
+            prefetch(columns(line, k << paired(mode), 0).at + BAND * x.line_step);
+            *(Floats *)(to + i * stride + k) = words_along(line, k << paired(mode), mode);
+        }
     }
 }
 
@@ -161,16 +195,31 @@ INLINE void pack_lines(float *to, long stride, Operand x, Mode mode) {
 INLINE long stride_for(long words, int panel) { return round_up((words + 16) * panel, 32) + 16; }
 
 // A row of a tile, and a tile's operands: word k of row i is a[i * row_step + k * k_step].
-typedef struct { Floats at[TILE_VECTORS]; } Line;
-typedef struct { const float *a, *b; long rows, row_step, k_step; } Panels;
+typedef struct {
+    Floats at[TILE_VECTORS];
+} Line;
 
+typedef struct {
+    const float *a, *b;
+    long rows, row_step, k_step;
+} Panels;
+
+// Every vector of a tile: row i, vector j.
 #define CELLS(i, j, rows) UNROLLED(i, rows) UNROLLED(j, TILE_VECTORS)
 
 // Runs a tile's chains, from `start` or else from +0, and moves the panels past those words.
-INLINE void chains(Line *sums, const Line *start, Panels *p, long words, Mode mode) {
-    if (start) CELLS(i, j, p->rows) sums[i].at[j] = start[i].at[j];
-    else CELLS(i, j, p->rows) sums[i].at[j] = all(0);
-    _Pragma("GCC unroll 2") for (; words > 0; words--, p->a += p->k_step, p->b += TILE_COLUMNS)
+INLINE void micro_kernel(Line *sums, const Line *start, Panels *p, long words, Mode mode) {
+    if (start) {
+        CELLS(i, j, p->rows) sums[i].at[j] = start[i].at[j];
+    } else {
+        CELLS(i, j, p->rows) sums[i].at[j] = splat(0);
+    }
+#pragma GCC unroll 2
+    for (; words > 0; words--) {
+        const Floats *b = (const Floats *)p->b;
         CELLS(i, j, p->rows)
-            sums[i].at[j] = step(p->a + i * p->row_step, ((Floats *)p->b)[j], sums[i].at[j], mode);
+            sums[i].at[j] = chain_step(p->a + i * p->row_step, b[j], sums[i].at[j], mode);
+        p->a += p->k_step;
+        p->b += TILE_COLUMNS;
+    }
 }

@@ -41,7 +41,7 @@ typedef uint16_t Halves __attribute__((vector_size(2 * LANES)));
 })
 #endif
 
-INLINE Floats all(float x) { return x - (Floats){0}; }
+INLINE Floats splat(float x) { return x - (Floats){0}; }
 
 INLINE Mask lane_numbers(void) {
     static const int32_t numbers[] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
@@ -50,13 +50,13 @@ INLINE Mask lane_numbers(void) {
     return lanes;
 }
 
-// fused(a, b, c) is a * b + c with one rounding. if_less(a, b, x, y) is a < b ? x : y.
-// larger(a, b) is a > b ? a : b. zip interleaves the low or the high halves of two vectors.
+// fmadd(a, b, c) is a * b + c with one rounding. if_less(a, b, x, y) is a < b ? x : y.
+// maximum(a, b) is a > b ? a : b. zip interleaves the low or the high halves of two vectors.
 #if defined(AVX512)
-#define fused(a, b, c) ((Floats)_mm512_fmadd_ps(a, b, c))
-#define root _mm512_sqrt_ps
-#define larger _mm512_max_ps
-#define widen(h) ((Floats)((Words)_mm512_cvtepu16_epi32((__m256i)(h)) << 16))
+#define fmadd(a, b, c) ((Floats)_mm512_fmadd_ps(a, b, c))
+#define square_root _mm512_sqrt_ps
+#define maximum _mm512_max_ps
+#define upcast(h) ((Floats)((Words)_mm512_cvtepu16_epi32((__m256i)(h)) << 16))
 INLINE Floats if_less(Floats a, Floats b, Floats x, Floats y) {
     return _mm512_mask_blend_ps(_mm512_cmp_ps_mask(a, b, _CMP_LT_OQ), y, x);
 }
@@ -69,29 +69,29 @@ INLINE Floats if_less(Floats a, Floats b, Floats x, Floats y) {
     return (Floats)(((a < b) & (Mask)x) | (~(a < b) & (Mask)y));
 }
 #if defined(ISA_avx2)
-#define fused(a, b, c) ((Floats)_mm256_fmadd_ps(a, b, c))
-#define root _mm256_sqrt_ps
-#define larger _mm256_max_ps
-#define widen(h) ((Floats)((Words)_mm256_cvtepu16_epi32((__m128i)(h)) << 16))
+#define fmadd(a, b, c) ((Floats)_mm256_fmadd_ps(a, b, c))
+#define square_root _mm256_sqrt_ps
+#define maximum _mm256_max_ps
+#define upcast(h) ((Floats)((Words)_mm256_cvtepu16_epi32((__m128i)(h)) << 16))
 INLINE Floats zip(Floats a, Floats b, int high) {
     Floats x = _mm256_unpacklo_ps(a, b), y = _mm256_unpackhi_ps(a, b);
     return high ? _mm256_permute2f128_ps(x, y, 0x31) : _mm256_permute2f128_ps(x, y, 0x20);
 }
 #else
-#define larger(a, b) if_less(b, a, a, b)
-#define widen(h) ((Floats)(converted(h, Words) << 16))
+#define maximum(a, b) if_less(b, a, a, b)
+#define upcast(h) ((Floats)(converted(h, Words) << 16))
 INLINE Floats zip(Floats a, Floats b, int high) {
     return high ? (Floats){a[2], b[2], a[3], b[3]} : (Floats){a[0], b[0], a[1], b[1]};
 }
 #if defined(ISA_neon)
-#define fused(a, b, c) vfmaq_f32(c, a, b)
-#define root vsqrtq_f32
+#define fmadd(a, b, c) vfmaq_f32(c, a, b)
+#define square_root vsqrtq_f32
 #else
-INLINE Floats fused(Floats a, Floats b, Floats c) {
+INLINE Floats fmadd(Floats a, Floats b, Floats c) {
     UNROLLED(i, LANES) c[i] = __builtin_fmaf(a[i], b[i], c[i]);
     return c;
 }
-INLINE Floats root(Floats x) {
+INLINE Floats square_root(Floats x) {
     UNROLLED(i, LANES) x[i] = __builtin_sqrtf(x[i]);
     return x;
 }
@@ -99,12 +99,12 @@ INLINE Floats root(Floats x) {
 #endif
 #endif
 
-INLINE Floats magnitude(Floats x) { return (Floats)((Words)x & 0x7FFFFFFF); }
+INLINE Floats absolute(Floats x) { return (Floats)((Words)x & 0x7FFFFFFF); }
 
 // The first n lanes of x, and the rest of `others`.
 INLINE Floats first_lanes(long n, Floats x, Floats others) {
     if (__builtin_expect(n >= LANES, 1)) return x;
-    return if_less(converted(lane_numbers(), Floats), all(n), x, others);
+    return if_less(converted(lane_numbers(), Floats), splat(n), x, others);
 }
 
 INLINE void transpose(Floats rows[LANES]) {
@@ -121,73 +121,85 @@ enum { HAS_DOT = 1 };
 // Two FMAs for each lane: the high halves of a and b, then the low halves.
 #define dot(a, b, c) ((Floats)_mm512_dpbf16_ps(c, (__m512bh)(a), (__m512bh)(b)))
 // The lanes of a and then of b, rounded.
-INLINE __m512i narrow_both(Floats a, Floats b) {
-    __m512i x = (__m512i)_mm512_cvtne2ps_pbh(b, a), size = (__m512i)((Words)x & 0x7FFF7FFF);
+INLINE __m512i downcast_both(Floats a, Floats b) {
+    __m512i x = (__m512i)_mm512_cvtne2ps_pbh(b, a);
+    __m512i size = (__m512i)((Words)x & 0x7FFF7FFF);
     return _mm512_maskz_mov_epi16(_mm512_cmpge_epu16_mask(size, _mm512_set1_epi16(0x2380)), x);
 }
-INLINE Halves narrow(Floats x) { return (Halves)_mm512_castsi512_si256(narrow_both(x, x)); }
-INLINE Floats to_bf16(Floats x) { return widen(narrow(x)); }
+INLINE Halves downcast(Floats x) { return (Halves)_mm512_castsi512_si256(downcast_both(x, x)); }
+INLINE Floats to_bf16(Floats x) { return upcast(downcast(x)); }
 // What `dot` takes: from lane i of two vectors, or from elements 2i and 2i + 1 of a row.
 INLINE Floats pair_across(Floats high, Floats low) {
     return (Floats)_mm512_permutexvar_epi16((__m512i)(lane_numbers() * 0x10001 + 16),
-                                            narrow_both(high, low));
+                                            downcast_both(high, low));
 }
-#define pair_along(a, b) ((Floats)_mm512_rol_epi32(narrow_both(a, b), 16))
+#define pair_along(a, b) ((Floats)_mm512_rol_epi32(downcast_both(a, b), 16))
 #else
 enum { HAS_DOT = 0 };
-#define dot fused
+#define dot fmadd
 #define pair_across(high, low) (high)
 #define pair_along(a, b) (a)
 INLINE Floats to_bf16(Floats x) {
     Words bits = (Words)x, nan = (Words)(x != x);
     Floats near = (Floats)(((bits + 0x7FFF + (bits >> 16 & 1)) | nan) & 0xFFFF0000);
-    return if_less(magnitude(near), all(0x1p-56f), all(0), near);
+    return if_less(absolute(near), splat(0x1p-56f), splat(0), near);
 }
-INLINE Halves narrow(Floats x) { return converted((Words)to_bf16(x) >> 16, Halves); }
+INLINE Halves downcast(Floats x) { return converted((Words)to_bf16(x) >> 16, Halves); }
 #endif
 
 // Copies the first `bytes` of a vector: none if that is negative. Loads fill the rest with zeros.
 #if defined(AVX512)
-INLINE __mmask32 short_mask(long bytes) { return bytes <= 0 ? 0 : (1u << bytes / 2) - 1; }
-INLINE Floats load_short(const char *at, long bytes) {
-    return (Floats)_mm512_maskz_loadu_epi16(short_mask(bytes), at);
+INLINE __mmask32 tail_mask(long bytes) { return bytes <= 0 ? 0 : (1u << bytes / 2) - 1; }
+INLINE Floats load_masked(const char *at, long bytes) {
+    return (Floats)_mm512_maskz_loadu_epi16(tail_mask(bytes), at);
 }
-INLINE void store_short(char *at, long bytes, Floats x) {
-    _mm512_mask_storeu_epi16(at, short_mask(bytes), (__m512i)x);
+INLINE void store_masked(char *at, long bytes, Floats x) {
+    _mm512_mask_storeu_epi16(at, tail_mask(bytes), (__m512i)x);
 }
 #else
-INLINE Floats load_short(const char *at, long bytes) {
+INLINE Floats load_masked(const char *at, long bytes) {
     Floats x = {0};
     if (bytes > 0) memcpy(&x, at, bytes);
     return x;
 }
-INLINE void store_short(char *at, long bytes, Floats x) {
+INLINE void store_masked(char *at, long bytes, Floats x) {
     if (bytes > 0) memcpy(at, &x, bytes);
 }
 #endif
 
 // A row of `size` values, float32 or bfloat16.
-typedef struct { char *at; long size; int half; } Row;
+typedef struct {
+    char *at;
+    long size;
+    int half;
+} Row;
 
-typedef union { Floats floats; Halves halves; } Bytes;
-typedef Floats LooseFloats __attribute__((aligned(1)));
-typedef Halves LooseHalves __attribute__((aligned(1)));
+typedef union {
+    Floats floats;
+    Halves halves;
+} Bytes;
+typedef Floats UnalignedFloats __attribute__((aligned(1)));
+typedef Halves UnalignedHalves __attribute__((aligned(1)));
 
 // A vector from element i on, with zeros past the row's end: tails use the same operations.
 INLINE Floats load(Row row, long i) {
-    long left = row.size - i, whole = __builtin_expect(left >= LANES, 1);
+    long left = row.size - i;
+    long whole = __builtin_expect(left >= LANES, 1);
     char *at = row.at + (row.half ? 2 * i : 4 * i);
-    if (!row.half) return whole ? *(LooseFloats *)at : load_short(at, 4 * left);
-    return widen(whole ? *(LooseHalves *)at : (Bytes){load_short(at, 2 * left)}.halves);
+    if (!row.half) return whole ? *(UnalignedFloats *)at : load_masked(at, 4 * left);
+    return upcast(whole ? *(UnalignedHalves *)at : (Bytes){load_masked(at, 2 * left)}.halves);
 }
 
 INLINE void store(Row row, long i, Floats x) {
     long left = row.size - i;
     if (__builtin_expect(left < LANES, 0)) {
-        if (row.half) store_short(row.at + 2 * i, 2 * left, (Bytes){.halves = narrow(x)}.floats);
-        else store_short(row.at + 4 * i, 4 * left, x);
-    } else if (row.half) *(LooseHalves *)(row.at + 2 * i) = narrow(x);
-    else *(LooseFloats *)(row.at + 4 * i) = x;
+        if (row.half) store_masked(row.at + 2 * i, 2 * left, (Bytes){.halves = downcast(x)}.floats);
+        else store_masked(row.at + 4 * i, 4 * left, x);
+    } else if (row.half) {
+        *(UnalignedHalves *)(row.at + 2 * i) = downcast(x);
+    } else {
+        *(UnalignedFloats *)(row.at + 4 * i) = x;
+    }
 }
 
 INLINE Row columns(Row row, long from, long count) {
