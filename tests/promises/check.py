@@ -11,6 +11,7 @@ from functools import cache
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped")
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
+OVERTAKEN = "Nothing is damaged."
 SCREEN = {
     "Step": r"step (?P<step>\d+)/\d+  loss (?P<loss>\S+) .* digest (?P<digest>\w+)  "
     r"saved (?P<saved>\d+)",
@@ -84,6 +85,7 @@ def every_step_equals_the_reference(history):
     rows += [("a checkpoint", entry["checkpoint"]) for entry in history.logged("saved")]
     lines = {line for call in history.calls("log") for line in call["lines"]}
     rows += [("`log`", parse(line)) for line in lines]
+    rows += [("a copy", parse(line)) for c in history.calls("copy's log") for line in c["lines"]]
     rows += [("`status`", parse(call["lines"][0])["last"]) for call in history.calls("status")]
     held_out = {}  # The reference doesn't measure it, but every layout must agree.
     every = tomllib.loads(history.job["config"]).get("eval", {}).get("every")
@@ -202,6 +204,7 @@ def there_is_one_history(history):
 def resumes_use_the_last_sound_checkpoint(history):
     """README, promises 2 and 4, and the rules for what is kept."""
     kept, every = [], history.job["keep_every"]
+    pinned = {fault["step"] for fault in history.faults("pin")}
     for entry in history.entries:
         where = f"entry {entry['index']}"
         match entry["type"]:
@@ -223,11 +226,14 @@ def resumes_use_the_last_sound_checkpoint(history):
                 gone = {key(checkpoint) for checkpoint in entry["checkpoints"]}
                 needed = set(kept[-history.job["keep"] :])
                 kept = [checkpoint for checkpoint in kept if checkpoint not in gone]
-                needed |= {c for c in gone if c[1] % every == 0 and c[1] not in dict(kept).values()}
+                lasting = {c for c in gone if c[1] % every == 0 or c[1] in pinned}
+                needed |= {c for c in lasting if c[1] not in {step for _, step in kept}}
+                if entry.get("damage") and gone - set(history.damaged):
+                    yield f"{where} calls the sound {gone} damaged"
                 if wrong := gone & needed - set(history.damaged):
                     yield f"{where} retires {wrong}, which had to be kept"
     if history.of["until"]:
-        due = set(range(every, history.of["until"][0]["step"] + 1, every))
+        due = pinned | set(range(every, history.of["until"][0]["step"] + 1, every))
         if missing := due - {step for _, step in [*kept, *history.damaged]}:
             yield f"no checkpoint is kept of steps {sorted(missing)}"
 
@@ -237,6 +243,9 @@ def damage_is_named_and_nothing_else_is(history):
     for call in history.of["call"]:
         named = any(f["file"].split("/")[1] in call["error"] for f in history.damaged.values())
         fine = call["code"] == 0 or (call["name"] == "verify" and call["code"] == 3 and named)
+        fine |= (
+            call["code"] == 75 and call["name"].startswith("live") and OVERTAKEN in call["error"]
+        )
         if not fine and not (
             call["code"] == 75 and history.store_failed(call["began"], call["at"])
         ):
@@ -257,7 +266,9 @@ def hosts_end_as_documented(history):
         who, code = end["client"], end["code"]
         start, output = history.of["start"][who], history.output(who)
         hits = {(f["name"], f["part"]) for f in history.of["fault"] if f.get("client") == who}
-        allowed = {"misfit": {2}, "finisher": {0}}.get(start["role"], set())
+        allowed = {"misfit": {2}, "finisher": {0}, "stopper": {0}}.get(start["role"], set())
+        if any(f["client"] == who and f["how"] == "store errors" for f in history.faults("ill")):
+            allowed.add(75)
         if hits & {("SIGKILL", "launcher"), ("SIGKILL", "host")} or end["at"] > history.over:
             allowed.add(-9)
         if hits & {("SIGKILL", "sb-agent"), ("SIGTERM", "launcher"), ("SIGINT", "launcher")}:
@@ -291,7 +302,7 @@ def gentle_changes_lose_no_step(history):
     """cluster.md: joins, signals, refused or slow hosts and short pauses or cuts redo nothing."""
     statuses = [(call, parse(call["lines"][0])) for call in history.calls("status")]
     for turn in history.of["round"]:
-        if turn["name"] in ("gentle", "slow", "interrupt", "cross", "jam", "end"):
+        if turn["name"] in ("gentle", "slow", "interrupt", "cross", "jam", "strangers", "end"):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
             after = [s for call, s in statuses if call["at"] < end][-1]["generations"]
@@ -315,9 +326,13 @@ def training_goes_on(history):
 
 
 def the_store_holds_what_the_log_says(history):
-    """formats.md: no save lacks a shard, and at the end just the unretired ones have files."""
+    """formats.md: no save lacks a shard, and at the end just the unretired ones have files.
+
+    One that was retired as damaged keeps its files too.
+    """
     saved = {folder(entry["checkpoint"]) for entry in history.logged("saved")}
-    retired = {folder(c) for entry in history.logged("retired") for c in entry["checkpoints"]}
+    dropped = [entry for entry in history.logged("retired") if not entry.get("damage")]
+    retired = {folder(c) for entry in dropped for c in entry["checkpoints"]}
     for fault in history.faults("forget"):
         if fault["file"].split("/")[1] in saved:
             yield f"a save was committed without {fault['file']}"
@@ -368,6 +383,38 @@ def compute_times_are_the_hosts(history):
                 or len(working) * share < batch
             ):
                 yield f"step {record['step']} has the compute times {times} on ranks {hosts}, {tp=}"
+
+
+def a_bad_host_is_named_and_no_other(history):
+    """cluster.md: `status` says that it is left out. One that lost the store may end instead."""
+    ends = {end["client"]: end["at"] for end in history.of["exit"]}
+    for fault in history.faults("ill"):
+        began, end = fault["at"], history.after(fault["at"], "contained")
+        pages = [c["lines"] for c in history.calls("status page") if began < c["at"] < end]
+        rows = "\n".join(line for page in pages for line in page).partition("left out")[2]
+        named = re.search(rf"-{fault['agent']}-\w+, until ", rows)
+        if not named and not (fault["how"] == "store errors" and ends[fault["client"]] < end):
+            yield f"`status` didn't name client {fault['client']}, which {fault['how']}"
+        if fault["how"] != "hangs":  # A hang is found by leaving sound hosts out too.
+            known = set()
+            for call in history.calls("status"):
+                outs = parse(call["lines"][0])["generations"][-1:]
+                names = {out["name"] for each in outs for out in each["quarantined"]}
+                if call["at"] < began:
+                    known = names
+                elif call["at"] < end and (
+                    others := [n for n in names - known if f"-{fault['agent']}-" not in n]
+                ):
+                    yield f"the sound {others} were left out for a host that {fault['how']}"
+                    break
+
+
+def a_copy_is_a_run_of_its_own(history):
+    """cluster.md: `train` takes a copy of a live run to its own end, and it is sound."""
+    for copy in history.of["copied"]:
+        logs = [call for call in history.calls("copy's log") if call["at"] > copy["at"]]
+        if not logs or len(logs[0]["lines"]) != copy["until"]:
+            yield f"the copy made at {copy['at']:.1f} s didn't end at step {copy['until']}"
 
 
 def each_round_did_its_work(history):
@@ -442,6 +489,8 @@ PROMISES = [
     the_store_holds_what_the_log_says,
     compute_times_are_the_hosts,
     each_round_did_its_work,
+    a_bad_host_is_named_and_no_other,
+    a_copy_is_a_run_of_its_own,
 ]
 
 

@@ -31,12 +31,12 @@ class Recorder:
         with self._lock:
             self.events.append({"kind": kind, "at": self.now(), **facts})
 
-    def call(self, name, *arguments):
+    def call(self, name, *arguments, prefix=()):
         """Runs `samebits ARGUMENTS`, and returns its lines if it succeeds."""
         words, began = [str(word) for word in arguments], self.now()
         try:
             done = subprocess.run(
-                SAMEBITS + words, capture_output=True, text=True, timeout=5 * PATIENCE
+                [*prefix, *SAMEBITS, *words], capture_output=True, text=True, timeout=5 * PATIENCE
             )
         except subprocess.TimeoutExpired:
             done = subprocess.CompletedProcess(words, None, "", "it hung")

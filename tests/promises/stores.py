@@ -7,6 +7,7 @@ import importlib
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
@@ -64,6 +65,18 @@ class Disk:
     def read(self, name):
         return Path(self.url, "checkpoints", name).read_bytes()
 
+    def copy(self, name, folder, copied):
+        """Copies the run's files in `folder`, but for those `copied`. Returns the copy's url."""
+        copy = self._place.with_name(name)
+        for parent, _, files in os.walk(Path(self.url, folder)):
+            target = copy / Path(parent).relative_to(self.url)
+            target.mkdir(parents=True, exist_ok=True)
+            for path in {Path(parent, file) for file in files} - copied:
+                with suppress(FileNotFoundError):
+                    shutil.copy2(path, target)
+                    copied.add(path)
+        return str(copy)
+
     def way_to_fail(self, random):
         return "full"
 
@@ -80,9 +93,13 @@ class Bucket:
         self._minio = Minio(folder / "minio").start()
         stack.callback(self._minio.stop)
         self.url = self._minio.use(stack.enter_context(pytest.MonkeyPatch.context()))
-        self._client = importlib.import_module("obstore.store").S3Store(
+        self.port, self._run = self._minio.port, self.url.removeprefix(f"s3://{BUCKET}/")
+        self._client, self._whole = self._connect(f"{self._run}/checkpoints"), self._connect(None)
+
+    def _connect(self, prefix):
+        return importlib.import_module("obstore.store").S3Store(
             BUCKET,
-            prefix=f"{self.url.removeprefix(f's3://{BUCKET}/')}/checkpoints",
+            prefix=prefix,
             endpoint=self._minio.environment["AWS_ENDPOINT_URL"],
             access_key_id=USER,
             secret_access_key=PASSWORD,
@@ -95,6 +112,17 @@ class Bucket:
 
     def read(self, name):
         return bytes(self._client.get(name).bytes())
+
+    def copy(self, name, folder, copied):
+        def copy_one(path):
+            with suppress(FileNotFoundError):
+                self._whole.copy(path, name + path.removeprefix(self._run))
+                copied.add(path)
+
+        paths = {item["path"] for item in self._whole.list(f"{self._run}/{folder}").collect()}
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(copy_one, paths - copied))
+        return f"s3://{BUCKET}/{name}"
 
     def way_to_fail(self, random):
         return "stopped" if random.random() < 0.5 else "killed"

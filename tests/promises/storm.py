@@ -27,6 +27,7 @@ MACHINES, MOST_HOSTS, KEEP, KEEP_EVERY = 4, 4, 3, 100
 PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a whole host
 ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "rough", "twice"]
 ROUNDS += ["slow", "interrupt", "forget"]
+MEMBERS = ("host", "twin", "bad", "finisher", "misfit")
 PROBES = {
     "status": ["status", "--json"],
     "log": ["log", "--json"],
@@ -42,6 +43,8 @@ class Stuck(Exception):
 
 class Storm(Recorder):
     """Unless `store` is "bucket", it is a small disk, and the hosts are in network namespaces."""
+
+    rounds = tuple(ROUNDS)
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__()
@@ -71,7 +74,7 @@ class Storm(Recorder):
                 probes.start()
                 rounds = list(rounds)
                 while rounds or self.now() < seconds:
-                    rounds = rounds or self.random.sample(ROUNDS, len(ROUNDS))[:3]
+                    rounds = rounds or self.random.sample(self.rounds, len(self.rounds))[:3]
                     self.note("round", name=rounds[0])
                     getattr(self, f"_{rounds.pop(0)}")()
                     self._calm()
@@ -91,6 +94,7 @@ class Storm(Recorder):
         return self.events
 
     def _build(self, stack):
+        self._stack = stack
         if self.store == "bucket":
             self.network, self._server = None, Bucket(self.folder, stack)
         else:
@@ -106,28 +110,33 @@ class Storm(Recorder):
 
     # Clients
 
-    def _host(self, role="host", field=None, settings=(), **options):
-        """Starts a host, by the CLI or the API, of any size and with any wishes for the layout."""
-        pick = self._choice
-        shape = {"ranks": pick([1, 2, 3]), "threads": 1, "tp": pick([None, 1, 2, 4])}
-        shape |= {name: pick(values) for name, values in self._shapes.items()}
-        options = {name: value for name, value in (shape | options).items() if value is not None}
-        wishes = [{}, {"layout.micro_batch": 3}, {"layout.recompute": True}]
-        settings = self.settings | pick(wishes) | dict(settings)
-        used = [self._machines[client] for client in self.running("host", "twin")]
+    def _host(self, role="host", field=None, settings=(), program=None, url=None, **options):
+        """Starts a host of any size, by the CLI or the API, or else by `program`.
+
+        Hosts of one job must agree on the layout, so it is drawn anew only when none is running.
+        """
+        pick, url = self._choice, url or self.url
+        shapes = {"ranks": [1, 2, 3], "threads": [1], "tp": [None, 1, 2, 4]} | self._shapes
+        if not self.running(*MEMBERS):
+            wishes = pick([{}, {"layout.micro_batch": 3}, {"layout.recompute": True}])
+            self._layout = {n: options.get(n, pick(shapes[n])) for n in ("threads", "tp")}, wishes
+        options = {"ranks": pick(shapes["ranks"])} | self._layout[0] | options
+        options = {name: value for name, value in options.items() if value is not None}
+        settings = self.settings | self._layout[1] | dict(settings)
+        used = [self._machines[client] for client in self.running("host", "twin", "bad")]
         machine = min(range(MACHINES), key=used.count)
         if not self.network and role != "twin":
             options["address"] = "127.0.0.1"
-        if role != "twin" and pick([True, False]):
+        if role != "twin" and not program and pick([True, False]):
             command = [
                 *CLIENT,
                 self.config,
-                self.url,
+                url,
                 json.dumps(options | {"overrides": settings}),
             ]
         else:
-            command = [*SAMEBITS, "train" if role == "twin" else "join", self.config]
-            command += [f"--run={self.url}"]
+            command = [*(program or SAMEBITS), "train" if role == "twin" else "join", self.config]
+            command += [f"--run={url}"]
             command += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
             command += [f"--set={key}={json.dumps(value)}" for key, value in settings.items()]
         prefix = self.network.inside(machine) if self.network else []
@@ -259,7 +268,7 @@ class Storm(Recorder):
         self._host(**both), self._host(**both)  # one TP group, across two hosts
         self._calm(least=2)
         if self.large == "crowd":
-            for tp in self.random.sample([1, 2], 2):  # The leader's wish counts, so all have it.
+            for tp in self.random.sample([1, 2], 2):  # All hosts must have the same.
                 self._stop_everything()
                 self._shapes = HOSTS["crowd"] | {"tp": [tp]}
                 self._cross()
@@ -405,7 +414,7 @@ class Storm(Recorder):
     def _twice(self):
         """`train` on the same store. In a namespace, it and the others can't reach each other."""
         self.note("fault", name="twice")
-        twin = self._host("twin", hosts=2, ranks=2, tp=None)
+        twin = self._host("twin", hosts=2, ranks=2)
         self._until(lambda: "sb-agent-1" in twin.processes().values(), "the twin to start")
         self._idle(self.timeout)
         self._progress(lambda hosts: True)

@@ -1,4 +1,4 @@
-"""Two short storms. Each record must keep every promise, and must break one when doctored."""
+"""Three short storms. Each record must keep every promise, and must break one when doctored."""
 
 import json
 import uuid
@@ -8,6 +8,7 @@ from samebits.store import open_store
 from tests.promises import check
 from tests.promises.stores import Bucket
 from tests.promises.storm import Storm
+from tests.promises.troubles import Troubles
 
 TIMEOUT = 8.0  # long enough that a loaded machine doesn't look like a pause
 
@@ -23,13 +24,25 @@ def test_a_job_across_namespaces_keeps_its_promises_and_no_doctored_record_does(
         0, ["gentle", "damage", "rewind", "rough"]
     )
     assert check.broken_promises(record) == []
+    assert missed_by_the_check(record, DOCTORS) == []
+
+
+def test_bad_hosts_copies_strangers_and_readers_cost_a_job_nothing(tmp_path):
+    storm = Troubles(tmp_path, 4, "bucket", TIMEOUT)
+    storm.illnesses = ["misreads", "crashes"]
+    record = storm.run(0, ["forgetful", "bad", "copy", "strangers", "bad"])
+    assert check.broken_promises(record) == []
+    assert missed_by_the_check(record, TROUBLE_DOCTORS) == []
+
+
+def missed_by_the_check(record, doctors):
     text, missed = json.dumps(record), []
-    for doctor, promise, words in DOCTORS:
+    for doctor, promise, words in doctors:
         doctored = json.loads(text)
         doctor(doctored)
         if not any(words in complaint for complaint in promise(check.History(doctored))):
             missed.append(words)
-    assert missed == []
+    return missed
 
 
 def test_a_buckets_files_are_all_of_its_objects_and_no_remains_of_a_put(tmp_path):
@@ -174,7 +187,8 @@ def stall(record):
 
 START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
-BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES
+BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES[:12]
+NAMED, COPY = check.PROMISES[12:]
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
@@ -222,4 +236,15 @@ DOCTORS = [
     (add_round("cross"), AIMS, "didn't end with ranks on 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "computed by 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "at TP [1, 2]"),
+]
+TROUBLE_DOCTORS = [
+    (put("call", {"name": "status page"}, lines=[]), NAMED, "didn't name"),
+    (put("fault", {"name": "ill"}, agent=0), NAMED, "the sound"),
+    (put("exit", {"client": 4}, code=3), ENDS, "host 4 ended with 3"),
+    (put("call", {"name": "live export"}, code=3), DAMAGE, "`live export`"),
+    (put("fault", {"name": "pin"}, step=3), RESUME, "had to be kept"),
+    (edit_entry("retired", lambda all: all[0].update(damage="x")), RESUME, "calls the sound"),
+    (edit_entry("retired", lambda all: all[0].update(damage="x")), FILES, "went without"),
+    (edit("copy's log", list.pop), COPY, "didn't end at step"),
+    (edit("copy's log", lambda rows: rows[-1].update(digest="")), BITS, "a copy has another"),
 ]

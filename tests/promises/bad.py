@@ -1,0 +1,98 @@
+"""Bad hosts. `python -m tests.promises.bad FILE ARGUMENTS...` is `samebits ARGUMENTS...` on one.
+
+It is sound until FILE exists, and then has the illness that FILE names. On a bucket, its reads and
+its errors come from a `Proxy` that watches the same file.
+"""
+
+import errno
+import os
+import re
+import socket
+import socketserver
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+DENIED = b"<Error><Code>AccessDenied</Code><Message>Access Denied.</Message></Error>"
+
+
+def illness(file):
+    return file.read_text() if file.exists() else None
+
+
+class Proxy(socketserver.ThreadingTCPServer):
+    """One host's way to the MinIO at `port`."""
+
+    daemon_threads = True
+
+    def __init__(self, port, file):
+        super().__init__(("127.0.0.1", 0), None)
+        self._port, self._file = port, file
+        self.endpoint = f"http://127.0.0.1:{self.server_address[1]}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, host, _):
+        reading = threading.Event()  # a shard
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self._port)) as minio:
+            threading.Thread(target=self._answer, args=(minio, host, reading), daemon=True).start()
+            while data := host.recv(1 << 16):
+                if illness(self._file) == "store errors":
+                    head = f"HTTP/1.1 403 Forbidden\r\nContent-Length: {len(DENIED)}\r\n"
+                    host.sendall(head.encode() + b"Connection: close\r\n\r\n" + DENIED)
+                    break
+                if request := re.match(rb"(GET|PUT|HEAD|POST|DELETE) (/\S*) HTTP", data):
+                    shard = request[1] == b"GET" and request[2].endswith(b".shard")
+                    reading.set() if shard else reading.clear()
+                minio.sendall(data)
+            minio.shutdown(socket.SHUT_RDWR)
+
+    def _answer(self, minio, host, reading):
+        with suppress(OSError):
+            while data := bytearray(minio.recv(1 << 16)):
+                if reading.is_set() and illness(self._file) == "misreads":
+                    data[-1] ^= not data.endswith(b"\r\n\r\n")
+                host.sendall(data)
+            host.shutdown(socket.SHUT_RDWR)
+
+
+def infect(file):
+    import samebits
+    from samebits.parallel import buckets
+
+    batch, preadv, os_open = samebits.Job.batch, os.preadv, os.open
+
+    def bad_batch(*arguments):
+        match illness(file):
+            case "crashes":
+                os._exit(9)
+            case "raises":
+                raise ZeroDivisionError("only on this host")
+            case "hangs":
+                time.sleep(1e6)
+        return batch(*arguments)
+
+    def bad_preadv(descriptor, buffers, *more):
+        count = preadv(descriptor, buffers, *more)
+        shard = os.readlink(f"/proc/self/fd/{descriptor}").endswith(".shard")
+        if count and shard and illness(file) == "misreads":
+            memoryview(next(filter(len, buffers))).cast("B")[0] ^= 1
+        return count
+
+    def bad_open(path, *more, **named):
+        if "/disk/run" in str(path) and illness(file) == "store errors":
+            raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), str(path))
+        return os_open(path, *more, **named)
+
+    samebits.Job.batch, os.preadv, os.open = bad_batch, bad_preadv, bad_open
+    if illness(file) == "ownership":
+        buckets.OWNER_ELEMENTS //= 64
+
+
+if __name__ == "__main__":
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the illness
+    from samebits.cli import main
+
+    infect(Path(sys.argv[1]))
+    main(sys.argv[2:])

@@ -1,0 +1,144 @@
+"""A storm of troubles that are one host's or one user's own. Readers use the run all the while."""
+
+import json
+import shutil
+import sys
+import threading
+from itertools import count
+from signal import SIGCONT, SIGSTOP, SIGTERM
+
+import numpy as np
+
+import samebits
+from tests.cluster.real import agent_of
+from tests.promises.bad import Proxy
+from tests.promises.storm import Storm
+
+ILLNESSES = ["crashes", "raises", "hangs", "misreads", "store errors", "flaps"]
+STRANGERS = {"layout.micro_batch": 5, "checkpoint.keep": 1, "cluster.timeout": 77, "eval.every": 5}
+EVAL = ["--seq=8", "--rows=4", "--json"]
+
+
+class Troubles(Storm):
+    rounds = ("bad", "bad", "bad", "bad", "copy", "strangers", "forgetful", "rough")
+
+    def __init__(self, folder, seed, store, timeout, large=None):
+        super().__init__(folder, seed, store, timeout, large)
+        self.settings.pop("checkpoint.seconds", None)
+        # Retention must be quick enough to overtake the readers.
+        self.settings |= {"cluster.watchdog": 3 * timeout, "checkpoint.every": 3}
+        np.save(folder / "flat.npy", np.arange(99, dtype=np.uint16))
+        self.illnesses = self.random.sample(ILLNESSES, len(ILLNESSES))
+        self._names, self._reader = count(), threading.Thread(target=self._read)
+
+    def _path(self, name):
+        return self.folder / f"{name}-{next(self._names)}"
+
+    def _open(self):
+        super()._open()
+        self._reader.start()
+
+    def _audit(self):
+        if self._reader.ident:
+            self._reader.join()
+        super()._audit()
+
+    def _read(self):
+        while not self._over.wait(0.1):
+            out, fork, one = self._path("export"), self._path("fork"), "--ranks=1"
+            if status := self._status():
+                steps = [f"--from={max(status.step - 2, 1)}", f"--to={status.step}"]
+                self.call("live replay", "replay", self.url, *steps, one)
+            self.call("live export", "export", self.url, out)
+            self.call("live eval", "eval", self.url, self.folder / "flat.npy", *EVAL, one)
+            if self.call("live fork", "fork", self.url, self.config, "--run", fork):
+                self.call("fork's verify", "verify", fork)
+            shutil.rmtree(out, ignore_errors=True)
+
+    def _wrapped(self, file):
+        """The start of the command line of a host that has the illness in `file`."""
+        line = [sys.executable, "-m", "tests.promises.bad", file]
+        if self.store != "bucket":
+            return line
+        proxy = Proxy(self._server.port, file)
+        self._stack.callback(proxy.server_close)
+        self._stack.callback(proxy.shutdown)
+        return ["env", f"AWS_ENDPOINT_URL={proxy.endpoint}", *line]
+
+    def _bad(self):
+        """One host is ill, from its start or once it trains, until it is named and replaced."""
+        self.illnesses.append(illness := self.illnesses.pop(0))
+        file, early = self._path("illness"), self.random.random() < 0.4
+        if early := early and illness not in ("store errors", "flaps"):
+            file.write_text(illness)
+        # With four ranks it is in a TP group of any size, so it can't be left idle.
+        bad = self._host("bad", program=self._wrapped(file), ranks=4)
+
+        def agent():
+            return next((p for p, name in bad.processes().items() if name == "sb-agent-0"), None)
+
+        pid = self._until(agent, "the bad host to start")
+        if not early:
+            self._progress(lambda hosts: pid in {agent_of(host.name) for host in hosts})
+            file.write_text(illness)
+        self.note("fault", name="ill", part="host", how=illness, client=bad.number, agent=pid)
+        if illness == "misreads" and not early:  # Only a new generation reads.
+            self._host()
+
+        def named():
+            if illness == "flaps":
+                bad.send(SIGSTOP)
+                self._idle(0.8 * self.timeout)
+                bad.send(SIGCONT)
+                self._idle(self.timeout / 15)
+            status = self._status()
+            names = [out.name for out in status.generations[-1].quarantined] if status else []
+            return bad.ended.is_set() or pid in map(agent_of, names)
+
+        self._until(named, f"the host that {illness} to be left out")
+        self.call("status page", "status", self.url)
+        self._progress(lambda hosts: True)
+        self.note("contained", client=bad.number)
+        self._signal(bad, SIGTERM, "launcher", [bad.pid])
+        self._ended([bad])
+        for extra in self.running("host")[3:]:
+            self._signal(extra, SIGTERM, "launcher", [extra.pid])
+
+    def _copy(self):
+        """Someone copies the live run, with its lease and its secret, and trains the copy."""
+        hosts, copied = self.running("host"), set()
+        self.note("fault", name="copy")
+        url = self._server.copy(name := self._path("copy").name, "log", copied)
+        for client in hosts:  # so that the copy is of one moment
+            client.send(SIGSTOP)
+        self._server.copy(name, "", copied)
+        for client in hosts:
+            client.send(SIGCONT)
+        self._ended([self._host("misfit", "store", url=url)])
+        until = samebits.status(url).step + 5
+        self.note("copied", until=until)
+        prefix = self.network.inside(0) if self.network else []
+        sets = [f"--set={key}={json.dumps(value)}" for key, value in self.settings.items()]
+        where = ["--run", url, "--ranks=2", "--until", until]
+        self.call("copy's train", "train", self.config, *where, *sets, prefix=prefix)
+        self.call("copy's verify", "verify", url)
+        self.call("copy's log", "log", "--json", url)
+
+    def _strangers(self):
+        """Joiners with the job's spec, but another setting or another rule for shards."""
+        self.note("fault", name="strangers")
+        (file := self._path("illness")).write_text("ownership")
+        strangers = [self._host("misfit", "ownership", program=self._wrapped(file))]
+        for key in self.random.sample(list(STRANGERS), 2):
+            strangers.append(self._host("misfit", key, {key: STRANGERS[key]}))
+        self._ended(strangers)
+
+    def _forgetful(self):
+        """The job stops at a step, and goes on without saying again what to keep."""
+        hosts = self.running("host")
+        self._stop_everything()
+        self._ended(hosts)
+        until = self._status().step + 4
+        self.note("fault", name="pin", step=until)
+        self._ended([self._host("stopper", until=until)])
+        self.settings = {k: v for k, v in self.settings.items() if k != "checkpoint.keep_every"}
