@@ -1,7 +1,6 @@
-"""Bad hosts. `python -m tests.promises.bad FILE ARGUMENTS...` is `samebits ARGUMENTS...` on one.
+"""Bad hosts. One is sound until its file exists, and then has the illness that the file names.
 
-It is sound until FILE exists, and then has the illness that FILE names. On a bucket, its reads and
-its errors come from a `Proxy` that watches the same file.
+On a bucket, its misreads and store errors come from a `Proxy` that watches the same file.
 """
 
 import errno
@@ -9,7 +8,6 @@ import os
 import re
 import socket
 import socketserver
-import sys
 import threading
 import time
 from contextlib import suppress
@@ -19,7 +17,7 @@ DENIED = b"<Error><Code>AccessDenied</Code><Message>Access Denied.</Message></Er
 
 
 def illness(file):
-    return file.read_text() if file.exists() else None
+    return Path(file).read_text() if Path(file).exists() else None
 
 
 class Proxy(socketserver.ThreadingTCPServer):
@@ -57,9 +55,17 @@ class Proxy(socketserver.ThreadingTCPServer):
             host.shutdown(socket.SHUT_RDWR)
 
 
+def environment(file):
+    """Infects each interpreter of a host, since a job may be handed to a new one."""
+    (site := file.with_suffix(".site")).mkdir()
+    (site / "sitecustomize.py").write_text(f"import {__name__} as bad\nbad.infect({str(file)!r})")
+    paths = [site, Path(__file__).parents[2], *filter(None, [os.environ.get("PYTHONPATH")])]
+    return [f"PYTHONPATH={os.pathsep.join(map(str, paths))}", "OPENBLAS_NUM_THREADS=1"]
+
+
 def infect(file):
     import samebits
-    from samebits.parallel import buckets
+    from samebits.zero import buckets
 
     batch, preadv, os_open = samebits.Job.batch, os.preadv, os.open
 
@@ -88,11 +94,3 @@ def infect(file):
     samebits.Job.batch, os.preadv, os.open = bad_batch, bad_preadv, bad_open
     if illness(file) == "ownership":
         buckets.OWNER_ELEMENTS //= 64
-
-
-if __name__ == "__main__":
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the illness
-    from samebits.cli import main
-
-    infect(Path(sys.argv[1]))
-    main(sys.argv[2:])

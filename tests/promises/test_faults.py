@@ -18,8 +18,8 @@ FAULTY = """
 import os, sys
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the fault
 from samebits.cli import main
-from samebits.parallel.worker import Worker
-from samebits.state import optimizer
+from samebits.training.worker import Worker
+from samebits.optim import optimizer
 
 step, update = Worker.step, optimizer.update
 

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import sys
 import threading
 from itertools import count
 from signal import SIGCONT, SIGSTOP, SIGTERM
@@ -11,7 +10,8 @@ import numpy as np
 
 import samebits
 from tests.cluster.real import agent_of
-from tests.promises.bad import Proxy
+from tests.promises.bad import Proxy, environment
+from tests.promises.recorder import SAMEBITS
 from tests.promises.storm import Storm
 
 ILLNESSES = ["crashes", "raises", "hangs", "misreads", "store errors", "flaps"]
@@ -57,13 +57,13 @@ class Troubles(Storm):
 
     def _wrapped(self, file):
         """The start of the command line of a host that has the illness in `file`."""
-        line = [sys.executable, "-m", "tests.promises.bad", file]
-        if self.store != "bucket":
-            return line
-        proxy = Proxy(self._server.port, file)
-        self._stack.callback(proxy.server_close)
-        self._stack.callback(proxy.shutdown)
-        return ["env", f"AWS_ENDPOINT_URL={proxy.endpoint}", *line]
+        line = ["env", *environment(file)]
+        if self.store == "bucket":
+            proxy = Proxy(self._server.port, file)
+            self._stack.callback(proxy.server_close)
+            self._stack.callback(proxy.shutdown)
+            line.append(f"AWS_ENDPOINT_URL={proxy.endpoint}")
+        return line + SAMEBITS
 
     def _bad(self):
         """One host is ill, from its start or once it trains, until it is named and replaced."""
