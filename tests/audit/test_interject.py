@@ -3,9 +3,9 @@
 import pytest
 
 import samebits
-from samebits.cluster.protocol.lease import Lease, read_lease, write_lease
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.store import RunLog, Store
+from samebits.store.lease import Lease, read_lease, write_lease
 from tests.store.writer import Writer
 
 

@@ -8,9 +8,9 @@ from blake3 import blake3
 
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import Ended, Generation, Illegal, Rewound, RunLog, Steps, records
+from samebits.store.hashed import encode_hashed
 from samebits.store.log import skip_damage
 from samebits.store.records import entry_name
-from samebits.store.sealed import seal
 from tests.store.writer import Fenced, Writer, flip, load, record_of, spied
 
 
@@ -131,7 +131,7 @@ def test_an_entry_is_plain_json_with_the_documented_hash(local):
 
 def reseal(store, index, **changes):
     record = msgspec.structs.replace(records.read_record(store, index), hash="", **changes)
-    path_of(store, index).write_bytes(seal(record)[0])
+    path_of(store, index).write_bytes(encode_hashed(record)[0])
 
 
 @pytest.mark.parametrize(

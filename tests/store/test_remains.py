@@ -4,11 +4,12 @@ import uuid
 
 import pytest
 
-from samebits.cluster.host.store_client import ReadLease, StoreClient, WriteLease
-from samebits.cluster.protocol.lease import LEASES, Lease
+from samebits.cluster.host.store_client import StoreClient
+from samebits.cluster.protocol.requests import ReadLease, WriteLease
 from samebits.store import RunLog, open_store
-from samebits.store.checkpoints import ShardLost
+from samebits.store.commit import ShardLost
 from samebits.store.entries import checkpoint_folder
+from samebits.store.lease import LEASES, Lease
 from samebits.store.records import entry_name
 from tests.store.servers import BUCKET
 from tests.store.writer import Writer, load, spied
@@ -64,11 +65,11 @@ def test_a_lease_that_was_cut_off_is_free_to_take(bucket, cut_off):
         assert len(calls) < 100, "It reads the lease for ever"
         return call()
 
-    clerk = StoreClient(spied(bucket, counted), b"", {})
-    clerk.perform(WriteLease(Lease(1, "a")))
+    store_client = StoreClient(spied(bucket, counted), b"", {})
+    store_client.perform(WriteLease(Lease(1, "a")))
     cut_off(f"{LEASES}/{2:012d}")
-    assert clerk.perform(ReadLease()).answer == Lease(1, "a")
-    assert clerk.perform(WriteLease(Lease(2, "b"))).answer == Lease(2, "b")
+    assert store_client.perform(ReadLease()).answer == Lease(1, "a")
+    assert store_client.perform(WriteLease(Lease(2, "b"))).answer == Lease(2, "b")
 
 
 def test_a_sweep_deletes_the_objects_beside_a_shard_that_was_cut_off(bucket, cut_off):

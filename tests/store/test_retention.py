@@ -5,8 +5,8 @@ import pytest
 
 import samebits
 from samebits.store import Record, RunLog
+from samebits.store.hashed import encode_hashed
 from samebits.store.records import entry_name
-from samebits.store.sealed import seal
 from tests import jobs
 from tests.store.writer import Writer
 
@@ -69,7 +69,7 @@ def as_first_release(store, first=0):
                 del state["damaged"]
                 for key in "retention", "quarantined":
                     (state["current"] or {}).pop(key, None)
-            data, previous = seal(msgspec.convert(plain, Record))
+            data, previous = encode_hashed(msgspec.convert(plain, Record))
             store.replace(entry_name(record.index), data)
         else:
             previous = record.hash

@@ -22,7 +22,6 @@ from samebits.api.training import (
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome
-from samebits.cluster.protocol.lease import require_idle
 from samebits.config import Checkpoints, Evaluation, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job, resolve
@@ -31,6 +30,7 @@ from samebits.spec import Spec, differences
 from samebits.state import held_out
 from samebits.state.record import StepRecord
 from samebits.store.checkpoints import none_whole
+from samebits.store.lease import require_idle
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
 
@@ -194,13 +194,8 @@ class _Writer:
         name = record.step, self._generation
         shards = store.write_shards(self._store, *name, 0, blocks)
         self.reference.check()
-        spec = self.reference.spec.hash
-        self._append(
-            store.Saved(store.write_manifest(self._store, spec, *name, record.digest, shards))
-        )
-        if old := store.to_retire(self._log.state):
-            self._append(store.Retired(old))
-        store.sweep(self._store, self._log.state)
+        manifest = store.Manifest(self.reference.spec.hash, *name, record.digest, tuple(shards))
+        store.commit_checkpoint(self._log, manifest, self._append)
         self._saved_at = time.monotonic()
 
     def _resume(self) -> store.Checkpoint | None:

@@ -16,16 +16,18 @@ from samebits.optim.optimizer import Floats, slots
 from samebits.spec import Spec, differences
 from samebits.store import (
     Checkpoint,
+    Manifest,
     Parent,
     Retired,
     Rewound,
     RunLog,
+    Saved,
     Shard,
     Store,
+    commit_checkpoint,
     log,
     open_store,
     probe,
-    write_manifest,
     write_shards,
 )
 from samebits.store.checkpoints import manifest_name
@@ -108,19 +110,27 @@ def fork(
     _require_no_orphans(target.store)
     probe(target.store)
 
-    def copy(checkpoint: Checkpoint, head: str) -> tuple[Checkpoint, str]:
+    def copy(checkpoint: Checkpoint, head: str) -> tuple[Manifest, str]:
         _require_steps_after(checkpoint, new)
         placed = new.after(old, checkpoint.step)
         job.with_spec(placed).require_targets(checkpoint.step, settings.eval)
         return _copy(Contents(source.store, old, checkpoint), target.store, placed.hash), head
 
     if voided:
-        origin, head = copy(*voided)
+        manifest, head = copy(*voided)
     else:
-        origin, head = read_whole(source, step, lambda now, found: copy(found, now.head))
-    parentage = Parent(source.store.url, head, old.hash, origin.step)
-    if not target.start(new.after(old, origin.step).encode(), job.sources, parentage, origin):
-        raise taken
+        manifest, head = read_whole(source, step, lambda now, found: copy(found, now.head))
+    parentage = Parent(source.store.url, head, old.hash, manifest.step)
+    spec = new.after(old, manifest.step).encode()
+
+    def start(entry: Saved | Retired) -> None:
+        """A fork's first entry commits its checkpoint, and it has no older one to retire."""
+        assert isinstance(entry, Saved)
+        if not target.start(spec, job.sources, parentage, entry.checkpoint):
+            raise taken
+
+    with _remains(target.store):
+        commit_checkpoint(target, manifest, start)
     return parentage, differences(old, replace(new, start=old.start))
 
 
@@ -172,8 +182,8 @@ def _misfits(old: Spec, new: Spec) -> Iterator[str]:
             yield f"{a.name} is frozen in one model only"
 
 
-def _copy(contents: Contents, store: Store, spec: str) -> Checkpoint:
-    """Copies a checkpoint as generation 0's, checking it on the way."""
+def _copy(contents: Contents, store: Store, spec: str) -> Manifest:
+    """Copies a checkpoint's shards as generation 0's, checking them on the way."""
     step, digest = contents.manifest.step, contents.manifest.digest
     shards: list[Shard] = []
 
@@ -187,8 +197,7 @@ def _copy(contents: Contents, store: Store, spec: str) -> Checkpoint:
     except Damaged:  # Shards left in a place with no log would block every later start there.
         store.each(store.delete, [shard.name for shard in shards])
         raise
-    with _remains(store):
-        return write_manifest(store, spec, step, 0, digest, shards)
+    return Manifest(spec, step, 0, digest, tuple(shards))
 
 
 @contextmanager

@@ -27,8 +27,8 @@ from samebits.store import (
     open_store,
 )
 from samebits.store.description import read_sources, read_spec
+from samebits.store.hashed import FORMAT
 from samebits.store.log import committed, last_good_state, survey
-from samebits.store.sealed import FORMAT
 
 EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "end"]
 

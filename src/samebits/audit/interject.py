@@ -6,10 +6,10 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from samebits.cluster.protocol.lease import Lease, read_lease, write_lease
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Unavailable
 from samebits.store import Entry, RunLog, RunState, Store
+from samebits.store.lease import Lease, read_lease, write_lease
 
 Written = TypeVar("Written", bound=Entry)
 

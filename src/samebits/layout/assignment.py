@@ -1,4 +1,4 @@
-"""Which replica computes which leaves of the batch, and in what passes."""
+"""Which replica computes which leaves of the batch, and in what micro-batches."""
 
 import heapq
 import math
@@ -45,7 +45,7 @@ class Part(NamedTuple):
 
 
 class BatchAssignment:
-    """Whole subtrees of the batch, dealt largest first to hosts and then to their replicas.
+    """Whole subtrees of the batch, assigned largest first to hosts and then to their replicas.
 
     `paces` has each host's time for one leaf, in any unit. Slower hosts get fewer leaves.
     """
@@ -58,20 +58,20 @@ class BatchAssignment:
         sizes = [len(ranks) for ranks in homes]
         if paces is None:
             quotas = [-(-leaves * size // layout.replicas) for size in sizes]
-            hands = _deal([self.root], quotas)
+            assigned = _assign([self.root], quotas)
         else:
             ends = [(ranks[0], ranks[-1] + layout.tp - 1) for ranks in homes]
             slowest = [max(paces[layout.host_of(a) : layout.host_of(b) + 1]) for a, b in ends]
-            hands = _deal_by_pace(self.root, sizes, slowest)
-        for ranks, subtrees in zip(homes, hands, strict=True):
-            most = -(-_size(subtrees) // len(ranks))
-            for rank, nodes in zip(ranks, _deal(subtrees, [most] * len(ranks)), strict=True):
+            assigned = _assign_by_pace(self.root, sizes, slowest)
+        for ranks, subtrees in zip(homes, assigned, strict=True):
+            most = -(-leaves_in(subtrees) // len(ranks))
+            for rank, nodes in zip(ranks, _assign(subtrees, [most] * len(ranks)), strict=True):
                 # The largest goes last, since transfers overlap only the last backward pass.
                 joined = tree.join(self.root, nodes)
                 self.subtrees[rank // layout.tp] = sorted(joined, key=lambda node: node.size)
 
     def leaves_of(self, replica: int) -> int:
-        return _size(self.subtrees[replica])
+        return leaves_in(self.subtrees[replica])
 
     @cached_property
     def loads(self) -> list[int]:
@@ -98,32 +98,32 @@ class BatchAssignment:
         replicas = range(self.layout.replicas)
         return 1 + max(each.level for replica in replicas for each in self.passes(replica))
 
-    def parts_on(self, host: int, column: int) -> list[Part]:
-        """The subtrees that one column's ranks on `host` compute, from left to right."""
+    def parts_on(self, host: int, tp_rank: int) -> list[Part]:
+        """What one data-parallel group's ranks on `host` compute, from left to right."""
         parts = []
-        for rank in self.layout.column_on(host, column):
+        for rank in self.layout.column_on(host, tp_rank):
             nodes = self.subtrees[rank // self.layout.tp]
             for level, node in enumerate(nodes):
                 alone = node == nodes[-1] and node.size <= self.layout.micro_batch
                 parts.append(Part(node, rank, level, alone, node != nodes[-1]))
         return sorted(parts)
 
-    def shipped_by(self, host: int, column: int) -> list[Span]:
-        """What leaves `host` for that column's owners: its parts, with siblings merged."""
-        return tree.join(self.root, (part.leaves for part in self.parts_on(host, column)))
+    def shipped_by(self, host: int, tp_rank: int) -> list[Span]:
+        """What leaves `host` for that group's owners: its parts, with siblings merged."""
+        return tree.join(self.root, (part.leaves for part in self.parts_on(host, tp_rank)))
 
-    def shipped_early(self, host: int, column: int) -> list[Span]:
+    def shipped_early(self, host: int, tp_rank: int) -> list[Span]:
         """Those of them that can leave while every replica is still at its final subtree."""
-        late = [part.leaves.lo for part in self.parts_on(host, column) if not part.early]
-        nodes = self.shipped_by(host, column)
+        late = [part.leaves.lo for part in self.parts_on(host, tp_rank) if not part.early]
+        nodes = self.shipped_by(host, tp_rank)
         return [node for node in nodes if not any(node.lo <= leaf < node.hi for leaf in late)]
 
 
-def _size(nodes: Iterable[Span]) -> int:
+def leaves_in(nodes: Iterable[Span]) -> int:
     return sum(node.size for node in nodes)
 
 
-def _deal_by_pace(root: Span, replicas: list[int], paces: list[float]) -> list[list[Span]]:
+def _assign_by_pace(root: Span, replicas: list[int], paces: list[float]) -> list[list[Span]]:
     """Put the deadline off, from the one that all would meet if leaves could be cut, until the
     hosts can meet it with few subtrees each."""
     homes = list(zip(replicas, paces, strict=True))
@@ -132,29 +132,31 @@ def _deal_by_pace(root: Span, replicas: list[int], paces: list[float]) -> list[l
         for most, worth in WORTH_OF_SUBTREES.items():
             quotas = [count * int(deadline / worth / pace) for count, pace in homes]
             if sum(quotas) >= root.size:
-                hands = _deal([root], quotas, most)
-                if sum(map(_size, hands)) == root.size:
-                    return hands
+                assigned = _assign([root], quotas, most)
+                if sum(map(leaves_in, assigned)) == root.size:
+                    return assigned
         deadline *= 1.02
 
 
-def _deal(
+def _assign(
     subtrees: Iterable[Span], quotas: Sequence[int], most: int | None = None
 ) -> list[list[Span]]:
     """Give the largest subtree to whoever has most room. Halve one that fits nowhere.
 
-    Some may be left over, if a hand is full with `most` subtrees.
+    Some may be left over, if a taker is full with `most` subtrees.
     """
-    hands: list[list[Span]] = [[] for _ in quotas]
+    assigned: list[list[Span]] = [[] for _ in quotas]
     nodes = sorted((-node.size, node) for node in subtrees)
     rooms = sorted((-quota, taker) for taker, quota in enumerate(quotas))
     while nodes and rooms[0][0]:
         _, node = heapq.heappop(nodes)
         room, taker = -rooms[0][0], rooms[0][1]
         if node.size <= room:
-            hands[taker].append(node)
-            heapq.heapreplace(rooms, (0 if len(hands[taker]) == most else node.size - room, taker))
+            assigned[taker].append(node)
+            heapq.heapreplace(
+                rooms, (0 if len(assigned[taker]) == most else node.size - room, taker)
+            )
         else:
             for half in node.halves():
                 heapq.heappush(nodes, (-half.size, half))
-    return hands
+    return assigned

@@ -1,4 +1,4 @@
-"""Less work for a slow host. Every rank sees the same times, so all derive the same shares.
+"""Less work for a slow host. Every rank sees the same times, and derives the same assignment.
 
 That takes arithmetic that is the same everywhere: no powers, and no `sum` of floats.
 """
@@ -12,18 +12,18 @@ from samebits.layout.assignment import BatchAssignment
 
 # A host's expected pace moves this far towards each new one.
 SMOOTHING = 0.3
-# New shares must promise this much, since they cost new programs and buffers.
+# A new assignment must promise this much, since it costs new programs and buffers.
 WORTHWHILE = 0.9
 WORTH_KEEPING = 0.97
-# Steps between two searches for shares, which is also enough to see what they cost on the link.
+# Steps between two searches, which is also enough to see what an assignment costs on the link.
 REST = 3
-# After this many steps, a host left with no work is tried again, and so are uneven shares.
+# After this many steps, a host left with no work is tried again, and so is an uneven assignment.
 RETRY = 64
 
 
 class LoadBalancer:
-    """A step is its slowest host's compute, and a wait for the link. Uneven shares shorten the
-    first, but they send more gradients and hide less, so the wait is measured for each kind."""
+    """A step is its slowest host's compute, and a wait for the link. An uneven assignment shortens
+    the first, but sends more gradients and hides less, so the wait is measured for each kind."""
 
     def __init__(self, even: BatchAssignment, levels: int) -> None:
         self.shares = self._even = even
@@ -67,22 +67,25 @@ class LoadBalancer:
         to_beat = WORTHWHILE * self._seconds(best)
         layout, leaves = self._even.layout, self._even.root.size
         rounds = (int((to_beat - self._wait(even=False)) / pace) for pace in self._paces)
-        if sum(map(mul, layout.ranks, rounds)) >= leaves * layout.tp:  # or no shares are in time
+        if sum(map(mul, layout.ranks, rounds)) >= leaves * layout.tp:  # or none is in time
             self._searched = self._steps
             new = BatchAssignment(layout, leaves, self._paces)
             if self._seconds(new) < to_beat and self._fits(new):
                 return new
         return best
 
-    def _seconds(self, shares: BatchAssignment) -> float:
-        compute: float = max(map(mul, shares.loads, self._paces))
-        return compute + self._wait(even=shares is self._even)
+    def _seconds(self, assignment: BatchAssignment) -> float:
+        compute: float = max(map(mul, assignment.loads, self._paces))
+        return compute + self._wait(even=assignment is self._even)
 
     def _wait(self, even: bool) -> float:
         return median_low(self._waits[even] or self._waits[True])
 
-    def _fits(self, shares: BatchAssignment) -> bool:
+    def _fits(self, assignment: BatchAssignment) -> bool:
         """As many more gradients as there are replicas take one more level's room to receive.
         A quarter of a level is let pass."""
-        more = sum(map(len, shares.subtrees)) - sum(map(len, self._even.subtrees))
-        return shares.depth() + int(max(0, more) / shares.layout.replicas + 0.75) <= self._levels
+        more = sum(map(len, assignment.subtrees)) - sum(map(len, self._even.subtrees))
+        return (
+            assignment.depth() + int(max(0, more) / assignment.layout.replicas + 0.75)
+            <= self._levels
+        )

@@ -19,7 +19,7 @@ class HostShape(msgspec.Struct, frozen=True):
 class Layout(msgspec.Struct, frozen=True):
     """Ranks are numbered host by host, and every `tp` consecutive ranks are one replica.
 
-    The ranks with the same TP index are a column: they hold the same slice of the model.
+    The ranks with the same `tp_rank` hold the same slice of the model: a data-parallel group.
     """
 
     ranks: tuple[int, ...]  # in use on each host, which may be fewer than it offered
@@ -28,7 +28,7 @@ class Layout(msgspec.Struct, frozen=True):
     micro_batch: int  # the most leaves in one pass
     recompute: bool = False
     isa: str | None = None
-    spare_levels: int = 0  # gradient copies that a replica may hold beyond what even shares need
+    spare_levels: int = 0  # gradient copies a replica may hold beyond an even assignment's
 
     @property
     def size(self) -> int:
@@ -65,10 +65,10 @@ class Layout(msgspec.Struct, frozen=True):
         """Whether no group with a rank on `host` spans hosts."""
         return self.sharing_on(host) == self.ranks_on(host)
 
-    def column_on(self, host: int, column: int) -> range:
-        """The ranks on `host` whose TP index is `column`."""
+    def column_on(self, host: int, tp_rank: int) -> range:
+        """The ranks on `host` of the data-parallel group of `tp_rank`."""
         ranks = self.ranks_on(host)
-        return ranks[(column - ranks.start) % self.tp :: self.tp]
+        return ranks[(tp_rank - ranks.start) % self.tp :: self.tp]
 
     def describe(self) -> str:
         return (

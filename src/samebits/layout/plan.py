@@ -3,8 +3,7 @@
 Layout, memory, traffic and balance are the trainer's own. Times are projections from `Rates`.
 """
 
-import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from os import PathLike
 from typing import Annotated
 
@@ -12,16 +11,15 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.cluster.protocol import commit_tracker
 from samebits.config import Count, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
-from samebits.layout.choose import COST_OF_RECOMPUTING, THREAD_SCALING, choose_layout
-from samebits.layout.costs import CostModel, checkpoint_bytes, least_traffic
+from samebits.layout.choose import choose_layout
+from samebits.layout.costs import CostModel, checkpoint_bytes, leaf_seconds, least_traffic, slowdown
 from samebits.layout.layout import HostShape, Layout
 from samebits.spec import Spec
+from samebits.store.retention import save_interval
 from samebits.system import machine
-from samebits.zero.buckets import Buckets
 
 PREEMPTIONS_A_DAY = (1, 10)
 USUAL_LINK_GBIT = 10.0
@@ -67,7 +65,7 @@ class Situation(Struct, frozen=True):
     traffic: int  # sent in a step
     least_traffic: int
     busiest_rows: int  # of the batch, on one replica
-    balance: float  # the share of the time that the average replica has work
+    balance: float  # the fraction of the time that the average replica has work
     compute_seconds: float
     transfer_seconds: float
     step_seconds: float
@@ -77,8 +75,8 @@ class Plan(Struct, frozen=True):
     """`after_loss` is the job on one host fewer, or why it couldn't go on; None for one host.
 
     `spare_hosts` can be lost before any replica gets more rows. `batches_with_slack` are the
-    nearest batch sizes for which that is at least one. `kept` maps preemptions a day to the share
-    of the time that is left for training.
+    nearest batch sizes for which that is at least one. `kept` maps preemptions a day to the
+    fraction of the time that is left for training.
     """
 
     parameters: int
@@ -145,52 +143,23 @@ def plan(
 
 
 def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Situation:
-    graph, estimates = spec.graph, CostModel(spec, layout)
-    used = [index for index, ranks in enumerate(layout.ranks) if ranks]
-    memory = max(map(estimates.memory, used), key=lambda each: each.total)
-    traffic, balance = max(map(estimates.traffic, used)), estimates.balance()
-    cores_a_rank = min(max(layout.threads), host.cores / max(layout.ranks))
-    cores_a_rank = min(cores_a_rank, math.pow(cores_a_rank, THREAD_SCALING))
-    leaf = graph.flops * graph.leaf_rows / (layout.tp * cores_a_rank * rates.core_gflops * 1e9)
-    leaf *= COST_OF_RECOMPUTING if layout.recompute else 1
+    costs = CostModel(spec, layout)
+    balance = costs.balance()
+    cores = min(max(layout.threads), host.cores / max(layout.ranks))
+    leaf = leaf_seconds(spec.graph, layout, rates.core_gflops * 1e9) * slowdown(layout, cores)
     byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
+    traffic = max(map(costs.traffic, costs.hosts))
     return Situation(
         layout,
-        memory._asdict(),
+        max(map(costs.memory, costs.hosts), key=sum)._asdict(),
         traffic,
-        least_traffic(spec, len(used)),
-        balance.most * graph.leaf_rows,
+        least_traffic(spec, len(costs.hosts)),
+        balance.most * spec.graph.leaf_rows,
         balance.efficiency,
         balance.most * leaf,
         traffic * byte,
-        max(traffic * byte, *_replica_seconds(estimates, leaf, byte)),
+        max(traffic * byte, *costs.replica_seconds(leaf, byte)),
     )
-
-
-def _replica_seconds(estimates: CostModel, leaf: float, byte: float) -> Iterator[float]:
-    """Each replica's step, from the seconds of a `leaf` of compute and of a `byte` on the link.
-
-    Weights hide behind its first forward pass, and its final gradients behind its last backward
-    pass. Nothing hides embeddings' weights, the first bucket of the others, or the last gradients.
-    """
-    graph, layout = estimates.spec.graph, estimates.layout
-    used = [host for host, ranks in enumerate(layout.ranks) if ranks]
-    hosts, buckets = len(used), len(Buckets(graph, layout).buckets)
-    copies = {
-        info.name: info.copy_bytes * byte * (hosts - 1) / hosts
-        for info in graph.parameters
-        if info.trainable
-    }
-    weights = sum(copies.values())
-    embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
-    forward = leaf / 3 / (COST_OF_RECOMPUTING if layout.recompute else 1)
-    late = max(estimates.traffic(host, early=False) for host in used) * byte
-    gradients = max(0, late - weights)
-    for replica in range(layout.replicas):
-        if sizes := [each.leaves.size for each in estimates.shares.passes(replica)]:
-            before = max(embeddings + weights / buckets, weights - sizes[0] * forward)
-            after = max(gradients / buckets, gradients - sizes[-1] * (leaf - forward))
-            yield before + sum(sizes) * leaf + after
 
 
 def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
@@ -210,7 +179,7 @@ def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
 def _preemption(
     spec: Spec, settings: Settings, now: Situation, rates: Rates
 ) -> tuple[float, float, float]:
-    """Seconds between checkpoints, the share of time that they stall, and a preemption's cost.
+    """Seconds between checkpoints, the fraction of time that they stall, and a preemption's cost.
 
     The host vanishes without a word, and a new one joins later.
     """
@@ -221,9 +190,7 @@ def _preemption(
     stall = unwritten / _COPY_BYTES_A_SECOND
     intervals = [] if policy.every is None else [policy.every * step]
     if policy.seconds is not None or policy.every is None:
-        writes = commit_tracker.writes_per_interval(len(now.layout.ranks))
-        spacing = writes * move, commit_tracker.STALLS_PER_INTERVAL * stall
-        intervals.append(policy.seconds or max(commit_tracker.SHORTEST_INTERVAL, *spacing))
+        intervals.append(policy.seconds or save_interval(len(now.layout.ranks), move, stall))
     interval = max(min(intervals), step, move)
     restart = _RESTART_SECONDS + move
     leaving = settings.cluster.timeout + restart + move + interval / 2

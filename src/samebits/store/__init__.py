@@ -1,6 +1,7 @@
 """Durable bytes: the store, the run log and checkpoints."""
 
-from samebits.store.checkpoints import Manifest, read_blocks, read_manifest, sweep, write_manifest
+from samebits.store.checkpoints import Manifest, read_blocks, read_manifest
+from samebits.store.commit import commit_checkpoint, sweep, write_manifest
 from samebits.store.entries import (
     Checkpoint,
     Ended,
@@ -45,6 +46,7 @@ __all__ = [
     "Start",
     "Steps",
     "Store",
+    "commit_checkpoint",
     "fold",
     "in_force",
     "is_garbage",

@@ -27,6 +27,7 @@ from samebits.store.entries import (
     logged_steps,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
+from samebits.store.hashed import encode_hashed
 from samebits.store.records import (
     Flaw,
     Record,
@@ -37,7 +38,6 @@ from samebits.store.records import (
     read_record,
     scan,
 )
-from samebits.store.sealed import seal
 
 STATE_EVERY = 64
 
@@ -153,7 +153,7 @@ class RunLog:
         return logged_steps((record.entry for record in newest_first), step, self.state.step)
 
     def records(self, slots: Iterable[int]) -> Iterator[Record]:
-        """The entries in some slots, but for lost ones. Seals are checked, the chain is not."""
+        """The entries in some slots, but for lost ones. Hashes are checked, the chain is not."""
         gaps = [range(gap.index, gap.index + gap.count) for gap in self.state.lost]
         kept = (index for index in slots if not any(index in gap for gap in gaps))
         with _way_past(self.store):
@@ -267,7 +267,7 @@ def _claim(store: Store, state: RunState, head: str, writer: str, entry: Entry) 
     index = state.entries
     after = fold(state, entry)
     carried = None if isinstance(entry, Steps) and index % STATE_EVERY else after
-    data, _ = seal(Record(index, head, round(time.time(), 3), writer, entry, carried))
+    data, _ = encode_hashed(Record(index, head, round(time.time(), 3), writer, entry, carried))
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Refused(f"A log entry would have {len(data):,} bytes, and the limit is 64 MiB.")
     ours = parse(store, index, data)  # Never store what can't be read back.

@@ -1,4 +1,4 @@
-"""How an entry is stored: numbered, sealed, chained to the one before, and found again."""
+"""How an entry is stored: numbered, hashed, chained to the one before, and found again."""
 
 import re
 from collections.abc import Iterable, Iterator, Mapping
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from samebits.errors import Damaged
 from samebits.store.entries import Entry, Illegal, Lost, Number, RunState, fold
 from samebits.store.files import Store
-from samebits.store.sealed import unseal
+from samebits.store.hashed import decode_hashed
 
 FOLDER_ENTRIES = 1000
 MOST_DAMAGED = 1000  # A row of missing entries counts once.
@@ -21,7 +21,7 @@ _READ_AHEAD = 256
 class Record(Struct, frozen=True, omit_defaults=True):
     """An entry in its slot. `state`, where present, is the fold up to and including it.
 
-    `time` is the writer's clock, for people only. `hash` is filled in on reading, from the seal.
+    `time` is the writer's clock, for people only. `hash` is filled in on reading.
     """
 
     index: Number
@@ -83,7 +83,7 @@ def _empty_from(store: Store, first: int) -> int:
 
 def parse(store: Store, index: int, data: bytes | None) -> Record:
     where = _where(store, index)
-    record, hash = unseal(data, Record, where)
+    record, hash = decode_hashed(data, Record, where)
     if record.index != index or (record.state and record.state.entries != index + 1):
         raise Damaged(f"{where} holds another entry, number {record.index}.")
     if record.state and not record.state.start:

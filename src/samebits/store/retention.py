@@ -1,9 +1,14 @@
-"""Which checkpoints to keep, and which files may be deleted. Pure functions of the log's state."""
+"""When to save, which checkpoints to keep, and which files may be deleted. No I/O."""
+
+import math
 
 from msgspec.structs import replace
 
 from samebits.config import Checkpoints
 from samebits.store.entries import Checkpoint, Retention, RunState
+
+SHORTEST_INTERVAL = 1.0
+STALLS_PER_INTERVAL = 200
 
 
 def retention_of(state: RunState) -> Retention:
@@ -32,6 +37,16 @@ def in_force(wishes: Checkpoints, retention: Retention) -> Checkpoints:
 def save_due(step: int, policy: Checkpoints) -> bool:
     """Whether `step` must be saved, whatever the clock says. `keep_every` bounds a replay."""
     return any(step % every == 0 for every in (policy.every, policy.keep_every) if every)
+
+
+def save_interval(hosts: int, write: float, stall: float) -> float:
+    """Seconds between saves that each `write` and `stall` training for so many seconds.
+
+    The store is busy for a tenth to a third of the time: more hosts fail more often, and the best
+    interval falls with the root of that rate.
+    """
+    writes = min(10, max(3, 24 / math.sqrt(hosts)))
+    return max(SHORTEST_INTERVAL, writes * write, STALLS_PER_INTERVAL * stall)
 
 
 def kept_for_good(state: RunState) -> set[Checkpoint]:

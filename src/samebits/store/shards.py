@@ -13,7 +13,7 @@ from samebits import pages
 from samebits.errors import Damaged
 from samebits.store.entries import Number, checkpoint_folder
 from samebits.store.files import Buffer, Store, as_bytes, in_threads
-from samebits.store.sealed import FORMAT
+from samebits.store.hashed import FORMAT
 
 SHARD_BYTES = 16 << 20
 _READ_BYTES = 8 << 20

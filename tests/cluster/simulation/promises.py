@@ -1,4 +1,4 @@
-"""Checks the promises from outside, on what reaches the disk and the user. It has its own books."""
+"""Checks the promises from outside, on what reaches the disk and the user. It trusts no agent."""
 
 import msgspec
 

@@ -1,4 +1,4 @@
-"""A simulated cluster: real agents, clerks, log and manifests, on a made-up clock and network."""
+"""A simulated cluster: real agents, store clients and log, on a made-up clock and network."""
 
 import heapq
 import itertools
@@ -8,9 +8,10 @@ from collections import Counter
 from blake3 import blake3
 from msgspec.structs import replace
 
-from samebits.cluster.host.store_client import Request, StoreClient
+from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent, Setup
+from samebits.cluster.protocol.requests import Request
 from samebits.config import Checkpoints, Cluster, Settings
 from samebits.errors import Unavailable
 from tests.cluster.simulation.disk import Disk, Mount
@@ -124,7 +125,7 @@ class Host:
         self.last_step = setup.last_step
         self.agent = Agent(replace(setup, **setup_fields))
         self.store = Mount(world.disk, self._store_fault, world.rng).store
-        self.clerk = StoreClient(self.store, spec, {}, BLOCKS)
+        self.store_client = StoreClient(self.store, spec, {}, BLOCKS)
         self.alive, self.told_to_leave = True, False
         self.frozen_until = self.asleep_until = self.called_at = 0.0
         self.ranks = self.result = self.illness = None
@@ -225,7 +226,7 @@ class Host:
         if self.alive and world.now < self.asleep_until:
             world.at(self.asleep_until, self._perform, request)
         else:
-            reply = self.clerk.perform(request)
+            reply = self.store_client.perform(request)
             world.after(world.rng.random() * world.store_latency, self.deliver, reply)
 
     def _carry(self, address):

@@ -53,7 +53,7 @@ from samebits.system.loop import Loop
 from samebits.system.processes import Child, Minder, Pipe
 from samebits.transport.addresses import Address, address_of, listen
 
-CLERK_PATIENCE = 2.0  # the protocol does its own retrying
+STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
 INTERRUPT_SECONDS = 4.0
 FAREWELL_SECONDS = 1.0
 
@@ -142,7 +142,7 @@ class Host:
         launch, job = self._launch, self._launch.job
         self._secret = secret
         self._pipe.send(forkserver.Secret(secret))
-        self._post = ControlChannel(
+        self._channel = ControlChannel(
             self._loop, self._listener, secret, 2 * self._timeout, self._events.append, self._tell
         )
         me = Peer(
@@ -174,8 +174,8 @@ class Host:
             },
         )
         blocks = sum(map(len, blocks_of(job.spec.graph).values()))
-        store = Store(launch.store.url, CLERK_PATIENCE, launch.store.backend)
-        self._clerk = StoreClient(store, setup.spec, sources=job.sources, blocks=blocks)
+        store = Store(launch.store.url, STORE_CLIENT_PATIENCE, launch.store.backend)
+        self._store_client = StoreClient(store, setup.spec, sources=job.sources, blocks=blocks)
         self._agent = Agent(setup)
         self._tick()
 
@@ -201,7 +201,7 @@ class Host:
     def _act(self, action: Any) -> None:
         match action:
             case Send():
-                self._post.send(action.address, action.envelope)
+                self._channel.send(action.address, action.envelope)
             case StartRanks():
                 self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
                 self._pipe.send(action)
@@ -220,7 +220,9 @@ class Host:
             case Exit(result):
                 self._result = result
             case request:
-                self._in_background(partial(self._clerk.perform, request), self._events.append)
+                self._in_background(
+                    partial(self._store_client.perform, request), self._events.append
+                )
 
     def _in_background(self, work: Callable[[], Any], then: processes.Tell) -> None:
         processes.in_background(lambda: self._loop.soon(partial(then, work())), self._loop.throw)
@@ -283,4 +285,4 @@ class Host:
     def _say_farewell(self) -> None:
         if self._agent:
             deadline = time.monotonic() + FAREWELL_SECONDS
-            self._loop.run(lambda: self._post.idle or time.monotonic() > deadline)
+            self._loop.run(lambda: self._channel.idle or time.monotonic() > deadline)

@@ -1,13 +1,13 @@
-"""The leader's door: who has proved that it shares this store, and whose terms fit the job's."""
+"""Who may join: who has proved that it uses this store, and whose terms fit the job's."""
 
 from typing import Any
 
 from msgspec.structs import replace
 
-from samebits.cluster.host.store_client import TakeProofs
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
+from samebits.cluster.protocol.requests import TakeProofs
 from samebits.cluster.protocol.terms import conflicts, refusal
 from samebits.errors import Refused, Unavailable
 from samebits.store.entries import RunState
@@ -17,15 +17,15 @@ CHALLENGES = 3  # One miss could be a passing fault of the store.
 
 
 class Admission:
-    """A caller gets no ping, and so no seat, until the leader has found a file that it wrote.
+    """A caller gets no ping, and so is no member, until the leader has found a file that it wrote.
 
     The hosts of the log's open generation have proved that already. They are the incumbents: their
     terms are the job's, even against a newcomer that happens to hold the lease.
     """
 
-    def __init__(self, context: Context, roster: Membership) -> None:
+    def __init__(self, context: Context, membership: Membership) -> None:
         self._context = context
-        self._roster = roster
+        self._membership = membership
         self._state: RunState | None = None
         self._incumbents: set[str] = set()
         self._early: dict[str, tuple[str, m.Hello]] = {}  # called before the log was read
@@ -37,7 +37,7 @@ class Admission:
         self._checking = False
         self._unreviewed: set[str] = set()
         self._strangers: list[str] = []  # of another protocol, before the run had started
-        self._doubted: set[str] = set()  # seated, but asked to prove the store again
+        self._doubted: set[str] = set()  # members, but asked to prove the store again
         self._doubt_ends = 0.0
         self._elsewhere: set[str] = set()  # those of them that failed
         self.own_refusal: m.Failure | None = None
@@ -68,24 +68,24 @@ class Admission:
 
     def doubt(self) -> None:
         """A shard is missing, so some host's path may lead to another folder than it did."""
-        context, seats = self._context, self._roster.seats
-        self._doubted, self._elsewhere = seats.keys() - {context.name}, set()
+        context, members = self._context, self._membership.members
+        self._doubted, self._elsewhere = members.keys() - {context.name}, set()
         self._doubt_ends = context.now + context.timeout
         self._proved = {context.name}
         for name in sorted(self._doubted):
-            self._challenge(name, seats[name].pong.host.address)
+            self._challenge(name, members[name].pong.host.address)
 
     @property
     def in_doubt(self) -> bool:
         """Whether the next generation should wait for proofs."""
-        waiting = self._doubted & self._roster.seats.keys()
+        waiting = self._doubted & self._membership.members.keys()
         return bool(waiting) and self._context.now < self._doubt_ends
 
     def review(self) -> None:
-        """Refuse each seated host whose terms don't fit those of a job that is under way."""
-        context, seats = self._context, self._roster.seats
+        """Refuse each member whose terms don't fit those of a job that is under way."""
+        context, members = self._context, self._membership.members
         # A host with another spec is refused for that, which says more.
-        names = sorted(n for n in self._unreviewed if n in seats and not seats[n].pong.spec)
+        names = sorted(n for n in self._unreviewed if n in members and not members[n].pong.spec)
         if not names or not (incumbent := self._incumbent()):
             return
         job, kept = self._terms_of(incumbent), retention_of(self._state or RunState())
@@ -98,21 +98,35 @@ class Admission:
                 if name == context.name:
                     self.own_refusal = failure
                 else:
-                    self._roster.dismiss(name, failure)
+                    self._membership.dismiss(name, failure)
 
     def given(self) -> dict[str, Any]:
-        """The job's settings: an incumbent's, or at the start those that any seated host gave."""
+        """The job's settings: an incumbent's, or at the start those that any member gave."""
         if incumbent := self._incumbent():
             return self._terms_of(incumbent).given
-        terms = [self._terms[name] for name in sorted(self._roster.seats)]
+        terms = [self._terms[name] for name in sorted(self._membership.members)]
         return {key: value for each in terms for key, value in each.given.items()}
+
+    def spec_mismatch(self, pongs: list[m.Pong]) -> m.Failure:
+        setup = self._context.setup
+        sides: dict[bytes, list[str]] = {}
+        for pong in pongs:
+            sides.setdefault(pong.spec or setup.spec, []).append(pong.host.name)
+        usual, *others = sorted(sides, key=lambda spec: -len(sides[spec]))
+        found = " ".join(
+            f"Between {some(sides[usual])} and {some(sides[other])}:"
+            f" {'; '.join(setup.differences(usual, other))}."
+            for other in others[:3]
+        )
+        text = f"The hosts have different specs. {found} Give all the same config, code and data."
+        return m.Failure(text, Refused.exit_code)
 
     def disagreement(self) -> m.Failure | None:
         """Why hosts that start together are all refused, if they are."""
         if self._incumbent():
             return None
         sides: list[tuple[m.Terms, list[str]]] = []
-        for name in sorted({*self._roster.seats, *self._strangers}):
+        for name in sorted({*self._membership.members, *self._strangers}):
             if same := [names for terms, names in sides if terms == self._terms[name]]:
                 same[0].append(name)
             else:
@@ -133,9 +147,9 @@ class Admission:
     def _incumbent(self) -> str | None:
         if self._context.generation:
             return self._context.name
-        seats = self._roster.seats
+        members = self._membership.members
         return min(
-            (n for n in self._incumbents if n in seats and seats[n].pong.veteran), default=None
+            (n for n in self._incumbents if n in members and members[n].pong.veteran), default=None
         )
 
     def _on_stranger(self, name: str, address: str, state: RunState) -> None:
@@ -152,7 +166,7 @@ class Admission:
 
     def _admit(self, name: str, address: str) -> None:
         self._unreviewed.add(name)
-        self._roster.on_hello(name, address)
+        self._membership.on_hello(name, address)
 
     def _challenge(self, name: str, address: str) -> None:
         """The file's name was never used before, so no copy or cache of the store can have it."""
@@ -197,8 +211,8 @@ class Admission:
         """If most hosts write somewhere else, it is this one's store that has changed."""
         self._doubted.remove(name)
         self._elsewhere.add(name)
-        self._roster.remove(name, "no longer shares the store")
-        if len(self._elsewhere) > len(self._roster.seats):
+        self._membership.remove(name, "no longer shares the store")
+        if len(self._elsewhere) > len(self._membership.members):
             text = (
                 f"What {some(sorted(self._elsewhere))} write no longer appears in"
                 f" {self._context.setup.store} on this host. Check its mount, and run it again."

@@ -2,11 +2,11 @@
 
 from collections.abc import Iterable
 
-from samebits.cluster.host.store_client import Reply
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Action, Context, Event, Setup
 from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.follower import Follower
+from samebits.cluster.protocol.requests import Reply
 from samebits.config import Settings
 
 __all__ = ["Action", "Agent", "Event", "Setup"]
@@ -47,7 +47,7 @@ class Agent:
 
     def _advance(self) -> None:
         context, leader = self._context, self._election.leader
-        waited = context.mind_store()
+        waited = context.retry_store_requests()
         if leader and waited > context.timeout:  # Another host may still reach the store.
             leader.resign(f"the leader {context.name} could not reach the store")
         if leader:
@@ -68,7 +68,7 @@ class Agent:
                 self._context.on_reply(event)
             case m.Gone(address):
                 if self._election.leader:
-                    self._election.leader.roster.on_gone(address)
+                    self._election.leader.membership.on_gone(address)
                 self._election.on_gone(address)
             case m.Terminate():
                 self._member.leave()

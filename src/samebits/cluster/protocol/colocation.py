@@ -8,7 +8,7 @@ from samebits.layout.layout import HostShape, Layout
 
 
 def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
-    """What each host may use: a share of its computer, by the ranks that it offers."""
+    """What each host may use: a part of its computer, by the ranks that it offers."""
     offered = Counter[str]()
     for peer in hosts:
         offered[peer.computer] += len(peer.ports)

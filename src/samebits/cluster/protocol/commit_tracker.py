@@ -1,6 +1,5 @@
-"""The leader's books for one generation: which steps and checkpoints are whole."""
+"""Which of one generation's steps and checkpoints are whole, and so can be committed."""
 
-import math
 from collections import Counter
 
 import numpy as np
@@ -10,19 +9,10 @@ from samebits.cluster.protocol import messages as m
 from samebits.errors import Diverged
 from samebits.state.digest import finish
 from samebits.state.record import StepRecord
+from samebits.store.retention import SHORTEST_INTERVAL, save_interval
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
-
-# By default, saves are spaced so that the store is busy for a tenth to a third of the time, and the
-# copies hold up training for at most half a percent of it.
-SHORTEST_INTERVAL = 1.0
-STALLS_PER_INTERVAL = 200
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
-
-
-def writes_per_interval(hosts: int) -> float:
-    """More hosts fail more often, and the best interval falls with the root of that rate."""
-    return min(10, max(3, 24 / math.sqrt(hosts)))
 
 
 class CommitTracker:
@@ -132,10 +122,9 @@ class CommitTracker:
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
         write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
-        writes = writes_per_interval(len(self.workers))
-        self._costs.append(max(writes * write, STALLS_PER_INTERVAL * stall))
+        self._costs.append(save_interval(len(self.workers), write, stall))
         del self._costs[:-COSTS_KEPT]
-        self.interval = self.plan.saving.seconds or max(SHORTEST_INTERVAL, min(self._costs))
+        self.interval = self.plan.saving.seconds or min(self._costs)
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
         lanes = np.frombuffer(b"".join(part.lanes for part in parts.values()), np.uint16)

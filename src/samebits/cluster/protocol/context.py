@@ -7,8 +7,8 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from samebits.cluster.host.store_client import Reply, Request
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.requests import Reply, Request
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
@@ -77,7 +77,7 @@ class _Lane:
 class Context:
     """`now` counts only the time that this agent was awake to see.
 
-    So an agent that was paused or starved finds no deadline passed, and blames nobody.
+    So an agent that was paused or starved finds no deadline passed, and suspects nobody.
     """
 
     def __init__(self, setup: Setup) -> None:
@@ -137,7 +137,7 @@ class Context:
         return None
 
     def ask(self, request: Request, then: Then, otherwise: Then | None = None) -> None:
-        """Have the clerk do `request`, and pass its answer to `then`.
+        """Have the store client do `request`, and pass its answer to `then`.
 
         A failure that retrying can't mend goes to `otherwise`, or else ends the agent.
         """
@@ -163,7 +163,7 @@ class Context:
         else:
             then(reply.answer)
 
-    def mind_store(self) -> float:
+    def retry_store_requests(self) -> float:
         """Retry what is due. Returns how long the store has been failing the lease or the log."""
         longest = 0.0
         for lane in (self._lanes["lease"], self._lanes["log"]):

@@ -5,15 +5,15 @@ deposing each other for ever. Two hosts may both believe that they hold it, and 
 because only the one that wins the log's next slot can commit.
 """
 
-from samebits.cluster.host.store_client import ReadLease, ReadLog, WriteLease
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.leader import Leader
-from samebits.cluster.protocol.lease import Lease
+from samebits.cluster.protocol.requests import ReadLease, ReadLog, WriteLease
 from samebits.cluster.protocol.terms import conflicts, refusal
 from samebits.errors import Refused, Unavailable
 from samebits.store.entries import RunState
+from samebits.store.lease import Lease
 
 
 class Election:
@@ -95,7 +95,7 @@ class Election:
         context = self._context
         if self.leader and self.leader.resignation:
             self.farewell, self._exit_at = self.leader.result, context.now + context.timeout / 4
-            self._wary |= bool(self.leader.roster.walled_off)
+            self._wary |= bool(self.leader.membership.walled_off)
             self._step_down(self.leader.resignation)
         elif self.farewell:
             if not context.asking("lease") or context.now > self._exit_at:

@@ -83,8 +83,8 @@ class _Case:
 class FailurePolicy:
     """One leader's memory of failures. The next inherits only the quarantine, and so retries."""
 
-    def __init__(self, context: Context, roster: Membership) -> None:
-        self._context, self._roster = context, roster
+    def __init__(self, context: Context, membership: Membership) -> None:
+        self._context, self._membership = context, membership
         self.quarantine = Quarantine(context)
         self.damaged: dict[Checkpoint, str] = {}
         self._cases: dict[tuple[str, object], _Case] = {}
@@ -123,7 +123,7 @@ class FailurePolicy:
 
     def leave_out(self, names: list[str], reason: str, cost: float = 0.0) -> str:
         """Quarantine hosts. Returns the words that say so, to follow the reason."""
-        if not names or len(self._roster.seats.keys() | names) == 1:
+        if not names or len(self._membership.members.keys() | names) == 1:
             return ""
         seconds = max(self.quarantine.add(name, summary(reason), cost) for name in names)
         return f", so {some(names)} {'are' if names[1:] else 'is'} left out for {seconds:g} s"
@@ -139,7 +139,7 @@ class FailurePolicy:
         told = {name: t.kind for name, t in troubles.items() if t.kind != "link"}
         if not told or told.keys() - heard or set(told.values()) - {"damaged", "error"}:
             return 0.0
-        if told.keys() >= self._roster.seats.keys():
+        if told.keys() >= self._membership.members.keys():
             return 0.0
         needed = any(name in self.quarantine for name in told)
         return self._context.timeout if needed else self._context.beat
@@ -184,7 +184,7 @@ class FailurePolicy:
         """Hosts that have yet to make a checkpoint can't outvote those that have made one."""
         case.groups += case.witnesses.keys().isdisjoint(names)
         case.witnesses.update(names)
-        hosts = self._roster.seats.keys() | plan.workers  # One just lost has yet to agree.
+        hosts = self._membership.members.keys() | plan.workers  # One just lost has yet to agree.
         proven = self._proven & hosts
         trusted = not proven or not proven.isdisjoint(case.witnesses)
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
@@ -229,7 +229,7 @@ class FailurePolicy:
     ) -> Verdict:
         """A hang or a bad total shows on every host. Its source is found by leaving some out."""
         text, rule = summary(trouble.failure.text), RULES[_way(trouble)[0]]
-        workers, hosts = set(plan.workers), len(self._roster.seats)
+        workers, hosts = set(plan.workers), len(self._membership.members)
         common = workers if case.common is None else workers & case.common
         if common != case.common:
             case.common, case.narrowed_at = common, case.tries
@@ -271,7 +271,7 @@ class FailurePolicy:
     def _newcomers(self, plan: m.Plan) -> list[str]:
         """The hosts that have joined those that made the last checkpoint."""
         new = [name for name in plan.workers if name not in self._proven]
-        return new if self._proven & self._roster.seats.keys() else []
+        return new if self._proven & self._membership.members.keys() else []
 
     def _cost(self, trouble: m.Trouble) -> float:
         return self._context.setup.settings.cluster.watchdog * (trouble.kind == "stuck")

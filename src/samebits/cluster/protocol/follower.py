@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from samebits.cluster.host.store_client import WriteProof
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.requests import WriteProof
 
 
 class Follower:

@@ -8,7 +8,7 @@ from samebits.cluster.protocol.context import Context
 
 
 @dataclass
-class Seat:
+class Member:
     """A host that has answered a ping, which shows that messages pass both ways."""
 
     pong: m.Pong
@@ -24,7 +24,7 @@ class Membership:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self.seats: dict[str, Seat] = {}
+        self.members: dict[str, Member] = {}
         self.absent: dict[str, str] = {}
         self.walled_off: set[str] = set()
         self._refused: set[str] = set()
@@ -32,14 +32,14 @@ class Membership:
         self.losses: dict[str, str] = {}
         self.last_arrival = context.now
         context.pings += 1
-        self._fresh = context.pings  # an answer to an earlier ping earns no seat
+        self._fresh = context.pings  # an answer to an earlier ping makes no member
         self._ping = m.Ping(context.pings, context.setup.spec_hash, *m.HALT)
         self._ping_at = 0.0
         self._roll_call = 0
 
     def expect(self, hosts: Iterable[tuple[str, str]]) -> None:
         for name, address in hosts:
-            if name not in self.seats:
+            if name not in self.members:
                 self.absent[name] = address
                 self._context.send(name, address, m.Probe())
 
@@ -50,26 +50,28 @@ class Membership:
 
     def on_pong(self, name: str, pong: m.Pong) -> None:
         now = self._context.now
-        if seat := self.seats.get(name):
-            if pong.serial > seat.pong.serial:
-                seat.heard = now
-            seat.pong = pong
+        if member := self.members.get(name):
+            if pong.serial > member.pong.serial:
+                member.heard = now
+            member.pong = pong
         elif pong.serial >= self._fresh:
-            self.seats[name] = Seat(pong, now, now)
+            self.members[name] = Member(pong, now, now)
             self.absent.pop(name, None)
             self.walled_off.discard(name)
             self._refused.discard(name)
             self.last_arrival = now
 
     def on_gone(self, address: str) -> None:
-        names = [name for name, seat in self.seats.items() if seat.pong.host.address == address]
+        names = [
+            name for name, member in self.members.items() if member.pong.host.address == address
+        ]
         for name in names + [name for name, at in self.absent.items() if at == address]:
             self._refused.add(name)
             self.remove(name, "died")
 
     def remove(self, name: str, how: str) -> None:
         self.absent.pop(name, None)
-        if self.seats.pop(name, None):
+        if self.members.pop(name, None):
             self.losses[name] = f"host {name} {how}"
 
     def dismiss(self, name: str, result: m.Result) -> None:
@@ -77,10 +79,10 @@ class Membership:
         self.remove(name, "left")
 
     def tell(self, name: str, message: m.Message) -> None:
-        self._context.send(name, self.seats[name].pong.host.address, message)
+        self._context.send(name, self.members[name].pong.host.address, message)
 
     def tell_all(self, message: m.Message) -> None:
-        for name in self.seats:
+        for name in self.members:
             self.tell(name, message)
 
     def ping(self, generation: int, orders: m.Orders) -> None:
@@ -93,16 +95,16 @@ class Membership:
         self.tell_all(self._ping)
 
     def answered(self, name: str) -> bool:
-        return self.seats[name].pong.serial >= self._roll_call
+        return self.members[name].pong.serial >= self._roll_call
 
     def beat(self, generation: int, orders: m.Orders) -> None:
         """Drop the silent, and send a heartbeat if one is due."""
         context = self._context
         # A pause can begin just before a ping, so it looks a beat and a tick longer than it is.
         deadline = context.now - context.timeout - 1.5 * context.beat
-        silent = [name for name, seat in self.seats.items() if seat.heard < deadline]
+        silent = [name for name, member in self.members.items() if member.heard < deadline]
         for name in silent:
-            address = self.seats[name].pong.host.address
+            address = self.members[name].pong.host.address
             self.remove(name, f"was silent for {context.timeout:g} s")
             self.absent[name] = address
             self._fresh = context.pings + 1

@@ -9,9 +9,9 @@ from msgspec import Struct
 from samebits import errors
 from samebits.config import Checkpoints, Evaluation
 from samebits.state.record import StepRecord
-from samebits.store import Shard
 from samebits.store.entries import Checkpoint
 from samebits.store.retention import save_due
+from samebits.store.shards import Shard
 
 _KINDS = (errors.Refused, errors.Damaged, errors.Diverged, errors.NonFinite, errors.Unavailable)
 
@@ -91,8 +91,8 @@ class Plan(Struct, frozen=True):
 class Orders(Struct, frozen=True):
     """What the leader wants of running ranks. Hearing the same orders twice changes nothing.
 
-    No rank starts a step beyond `limit`. A rank votes to save while its last snapshot is of a step
-    before `save`, and votes to save and stop while `stop` is set.
+    No rank starts a step beyond `limit`. A rank asks to save while its last snapshot is of a step
+    before `save`, and asks to save and stop while `stop` is set.
     """
 
     limit: int
@@ -166,7 +166,7 @@ class Trouble(Struct, frozen=True, tag=True):
 
 
 class Terms(Struct, frozen=True):
-    """What a host must share with the others, besides the spec.
+    """What a host must have in common with the others, besides the spec.
 
     `facts` must be equal on every host. `given` has the settings that its user gave, by dotted key.
     The first release sent no terms, so the defaults stand for it.
@@ -316,7 +316,7 @@ class Terminate(Struct, frozen=True):
     """SIGTERM or Ctrl-C: leave at a step's end."""
 
 
-# Actions. The others are in `clerk`: a `Request` is one, and the `Reply` to it is an event.
+# Actions. The others are in `requests`: a `Request` is one, and the `Reply` to it is an event.
 
 
 class Send(Struct, frozen=True):

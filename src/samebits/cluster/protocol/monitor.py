@@ -1,4 +1,4 @@
-"""The leader's watch over one generation: when to save, when to stop, when to halt, and why."""
+"""Follows one generation for the leader: when to save, when to stop, when to halt, and why."""
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import CommitTracker
@@ -14,38 +14,42 @@ class GenerationMonitor:
     """A stop ends the generation at a step's end, with a checkpoint. A halt ends it at once."""
 
     def __init__(
-        self, context: Context, roster: Membership, policy: FailurePolicy, books: CommitTracker
+        self,
+        context: Context,
+        membership: Membership,
+        policy: FailurePolicy,
+        tracker: CommitTracker,
     ) -> None:
         self._context = context
-        self._roster = roster
+        self._membership = membership
         self._policy = policy
-        self.books = books
+        self.tracker = tracker
         self.running = True
-        self._cause = f"some hosts were to train only until step {books.plan.until}"
+        self._cause = f"some hosts were to train only until step {tracker.plan.until}"
         self._own_trouble: m.Trouble | None = None
-        new = {name for name, seat in roster.seats.items() if not seat.pong.veteran}
-        self._joiners = new if set(books.workers) - new else set()
+        new = {name for name, member in membership.members.items() if not member.pong.veteran}
+        self._joiners = new if set(tracker.workers) - new else set()
         self._before_halt: dict[str, m.Trouble] = {}
         self._troubled_at: float | None = None
-        self._stalls = Stalls(context, roster, books)
+        self._stalls = Stalls(context, membership, tracker)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
         self.flapping: list[str] = []
 
     @property
     def heartbeat(self) -> tuple[int, m.Orders]:
-        return (self.books.plan.generation, self.books.orders) if self.running else m.HALT
+        return (self.tracker.plan.generation, self.tracker.orders) if self.running else m.HALT
 
     def on_report(self, host: str, report: m.Ready | m.Stepped | m.Written) -> None:
-        self.books.add(host, report, self._context.now)
-        if isinstance(report, m.Stepped) and host == self.books.workers[0]:
+        self.tracker.add(host, report, self._context.now)
+        if isinstance(report, m.Stepped) and host == self.tracker.workers[0]:
             self._stalls.on_step(report.record.seconds)
 
     def advance(self, state: RunState) -> None:
-        books = self.books
+        tracker = self.tracker
         if (
-            books.stopped
-            or books.failure
+            tracker.stopped
+            or tracker.failure
             or self._own_trouble
             or self._host_lost()
             or self._troubled()
@@ -53,27 +57,29 @@ class GenerationMonitor:
             or self._flapping()
         ):
             self.running = False
-        elif not books.ready and any(self._roster.seats[n].pong.leaving for n in books.workers):
+        elif not tracker.ready and any(
+            self._membership.members[n].pong.leaving for n in tracker.workers
+        ):
             self._cause, self.running = self._change(state), False  # No step can be lost yet.
-        elif not books.stopping and (change := self._change(state)):
-            self._cause, books.stopping = change, True
-        elif not books.ask_for_save(self._context.now):
+        elif not tracker.stopping and (change := self._change(state)):
+            self._cause, tracker.stopping = change, True
+        elif not tracker.ask_for_save(self._context.now):
             return
-        self._roster.ping(*self.heartbeat)
+        self._membership.ping(*self.heartbeat)
 
     def on_lost_save(self, step: int, failure: m.Failure) -> None:
         """The ranks have let go of their copy, so this is as if one had failed to write it."""
-        self.books.give_up_save(step)
+        self.tracker.give_up_save(step)
         if failure.exit_code != Unavailable.exit_code:
-            self.books.failure = failure
-        self._own_trouble = m.Trouble(self.books.plan.generation, "error", failure, step)
+            self.tracker.failure = failure
+        self._own_trouble = m.Trouble(self.tracker.plan.generation, "error", failure, step)
 
     def finding(self, state: RunState) -> Verdict:
         """Once all have halted and said what they saw: what is to happen next."""
-        books, lost = self.books, self._roster.losses
-        if books.failure or books.stopped:
-            return Verdict(self._cause, books.failure)
-        losses = [lost[name] for name in books.workers if name in lost]
+        tracker, lost = self.tracker, self._membership.losses
+        if tracker.failure or tracker.stopped:
+            return Verdict(self._cause, tracker.failure)
+        losses = [lost[name] for name in tracker.workers if name in lost]
         # A lost host explains a lost link, and so does our own halt.
         troubles = {} if losses else self._before_halt
         troubles |= {name: t for name, t in self._troubles().items() if t.kind != "link"}
@@ -81,31 +87,36 @@ class GenerationMonitor:
             troubles = dict.fromkeys(self._stuck or [""], self._own_trouble) | troubles
         for name, trouble in troubles.items():
             lasting = trouble.kind == "error" and trouble.failure.exit_code != Unavailable.exit_code
-            if lasting and name in self._joiners - books.loaded:
+            if lasting and name in self._joiners - tracker.loaded:
                 cause = f"host {name} could not join: {trouble.failure.text}"
                 return Verdict(cause, dismissed={name: trouble.failure})
         if troubles:
-            return self._policy.judge(books.plan, troubles, state)
+            return self._policy.judge(tracker.plan, troubles, state)
         more = f", and {len(losses) - 3} more hosts were lost" if len(losses) > 3 else ""
         cause = ", ".join(losses[:3]) + more or self._cause
-        away = [name for name in books.workers if name in lost] or self._out_of_touch
-        if 2 * len(away) <= len(books.plan.hosts):  # Otherwise the trouble is likely the leader's.
+        away = [name for name in tracker.workers if name in lost] or self._out_of_touch
+        if 2 * len(away) <= len(
+            tracker.plan.hosts
+        ):  # Otherwise the trouble is likely the leader's.
             cause += self._policy.on_absence(away, "it lost touch with the leader again and again")
         return Verdict(cause)
 
     def _troubles(self) -> dict[str, m.Trouble]:
         return {
             name: trouble
-            for name, seat in self._roster.seats.items()
-            if (trouble := seat.pong.trouble) and trouble.generation == self.books.plan.generation
+            for name, member in self._membership.members.items()
+            if (trouble := member.pong.trouble)
+            and trouble.generation == self.tracker.plan.generation
         }
 
     def _host_lost(self) -> bool:
-        roster = self._roster
-        for name in self.books.workers:
-            if name in roster.losses:
+        membership = self._membership
+        for name in self.tracker.workers:
+            if name in membership.losses:
                 return True
-            if roster.answered(name) and not self.books.in_touch(roster.seats[name].pong):
+            if membership.answered(name) and not self.tracker.in_touch(
+                membership.members[name].pong
+            ):
                 self._cause = f"host {name} lost touch with the leader"
                 self._out_of_touch = [name]
                 return True
@@ -125,32 +136,33 @@ class GenerationMonitor:
         if waited < self._policy.patience(self._before_halt):
             return False
         return waited >= self._context.beat or not all(
-            t.kind == "link" or (t.kind in ("error", "crashed") and t.step > self.books.whole_step)
+            t.kind == "link"
+            or (t.kind in ("error", "crashed") and t.step > self.tracker.whole_step)
             for t in troubles
         )
 
     def _stalled(self) -> bool:
         """The watchdog. Time spent waiting for the log is the store's fault, not the ranks'."""
-        books, now = self.books, self._context.now
+        tracker, now = self.tracker, self._context.now
         watchdog = self._context.setup.settings.cluster.watchdog
         if self._context.asking("log"):
-            books.moved_at = max(books.moved_at, now - watchdog / 2)
-        if now > books.moved_at + watchdog:
+            tracker.moved_at = max(tracker.moved_at, now - watchdog / 2)
+        if now > tracker.moved_at + watchdog:
             text = f"the ranks were alive, but stuck for {watchdog:g} s"
-        elif books.saving_since is not None and now > books.saving_since + 3 * watchdog:
+        elif tracker.saving_since is not None and now > tracker.saving_since + 3 * watchdog:
             text = f"a save was not done after {3 * watchdog:g} s"
         else:
             return False
         failure = m.Failure(f"{text} (if they need longer, raise cluster.watchdog)")
-        self._own_trouble = m.Trouble(books.plan.generation, "stuck", failure)
-        if 2 * len(slow := books.unwritten()) <= len(books.workers):
+        self._own_trouble = m.Trouble(tracker.plan.generation, "stuck", failure)
+        if 2 * len(slow := tracker.unwritten()) <= len(tracker.workers):
             self._stuck = slow
         return True
 
     def _flapping(self) -> bool:
         policy = self._policy
         names = [name for name in self._stalls.flapping() if name not in policy.quarantine]
-        if not names or len(names) > policy.spare_hosts(len(self.books.plan.hosts)):
+        if not names or len(names) > policy.spare_hosts(len(self.tracker.plan.hosts)):
             return False
         reason = "kept falling silent and holding up training"
         self._cause = f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}')}"
@@ -159,22 +171,22 @@ class GenerationMonitor:
 
     def _change(self, state: RunState) -> str:
         """Who wants to leave or to join. Hosts that arrive close together join together."""
-        context, roster = self._context, self._roster
-        planned = {host.name for host in self.books.plan.hosts}
+        context, membership = self._context, self._membership
+        planned = {host.name for host in self.tracker.plan.hosts}
         leaving, joining = [], []
-        for name, seat in list(roster.seats.items()):
-            if name in self.books.workers or name == context.name:
-                leaving += [name] * seat.pong.leaving
-            elif outcome := context.setup.release(state, seat.pong.until, seat.pong.leaving):
-                roster.dismiss(name, outcome)
+        for name, member in list(membership.members.items()):
+            if name in self.tracker.workers or name == context.name:
+                leaving += [name] * member.pong.leaving
+            elif outcome := context.setup.release(state, member.pong.until, member.pong.leaving):
+                membership.dismiss(name, outcome)
                 continue
             if name not in planned and name not in self._policy.quarantine:
                 joining.append(name)
         if leaving:
             return f"{some(leaving)} left"
         if joining and context.now >= min(
-            roster.last_arrival + 2 * context.beat,
-            min(roster.seats[name].arrived for name in joining) + context.timeout,
+            membership.last_arrival + 2 * context.beat,
+            min(membership.members[name].arrived for name in joining) + context.timeout,
         ):
             return f"{some(joining)} joined"
         return ""

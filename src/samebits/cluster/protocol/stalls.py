@@ -17,11 +17,11 @@ Spans = deque[tuple[float, float]]  # when each ended by the real clock, and its
 class Stalls:
     """The leader times each member's silences, and the members time the leader's.
 
-    Each counts only time that it was awake for, so a job that is suspended whole blames nobody.
+    Each counts only time that it was awake for, so a job that is suspended whole suspects nobody.
     """
 
-    def __init__(self, context: Context, roster: Membership, books: CommitTracker) -> None:
-        self._context, self._roster, self._books = context, roster, books
+    def __init__(self, context: Context, membership: Membership, tracker: CommitTracker) -> None:
+        self._context, self._membership, self._tracker = context, membership, tracker
         self._began = context.clock
         self._seen: dict[str, tuple[float, float]] = {}
         self._of_member: defaultdict[str, Spans] = defaultdict(deque)
@@ -44,8 +44,8 @@ class Stalls:
         watched = min(context.clock - self._began, WINDOW * context.timeout)
         if watched - sum(self._recent(self._quick_steps)) <= LIMIT * context.timeout:
             return []
-        members = self._roster.seats.keys() - {context.name}
-        late = [n for n in self._books.workers if n in members and self._over(self._of_member[n])]
+        members = self._membership.members.keys() - {context.name}
+        late = [n for n in self._tracker.workers if n in members and self._over(self._of_member[n])]
         waiting = [name for name in members if self._over(self._of_leader[name])]
         if 2 * len(waiting) > len(members) and (len(members) > 1 or not late):
             return [context.name]
@@ -54,14 +54,14 @@ class Stalls:
     def _note_silences(self) -> bool:
         """Returns whether one has ended since the last look."""
         context, ended = self._context, False
-        for name, seat in self._roster.seats.items():
-            heard, waited = self._seen.get(name, (seat.heard, seat.pong.waited))
-            self._seen[name] = seat.heard, seat.pong.waited
-            if seat.heard - heard > context.late:
-                self._add(self._of_member[name], seat.heard - heard)
+        for name, member in self._membership.members.items():
+            heard, waited = self._seen.get(name, (member.heard, member.pong.waited))
+            self._seen[name] = member.heard, member.pong.waited
+            if member.heard - heard > context.late:
+                self._add(self._of_member[name], member.heard - heard)
                 ended = True
-            if seat.pong.waited > waited:
-                self._add(self._of_leader[name], seat.pong.waited - waited)
+            if member.pong.waited > waited:
+                self._add(self._of_leader[name], member.pong.waited - waited)
                 ended = True
         return ended
 

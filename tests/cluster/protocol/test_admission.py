@@ -117,7 +117,7 @@ def test_a_joiner_may_leave_a_setting_out_or_repeat_it_but_not_change_it():
 
 
 @seeds
-def test_a_joiner_on_a_copy_of_the_store_gets_no_seat(seed):
+def test_a_joiner_on_a_copy_of_the_store_is_not_admitted(seed):
     world = training(3, seed)
     joiner = Host(world, joining=True)
     joiner.store.backend.disk = copy_of(world.disk)
@@ -138,7 +138,7 @@ def test_a_host_whose_folder_becomes_a_copy_in_mid_run_leaves_alone(seed):
     assert max(world.promises.saved)[1] > world.promises.step - 10
 
 
-def test_a_joiner_that_can_only_read_the_store_gets_no_seat():
+def test_a_joiner_that_can_only_read_the_store_is_not_admitted():
     world = training(3)
     joiner = Host(world)
     world.fail_store("full", 10 * TIMEOUT, joiner)

@@ -1,6 +1,6 @@
 """JSON documents that begin with the hash of their own remaining bytes.
 
-Every store format seals its documents this way, so a release can always tell a format that it
+Every store format writes its documents this way, so a release can always tell a format that it
 doesn't know from damage.
 """
 
@@ -12,7 +12,7 @@ from blake3 import blake3
 from samebits.errors import Damaged, Refused
 
 FORMAT = 1
-_SEAL_BYTES = len('{"hash":"",') + 64
+_OPENING_BYTES = len('{"hash":"",') + 64
 
 Document = TypeVar("Document", bound=msgspec.Struct)
 
@@ -21,19 +21,19 @@ class _Version(msgspec.Struct):
     format: int
 
 
-def seal(document: msgspec.Struct) -> tuple[bytes, str]:
+def encode_hashed(document: msgspec.Struct) -> tuple[bytes, str]:
     """The document's bytes and hash."""
     rest = b'"format":%d,%s\n' % (FORMAT, msgspec.json.encode(document)[1:])
     hash = blake3(rest).hexdigest()
     return _opening(hash) + rest, hash
 
 
-def unseal(data: bytes | None, kind: type[Document], path: str) -> tuple[Document, str]:
+def decode_hashed(data: bytes | None, kind: type[Document], path: str) -> tuple[Document, str]:
     """The document in the file at `path`, whose bytes are `data`, and its hash."""
     if data is None:
         raise Damaged(f"{path} is missing.")
-    hash = blake3(data[_SEAL_BYTES:]).hexdigest()
-    if data[:_SEAL_BYTES] != _opening(hash):
+    hash = blake3(data[_OPENING_BYTES:]).hexdigest()
+    if data[:_OPENING_BYTES] != _opening(hash):
         raise Damaged(f"{path} is damaged: its bytes don't match its hash.")
     try:
         found = msgspec.json.decode(data, type=_Version).format

@@ -4,12 +4,13 @@ import pytest
 
 from samebits.cluster.host import store_client
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.failure_policy import FailurePolicy
-from samebits.cluster.protocol.leader import Leader
+from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.store import RunLog, Steps, checkpoints, entries, fold
+from samebits.store import RunLog, Steps, checkpoints, commit, entries, fold
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.schedules import make_world, run
 
@@ -48,9 +49,9 @@ def no_fence(patch):
     answer = store_client.StoreClient._answer
 
     def push_in(self, request):
-        if isinstance(request, store_client.Append) and isinstance(request.entry, Steps):
+        if isinstance(request, requests.Append) and isinstance(request.entry, Steps):
             self._log = RunLog(self._store)
-            request = store_client.Append(self._log.state.entries, request.entry)
+            request = requests.Append(self._log.state.entries, request.entry)
         return answer(self, request)
 
     patch(store_client.StoreClient, "_answer", push_in)
@@ -60,12 +61,12 @@ def no_fence(patch):
 def a_lost_slot_counts_as_won(patch):
     def append(self, entry, then):
         def written(state):
-            self._state = state or fold(self._state, entry)
+            self.state = state or fold(self.state, entry)
             then()
 
-        self._ask(store_client.Append(self._state.entries, entry), written)
+        self.ask(requests.Append(self.state.entries, entry), written)
 
-    patch(Leader, "_append", append)
+    patch(LogWriter, "append", append)
 
 
 def commit_at_the_first_part(patch):
@@ -83,14 +84,14 @@ def commit_at_the_first_part(patch):
 
 
 def show_steps_before_they_are_logged(patch):
-    append = Leader._append
+    append = LogWriter.append
 
     def hasty(self, entry, then):
         if isinstance(entry, Steps):
             then()
         append(self, entry, then)
 
-    patch(Leader, "_append", hasty)
+    patch(LogWriter, "append", hasty)
 
 
 def save_with_a_shard_missing(patch):
@@ -98,14 +99,15 @@ def save_with_a_shard_missing(patch):
         return next(([*p.values()] for s, p in self._written.items() if s <= self.committed), [])
 
     patch(CommitTracker, "whole_checkpoint", first_part)
-    patch(checkpoints, "_problem", lambda manifest, blocks: None)
+    for module in (checkpoints, commit):
+        patch(module, "problem_with", lambda manifest, blocks: None)
 
 
 def sweep_whatever_is_not_committed(patch):
     def unknown(state, step, generation):
         return all((c.step, c.generation) != (step, generation) for c in state.checkpoints)
 
-    patch(checkpoints, "is_garbage", unknown)
+    patch(commit, "is_garbage", unknown)
 
 
 def resume_from_the_oldest_checkpoint(patch):
@@ -116,8 +118,8 @@ def never_give_up_on_a_silent_host(patch):
     beat = Membership.beat
 
     def trusting(self, *heartbeat):
-        for seat in self.seats.values():
-            seat.heard = self._context.now
+        for member in self.members.values():
+            member.heard = self._context.now
         beat(self, *heartbeat)
 
     patch(Membership, "beat", trusting)

@@ -4,10 +4,10 @@ import pytest
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker
-from samebits.cluster.protocol.lease import LEASES
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired, Rewound, RunLog, Saved
+from samebits.store.lease import LEASES
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.disk import Mount
 from tests.cluster.simulation.scenes import (
@@ -43,9 +43,9 @@ def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, mo
 def test_many_hosts_save_more_often(hosts, interval):
     peers = tuple(m.Peer(str(host), "", (1,)) for host in range(hosts))
     plan = m.Plan(1, peers, (1,) * hosts, {}, None, 9, Checkpoints(), Evaluation(), "")
-    books = CommitTracker(plan, {}, [], 0.0)
-    books.on_saved([m.Written(1, 1, (), seconds=2.0)], 5.0)
-    assert books.interval == interval
+    tracker = CommitTracker(plan, {}, [], 0.0)
+    tracker.on_saved([m.Written(1, 1, (), seconds=2.0)], 5.0)
+    assert tracker.interval == interval
 
 
 def test_one_save_that_was_paused_does_not_stretch_the_interval():

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits.errors import Refused
-from samebits.store import Store
+from samebits.store.files import Store
 from samebits.transport.addresses import Address
 
 LEASES = "cluster/leases"

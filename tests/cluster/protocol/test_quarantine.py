@@ -229,9 +229,9 @@ def test_the_next_leader_keeps_a_host_out_and_goes_on_doubling():
 
 
 @cache
-def calm_rate(hosts):
-    (calm := training(hosts)).run(100)
-    return calm.promises.step / calm.now
+def fault_free_rate(hosts):
+    (fault_free := training(hosts)).run(100)
+    return fault_free.promises.step / fault_free.now
 
 
 @roles
@@ -241,7 +241,7 @@ def test_a_flapping_host_is_left_out_and_the_job_keeps_most_of_its_speed(
     hosts, role, frozen, awake
 ):
     rough = training(hosts)
-    rate = calm_rate(hosts)
+    rate = fault_free_rate(hosts)
     bad = pick(rough, role)
     flap(rough, bad, frozen, awake)
     rough.run(1800)
@@ -249,7 +249,7 @@ def test_a_flapping_host_is_left_out_and_the_job_keeps_most_of_its_speed(
     assert rough.promises.step > 0.8 * rate * rough.now
 
 
-def test_a_job_that_is_suspended_whole_again_and_again_blames_nobody():
+def test_a_job_that_is_suspended_whole_again_and_again_suspects_nobody():
     world = training(3)
     for host in world.hosts:
         flap(world, host, 12, 3, times=20)
@@ -277,14 +277,14 @@ def test_a_leader_that_the_store_refuses_ends_alone(seed):
 def test_a_leader_that_misreads_the_log_ends_alone():
     world = training(3)
     bad = world.leader
-    bad.excused, perform = True, bad.clerk._answer
+    bad.excused, perform = True, bad.store_client._answer
 
     def misread(request):
         if request.lane == "log":
             raise Damaged("A log entry has the wrong checksum.")
         return perform(request)
 
-    bad.clerk._answer = misread
+    bad.store_client._answer = misread
     assert recovery_time(world) < 2
     assert errors([bad]) == {(Damaged, "A log entry has the wrong checksum.")}
     assert len(last_hosts(world)) == 2

@@ -4,9 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from samebits.cluster.host.store_client import ReadLease, StoreClient, WriteLease
-from samebits.cluster.protocol.lease import LEASES, Lease
+from samebits.cluster.host.store_client import StoreClient
+from samebits.cluster.protocol.requests import ReadLease, WriteLease
 from samebits.store import open_store
+from samebits.store.lease import LEASES, Lease
 
 
 @pytest.fixture

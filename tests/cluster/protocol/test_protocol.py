@@ -188,7 +188,7 @@ def test_a_pause_shorter_than_the_time_out_is_waited_for(seed, role, ranks_too):
 
 
 @seeds
-def test_agents_that_were_all_paused_blame_nobody(seed):
+def test_agents_that_were_all_paused_suspect_nobody(seed):
     world = training(seed=seed)
     for host in world.hosts:
         host.pause(10 * TIMEOUT + 3 * world.rng.random())
@@ -290,15 +290,15 @@ def test_many_hosts_elect_with_a_few_store_calls_each_and_one_generation(hosts):
 
 
 def test_one_kill_a_minute_keeps_95_percent_of_the_rate():
-    calm, rough = training(4), training(4)
+    fault_free, rough = training(4), training(4)
     for minute in range(10):
         victim = rough.leader if minute % 2 else pick(rough, "member")
         victim.kill()
         rough.run(seconds := 60 * rough.rng.random())
         Host(rough)
         rough.run(60 - seconds)
-    calm.run(600)
-    assert rough.promises.step > 0.95 * calm.promises.step
+    fault_free.run(600)
+    assert rough.promises.step > 0.95 * fault_free.promises.step
 
 
 # Leaving and joining.

@@ -1,0 +1,95 @@
+"""The store operations that the protocol asks for as values. The host's store client does them.
+
+A request may be repeated after a failure, even if it took effect. Requests of one lane never
+overlap. Those of different lanes do, so a slow log can't hold up the lease.
+"""
+
+from collections.abc import Callable
+from typing import Any, ClassVar
+
+from msgspec import Struct
+
+from samebits.cluster.protocol.messages import Failure
+from samebits.store.checkpoints import Manifest
+from samebits.store.entries import Entry, RunState
+from samebits.store.lease import Lease
+
+
+class Request(Struct, frozen=True):
+    lane: ClassVar[str] = "log"
+
+
+class ReadLease(Request, frozen=True):
+    """Answers with the lease."""
+
+    lane = "lease"
+
+
+class WriteLease(Request, frozen=True):
+    """Answers with the lease afterwards, which is this one unless someone else was first."""
+
+    lane = "lease"
+    lease: Lease
+
+
+class WriteProof(Request, frozen=True):
+    """Creates the file that a leader asked for, to show that this host shares its store."""
+
+    lane = "lease"
+    name: str
+
+
+class TakeProofs(Request, frozen=True):
+    """Answers with those of these files that exist, and deletes them."""
+
+    names: tuple[str, ...]
+
+
+class ReadLog(Request, frozen=True):
+    """Answers with the log's state, and the run's spec if it is not ours."""
+
+
+class ReadDigests(Request, frozen=True):
+    """Answers with the logged digests of the steps after this one, by step."""
+
+    step: int
+
+
+class StartRun(Request, frozen=True):
+    """Answers with the log's state, or None if another host started the run first."""
+
+
+class Append(Request, frozen=True):
+    """Answers with the log's state, or None if `slot` was taken. That is the fence."""
+
+    slot: int
+    entry: Entry
+
+
+class WriteManifest(Request, frozen=True):
+    """Answers with the checkpoint, which counts for nothing until it is in the log.
+
+    If a shard is lost or the shards don't fit together, it answers with that failure instead.
+    """
+
+    manifest: Manifest
+
+
+class Sweep(Request, frozen=True):
+    """Deletes what `state` shows to be garbage. Answers with what went wrong, if anything."""
+
+    lane = "sweep"
+    state: RunState
+
+
+class ChooseLayout(Request, frozen=True):
+    """Answers with what `choose` returns. It can take seconds, which heartbeats can't wait for."""
+
+    lane = "layout"
+    choose: Callable[[], object]
+
+
+class Reply(Struct, frozen=True):
+    lane: str
+    answer: Any = None
+    failure: Failure | None = None
