@@ -41,10 +41,10 @@ def measure(precision):
         for _ in range(9):
             for way, methods in WAYS.items():
                 owned._Stretch.check, owned._Stretch.renew = methods
-                worker.owned._settle()
+                worker.optimizer._settle()
                 began = time.thread_time()
-                for bucket in range(len(worker.owned._buckets)):
-                    worker.owned.update(bucket, decision)
+                for bucket in range(len(worker.optimizer._buckets)):
+                    worker.optimizer.update(bucket, decision)
                 seconds[way].append(time.thread_time() - began)
         return seconds
 

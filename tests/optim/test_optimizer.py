@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from samebits.errors import NonFinite, Refused
-from samebits.optim import optimizer
+from samebits.optim import clipping, optimizer, schedules
 from tests.jobs import small_job
 
 
@@ -19,18 +19,18 @@ from tests.jobs import small_job
 )
 def test_schedules(kind, rates):
     spec = small_job(schedule__kind=kind, optimizer__lr=1).spec
-    assert {step: optimizer.learning_rate(spec, step) for step in rates} == pytest.approx(rates)
+    assert {step: schedules.learning_rate(spec, step) for step in rates} == pytest.approx(rates)
 
 
 def test_blocks_of_any_size_add_exactly():
     parts = [np.array([2.0**power], np.float32) for power in (60, 0, -70)]
-    total = optimizer.add_squares(map(optimizer.squares, parts))
+    total = clipping.add_squares(map(clipping.squares, parts))
     assert Fraction(total, 2**149) == 2**120 + 1 + Fraction(1, 2**140)
 
 
 @pytest.mark.parametrize("bad", [np.nan, np.inf, 1e30])
 def test_one_bad_block_decides_the_step(bad):
-    total = optimizer.add_squares([1, optimizer.squares(np.array([1, bad], np.float32)), 1])
+    total = clipping.add_squares([1, clipping.squares(np.array([1, bad], np.float32)), 1])
     with pytest.raises(NonFinite, match="gradient of step 3"):
         optimizer.decide(small_job().spec, 3, 1.0, 2, total)
     skipped = optimizer.decide(small_job(train__non_finite="skip").spec, 3, 1.0, 2, total)

@@ -12,9 +12,9 @@ from samebits.reference.trainer import Reference
 from samebits.state import digest
 from samebits.store import open_store, read_manifest, write_manifest
 from samebits.training import spawn
+from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker
 from samebits.zero import buckets
-from samebits.zero.host_memory import HostMemory
 
 
 def tokens(rows, seq, vocab, seed=0):
@@ -81,15 +81,18 @@ def take_steps(worker, steps, before=lambda worker, step: None):
     for step in steps:
         before(worker, step)
         parts.append(worker.step(step))
-    return parts, _bytes(worker.owned.blocks())
+    return parts, _bytes(worker.optimizer.blocks())
 
 
 def gather(results):
     """One Run from every rank's `take_steps`. All ranks must have seen the same numbers."""
     steps = []
     for parts in zip(*(parts for parts, _ in results), strict=True):
-        (numbers,) = {(part.loss, part.grad_norm, part.tokens) for part in parts}
-        steps.append((*numbers, digest.finish(digest.add(part.lanes for part in parts))))
+        (numbers,) = {
+            (part.record.loss, part.record.grad_norm, part.record.tokens) for part in parts
+        }
+        total = digest.add_encoded(part.partial_digest for part in parts)
+        steps.append((*numbers, digest.finish(total)))
     blocks = {id: data for _, owned in results for id, data in owned.items()}
     assert len(blocks) == sum(len(owned) for _, owned in results)
     return Run(steps, blocks)

@@ -15,9 +15,9 @@ from samebits.errors import Refused, SamebitsError
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.reference.trainer import Reference
 from samebits.training import spawn
+from samebits.training.host_memory import HostMemory
 from samebits.training.local import run_steps
 from samebits.training.worker import Worker
-from samebits.zero.host_memory import HostMemory
 from samebits.zero.reduce_scatter import DenseBucket
 from tests.training.harness import (
     gather,
@@ -144,7 +144,7 @@ def test_frozen_parameters_keep_their_bytes(layout):
 def test_an_exception_in_the_gradient_thread_ends_a_backward_pass_that_waits_for_it():
     def break_the_exchange(worker, step):
         if worker.rank == 1:
-            worker._exchange.run = lambda *_: 1 // 0
+            worker._reduce_scatter.run = lambda *_: 1 // 0
 
     with pytest.raises(SamebitsError, match=r"(?s)^Rank 1 raised.*ZeroDivisionError"):
         sharded(job_of(*llama(layers=3), batch=2), layout_of([2]), [1], break_the_exchange)

@@ -144,16 +144,16 @@ def test_a_late_peer_holds_up_bulk_frames_for_all_and_no_others(network, dies):
         assert c.receive(0, 1, "x").wait() == b"bulk"
 
 
-def test_receipts_open_the_window_and_bring_the_kernel_s_round_trip(network, monkeypatch):
+def test_acks_open_the_window_and_bring_the_kernel_s_round_trip(network, monkeypatch):
     monkeypatch.setattr(window, "SLACK_SECONDS", 60)  # so that none is late on a busy machine
     a, round_trips = network.start(0), []
-    receipt = a._window.receipt
+    ack = a._window.ack
 
     def noting(peer, now, round_trip):
         round_trips.append(round_trip)
-        receipt(peer, now, round_trip)
+        ack(peer, now, round_trip)
 
-    a._window.receipt = noting
+    a._window.ack = noting
     sends = [a.send(1, step, "x", [bytes(LEAST_BYTES)], bulk=True) for step in range(100)]
     network.start(1)
     wait_for(lambda: all(each.done for each in sends), "the sends", 60)
@@ -301,10 +301,10 @@ def test_a_flipped_bit_anywhere_in_a_frame_is_caught(network, bit):
         transfer.wait()
 
 
-def test_a_receipt_that_nothing_asked_for_is_refused(network):
+def test_an_ack_that_nothing_asked_for_is_refused(network):
     transfer = network.start(1).receive(0, 0, "x")
     network.prove(1, 0).sendall(frame(b"", frames.Tag(operation=0)))
-    with pytest.raises(PeerLost, match="a receipt that nothing had asked for"):
+    with pytest.raises(PeerLost, match="an ack that nothing had asked for"):
         transfer.wait()
 
 

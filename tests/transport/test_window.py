@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from samebits.transport.window import LEAST_BYTES, RECEIPT_BYTES, Window
+from samebits.transport.window import ACK_BYTES, LEAST_BYTES, Window
 
 PEERS = 15
 MB = 1e6
@@ -18,7 +18,7 @@ class Wire:
         self.rate, self.round_trip, self.size = rate, round_trip, size
         self.windows = [Window() for _ in range(windows)]
         self.now = self._free_at = 0.0
-        self._receipts = []
+        self._acks = []
         self._added, self._left = [0] * windows, [0] * windows
 
     def run(self, seconds):
@@ -27,8 +27,8 @@ class Wire:
         for index in range(len(self.windows)):
             self._send(index)
         while self.now < end:
-            self.now, index, peer = heapq.heappop(self._receipts)
-            self.windows[index].receipt(peer, self.now, self.round_trip)
+            self.now, index, peer = heapq.heappop(self._acks)
+            self.windows[index].ack(peer, self.now, self.round_trip)
             self._send(index)
             longest = max(longest, (self._free_at - self.now) * self.rate)
         sent = [(now - then) * self.size for now, then in zip(self._left, before, strict=True)]
@@ -44,7 +44,7 @@ class Wire:
             self._left[index] += 1
             self._free_at = max(self._free_at, self.now) + self.size / self.rate
             if asks:
-                heapq.heappush(self._receipts, (self._free_at + self.round_trip, index, peer))
+                heapq.heappush(self._acks, (self._free_at + self.round_trip, index, peer))
 
 
 @pytest.mark.parametrize("size", [10_000, 160_000, 5_000_000])
@@ -56,14 +56,14 @@ def test_it_fills_the_link_and_keeps_its_queue_short(rate, round_trip, size):
     wire.run(3)
     (share,), longest = wire.run(3)
     assert share > 0.94
-    assert longest < LEAST_BYTES + rate * (0.03 + round_trip) + 3 * max(size, RECEIPT_BYTES)
+    assert longest < LEAST_BYTES + rate * (0.03 + round_trip) + 3 * max(size, ACK_BYTES)
 
 
-def test_a_large_window_asks_for_few_receipts():
+def test_a_large_window_asks_for_few_acks():
     window = Window()
-    window.size = 160 * RECEIPT_BYTES
+    window.size = 160 * ACK_BYTES
     for _ in range(200):
-        window.add(1, RECEIPT_BYTES, None)
+        window.add(1, ACK_BYTES, None)
     assert [asks for _, asks in window.release(0)] == ([False] * 9 + [True]) * 16
 
 
@@ -99,17 +99,17 @@ def test_the_rank_that_starts_behind_the_others_queues_gets_no_more(rate, size):
     assert wire.run(3)[0] == pytest.approx([1 / 16] * 16, rel=0.1)
 
 
-def test_quick_receipts_dont_grow_a_window_that_held_nothing_back():
+def test_quick_acks_dont_grow_a_window_that_held_nothing_back():
     window = Window()
     for second in range(100):
-        window.add(1, RECEIPT_BYTES, None)
+        window.add(1, ACK_BYTES, None)
         assert list(window.release(second)) == [(None, True)]
-        window.receipt(1, second + 0.001, 0.001)
+        window.ack(1, second + 0.001, 0.001)
     assert window.size == LEAST_BYTES
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_every_frame_leaves_in_order_whenever_receipts_come(seed):
+def test_every_frame_leaves_in_order_whenever_acks_come(seed):
     rng, window, now = random.Random(seed), Window(), 0.0
     peers = [rng.randrange(PEERS) for _ in range(300)]
     for number, peer in enumerate(peers):
@@ -122,6 +122,6 @@ def test_every_frame_leaves_in_order_whenever_receipts_come(seed):
         if not owed:
             break
         now += rng.choice([0, 1e-6, 0.01, 60])
-        window.receipt(owed.pop(rng.randrange(len(owed))), now, 0.001)
+        window.ack(owed.pop(rng.randrange(len(owed))), now, 0.001)
     assert left == list(range(300))
     assert not any(map(window.awaits, range(PEERS)))

@@ -96,7 +96,7 @@ def test_a_flip_in_a_frozen_weight_is_found(tmp_path, where):
             flip(worker, "embed.weight", 0)
             worker.step(2)
         else:
-            blocks = worker.owned.blocks()
+            blocks = worker.optimizer.blocks()
             next(arrays for block, arrays in blocks if block.id == 0)[0][0, 0] += 1
             worker.snapshot().write(open_store(tmp_path), 1, 1)
 

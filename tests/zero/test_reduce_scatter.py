@@ -39,7 +39,7 @@ def test_early_and_late_frames_keep_their_bytes_while_they_wait_in_line(monkeypa
             return send(peer, step, op, buffers, bulk)
 
         worker.weights()
-        worker._poll.vote(Totals("the first weights have left", worker.rank))
+        worker._totals.all_reduce(Totals("the first weights have left", worker.rank))
         line.add, line.release, worker.mesh.send = adding, releasing, sending
         return take_steps(worker, [1, 2, 3]), kinds
 

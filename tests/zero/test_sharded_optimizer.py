@@ -79,7 +79,7 @@ def test_replay_from_a_checkpoint_checks_the_step_digest(tmp_path):
 
 def flip_state(worker, name, slot):
     """The lowest bit of one element, which a bfloat16 copy would not show."""
-    arrays = next(arrays for block, arrays in worker.owned.blocks() if block.parameter == name)
+    arrays = next(arrays for block, arrays in worker.optimizer.blocks() if block.parameter == name)
     arrays[slot].reshape(-1).view(np.uint32)[-1] ^= 1
 
 

@@ -17,7 +17,7 @@ from samebits.system import machine, processes, shared
 from samebits.tensor_parallel.collectives import GroupMemory, SharedGroup
 from samebits.tensor_parallel.group import Alone, Group
 from samebits.trained import Rows, Trained
-from samebits.training.spawn import LocalMesh, run_ranks
+from samebits.training.spawn import RankMesh, run_ranks
 
 Result = TypeVar("Result")
 _Weights = dict[str, NDArray[Any]]
@@ -92,7 +92,7 @@ def run(
         return _load(graph, source, min(count * ranks.threads, _LOAD_THREADS)), groups
 
     def be_rank(
-        host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], mesh: LocalMesh
+        host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], mesh: RankMesh
     ) -> Result:
         weights, groups = memory
         kernels.configure(threads=ranks.threads)

@@ -32,6 +32,11 @@ def add(parts: Iterable[Lanes]) -> Lanes:
     return total
 
 
+def add_encoded(parts: Iterable[bytes]) -> Lanes:
+    """The same for partial digests as messages carry them."""
+    return add(np.frombuffer(part, "<u2") for part in parts if part)
+
+
 def finish(lanes: Lanes) -> str:
     """The digest of the state whose blocks add up to `lanes`."""
     return blake3(lanes.tobytes()).hexdigest()

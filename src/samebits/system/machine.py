@@ -47,15 +47,15 @@ def processor() -> str:
 
 
 def pin(weights: Sequence[int], index: int) -> None:
-    """Keep this process on its share of the CPUs, if there are at least `sum(weights)` of them.
+    """Keep this process on its slice of the CPUs, if there are at least `sum(weights)` of them.
 
-    The shares always cover every CPU. So jobs that know nothing of each other spread evenly, where
+    The slices always cover every CPU. So jobs that know nothing of each other spread evenly, where
     giving each rank the next free CPU would pile them all on the first ones.
     """
     cpus, total, before = cores(), sum(weights), sum(weights[:index])
     if total <= len(cpus):
-        share = cpus[before * len(cpus) // total : (before + weights[index]) * len(cpus) // total]
-        os.sched_setaffinity(0, share)
+        ours = cpus[before * len(cpus) // total : (before + weights[index]) * len(cpus) // total]
+        os.sched_setaffinity(0, ours)
 
 
 def memory_nodes(cpus: Iterable[int]) -> frozenset[str]:

@@ -142,7 +142,7 @@ class Counters:
 
 
 class Barriers:
-    """Gate i opens once in each round, when `parties[i]` arrivals have come.
+    """Barrier i opens once in each round, when `parties[i]` arrivals have come.
 
     Only the last arrival wakes the waiters. The next round's arrivals must not start before that.
     """
@@ -152,12 +152,12 @@ class Barriers:
         self._arrivals = Counters(max(1, len(parties)))
         self._rounds = Counters(max(1, len(parties)))
 
-    def arrive(self, gate: int = 0) -> None:
-        if self._arrivals.add(gate) == self._parties[gate]:
-            self._arrivals.set(gate, 0)
-            self._rounds.add(gate)
+    def arrive(self, index: int = 0) -> None:
+        if self._arrivals.add(index) == self._parties[index]:
+            self._arrivals.set(index, 0)
+            self._rounds.add(index)
 
-    def wait(self, gate: int, rounds: int, spin: bool = False) -> None:
-        """Return once the gate has opened `rounds` times."""
-        if self._parties[gate]:
-            self._rounds.wait(gate, rounds, spin)
+    def wait(self, index: int, rounds: int, spin: bool = False) -> None:
+        """Return once the barrier has opened `rounds` times."""
+        if self._parties[index]:
+            self._rounds.wait(index, rounds, spin)

@@ -1,1 +1,1 @@
-"""The training loop and the step, as each rank runs them."""
+"""What each rank runs: `loop` is the step loop, `worker` the step, and `spawn` starts the ranks."""

@@ -1,8 +1,9 @@
 """Workers on this machine with no log and no protocol, as a replay runs them."""
 
-import time
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
+
+from msgspec.structs import replace
 
 from samebits.job import Job
 from samebits.layout.layout import Layout
@@ -10,9 +11,10 @@ from samebits.state import digest
 from samebits.state.record import StepRecord
 from samebits.store import Manifest, open_store
 from samebits.training import spawn
-from samebits.training.worker import StepPart, Worker
+from samebits.training.host_memory import HostMemory
+from samebits.training.loop import StepPart, take_steps
+from samebits.training.worker import Worker
 from samebits.transport.mesh import Mesh
-from samebits.zero.host_memory import HostMemory
 
 Result = TypeVar("Result")
 # A store's address and a checkpoint in it. None stands for the initial weights.
@@ -47,11 +49,6 @@ def with_worker(
     return spawn.run_ranks(layout.ranks, prepare, work, threads=threads, on_message=on_message)
 
 
-def tell(worker: Worker, message: object) -> None:
-    """From inside `with_worker`, pass `message` to its `on_message`."""
-    cast(spawn.LocalMesh, worker.mesh).tell(message)
-
-
 def run_steps(
     job: Job,
     layout: Layout,
@@ -61,21 +58,19 @@ def run_steps(
 ) -> list[StepRecord]:
     """Run from `start` through step `until`. An exception from `on_step` ends the run at once."""
     records: list[StepRecord] = []
-    lanes: dict[int, list[digest.Lanes]] = {}
+    steps = range(start[1].step + 1 if start else 1, until + 1)
+    partial_digests: dict[int, list[bytes]] = {}
 
     def train(worker: Worker) -> None:
-        for step in range(start[1].step + 1 if start else 1, until + 1):
-            began = time.perf_counter()
-            part = worker.step(step)
-            tell(worker, (step, part, time.perf_counter() - began))
+        for part in take_steps(job, steps, worker.step, worker.evaluate):
+            cast(spawn.RankMesh, worker.mesh).tell(part)
 
-    def collect(message: tuple[int, StepPart, float]) -> None:
-        step, part, seconds = message
-        lanes.setdefault(step, []).append(part.lanes)
-        if len(lanes[step]) == layout.size:
-            found = digest.finish(digest.add(lanes.pop(step)))
-            numbers = part.loss, part.grad_norm, part.tokens, seconds
-            records.append(StepRecord(step, *numbers, found, not part.finite))
+    def collect(part: StepPart) -> None:
+        step = part.record.step
+        partial_digests.setdefault(step, []).append(part.partial_digest)
+        if len(partial_digests[step]) == layout.size:
+            found = digest.finish(digest.add_encoded(partial_digests.pop(step)))
+            records.append(replace(part.record, digest=found))
             if on_step:
                 on_step(records[-1])
 

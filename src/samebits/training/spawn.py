@@ -1,11 +1,15 @@
-"""Runs a function on every rank of a layout on this machine, with no store and no recovery."""
+"""Starts ranks: `fork_rank` for every kind of job, and `run_ranks` for those on this machine."""
 
+import faulthandler
 import os
+import signal
 import socket
+import sys
+import threading
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from samebits.errors import SamebitsError
 from samebits.system import machine, processes
@@ -21,16 +25,58 @@ Result = TypeVar("Result")
 CAUSE_SECONDS = 1.0  # a lost peer is an effect, so its cause gets this long to arrive
 
 
-class LocalMesh(Mesh):
-    """The mesh that `work` gets. `tell(message)` calls `on_message(message)` in the caller."""
+class RankMesh(Mesh):
+    """A rank's links to its peers. `tell` sends a message to the process that forked it."""
 
     tell: Tell
+
+
+class _Returned(NamedTuple):
+    value: Any
+
+
+class _Raised(NamedTuple):
+    error: BaseException
+
+
+def fork_rank(
+    rank: int,
+    connect: Callable[..., RankMesh],
+    work: Callable[[RankMesh], None],
+    report_of: Callable[[BaseException], object],
+) -> Child:
+    """A process that runs `work(connect(loop, on_failure=...))`, and reports any error.
+
+    It lives until it is killed: its peers may still be reading what it sent, and after an error
+    they would take its exit for a second failure.
+    """
+
+    def main(sock: socket.socket) -> None:
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        faulthandler.enable(2)
+        sys.setswitchinterval(0.001)  # or a frame could wait 5 ms for the interpreter's lock
+        loop = Loop()
+        tell = Pipe(loop, sock).send
+
+        def fail(error: BaseException) -> None:
+            tell(report_of(error))
+
+        mesh = connect(loop, on_failure=fail)
+        mesh.tell = tell
+        processes.in_background(loop.run, fail)
+        try:
+            work(mesh)
+        except BaseException as error:
+            fail(error)
+        threading.Event().wait()
+
+    return processes.fork(f"sb-rank-{rank}", main)
 
 
 def run_ranks(
     ranks_per_host: Sequence[int],
     prepare: Callable[[int], Memory],
-    work: Callable[[int, int, Memory, LocalMesh], Result],
+    work: Callable[[int, int, Memory, RankMesh], Result],
     *,
     threads: int = 1,
     on_message: Tell = lambda _: None,
@@ -38,6 +84,7 @@ def run_ranks(
     """What `work(host, rank, prepare(host), mesh)` returns on each rank, numbered host by host.
 
     `prepare` runs once for each host, before the ranks fork. The first failure ends them all.
+    `mesh.tell(message)` calls `on_message(message)` in the caller.
     """
     run = partial(_run_ranks, ranks_per_host, prepare, work, threads)
     return processes.run_clean(run, on_message)
@@ -46,7 +93,7 @@ def run_ranks(
 def _run_ranks(
     ranks_per_host: Sequence[int],
     prepare: Callable[[int], Memory],
-    work: Callable[[int, int, Memory, LocalMesh], Result],
+    work: Callable[[int, int, Memory, RankMesh], Result],
     threads: int,
     tell: Tell,
 ) -> list[Result]:
@@ -58,33 +105,30 @@ def _run_ranks(
     children: list[Child] = []
     results: dict[int, Result] = {}
 
-    def be_rank(rank: int, sock: socket.socket) -> None:
-        machine.pin([threads] * len(hosts), rank)
-        loop = Loop()
-        pipe = Pipe(loop, sock)
+    def start(rank: int) -> Child:
+        def connect(loop: Loop, on_failure: Callable[[BaseException], None]) -> RankMesh:
+            machine.pin([threads] * len(hosts), rank)
+            return RankMesh(
+                loop, rank, listeners[rank], addresses, secret, spin=spin, on_failure=on_failure
+            )
 
-        def fail(error: BaseException) -> None:
-            pipe.send(("error", processes.portable(error, f"Rank {rank}")))
+        def run(mesh: RankMesh) -> None:
+            mesh.tell(_Returned(work(hosts[rank], rank, memories[hosts[rank]], mesh)))
 
-        mesh = LocalMesh(loop, rank, listeners[rank], addresses, secret, spin=spin, on_failure=fail)
-        mesh.tell = lambda message: pipe.send(("message", message))
-        server = processes.in_background(loop.run, fail)
-        try:
-            pipe.send(("result", work(hosts[rank], rank, memories[hosts[rank]], mesh)))
-        except BaseException as error:
-            fail(error)
-        server.join()  # until killed: its peers may still be reading what it sent
+        return fork_rank(
+            rank, connect, run, lambda error: _Raised(processes.portable(error, f"Rank {rank}"))
+        )
 
-    def receive(rank: int, message: tuple[str, Any]) -> None:
+    def receive(rank: int, message: object) -> None:
         match message:
-            case "message", value:
-                tell(value)
-            case "result", value:
+            case _Returned(value):
                 results[rank] = value
-            case "error", PeerLost() as error:
+            case _Raised(PeerLost() as error):
                 loop.throw(error, CAUSE_SECONDS)
-            case _, error:
+            case _Raised(error):
                 raise error
+            case _:
+                tell(message)
 
     def died(rank: int) -> None:
         raise SamebitsError(f"Rank {rank} {children[rank].end()}.")
@@ -94,7 +138,7 @@ def _run_ranks(
         addresses = [address_of(listener) for listener in listeners]
         stack.callback(processes.end_all, children)
         for rank in range(len(hosts)):
-            children.append(processes.fork(f"sb-rank-{rank}", partial(be_rank, rank)))
+            children.append(start(rank))
             stack.enter_context(children[-1].sock)
         loop = stack.enter_context(closing(Loop()))
         for rank, child in enumerate(children):

@@ -1,4 +1,4 @@
-"""The vote: no rank learns a step's totals until every rank has handed in its part."""
+"""The all-reduce of a step's totals. No rank learns them until every rank has given its part."""
 
 from collections.abc import Sequence
 from functools import reduce
@@ -11,16 +11,16 @@ from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.layout.layout import Layout
-from samebits.optim.optimizer import add_squares
+from samebits.optim.clipping import add_squares
 from samebits.state import digest
+from samebits.training.host_memory import HostMemory
 from samebits.transport.mesh import Mesh
-from samebits.zero.host_memory import HostMemory
 
 
 class Totals(msgspec.Struct, frozen=True, array_like=True):
     """A part of the totals: one rank's, one host's, or everyone's.
 
-    `subject` is what the voter thinks is being decided, and all must agree on it.
+    `subject` is what the rank thinks is being added up, and all must agree on it.
     """
 
     subject: str
@@ -31,10 +31,14 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     # MessagePack, so it is in decimal.
     squares: str | None = "0"
     flags: int = 0
-    compute: dict[int, float] = {}  # each host's seconds in its passes, waits left out
-    seconds: float = 0.0  # the longest that a rank took to get to this vote, waits included
-    lanes: bytes = b""
-    dissent: str = ""
+    compute: dict[int, float] = {}  # each host's seconds in forward and backward, waits left out
+    seconds: float = 0.0  # the longest that a rank took to get to this point, waits included
+    partial_digest: bytes = b""
+    mismatch: str = ""
+
+    @property
+    def exact_sum(self) -> int | None:
+        return None if self.squares is None else int(self.squares)
 
     @property
     def loss(self) -> float:
@@ -43,93 +47,97 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
         return loss
 
 
-def merge(root: Span, ballots: Sequence[Totals]) -> Totals:
-    """One ballot for all of these. Its size doesn't grow with their number, but for `compute`."""
-    first = ballots[0]
-    for ballot in ballots:
-        if ballot.dissent:
-            return ballot
-        if ballot.subject != first.subject:
-            dissent = (
-                f"Rank {first.rank} is at {first.subject}, but rank {ballot.rank} is at "
-                f"{ballot.subject}. Every rank must run the same job, and make the same calls."
+def in_decimal(exact_sum: int | None) -> str | None:
+    return None if exact_sum is None else str(exact_sum)
+
+
+def merge(root: Span, parts: Sequence[Totals]) -> Totals:
+    """The sum of these parts. Its size doesn't grow with their number, but for `compute`."""
+    first = parts[0]
+    for part in parts:
+        if part.mismatch:
+            return part
+        if part.subject != first.subject:
+            mismatch = (
+                f"Rank {first.rank} is at {first.subject}, but rank {part.rank} is at "
+                f"{part.subject}. Every rank must run the same job, and make the same calls."
             )
-            return Totals(first.subject, first.rank, dissent=dissent)
-    values = {span: np.float32(loss) for ballot in ballots for span, loss in ballot.losses}
+            return Totals(first.subject, first.rank, mismatch=mismatch)
+    values = {span: np.float32(loss) for part in parts for span, loss in part.losses}
     losses = []
     with np.errstate(all="ignore"):
         for node in tree.join(root, values):
             inside = {span: loss for span, loss in values.items() if node.lo <= span.lo < node.hi}
             losses.append((node, float(tree.fold(node, inside, add))))
-    squares = add_squares(None if each.squares is None else int(each.squares) for each in ballots)
+    squares = add_squares(each.exact_sum for each in parts)
     compute: dict[int, float] = {}
-    for ballot in ballots:
-        compute |= {host: max(took, compute.get(host, 0)) for host, took in ballot.compute.items()}
-    lanes = [np.frombuffer(ballot.lanes, "<u2") for ballot in ballots if ballot.lanes]
+    for part in parts:
+        compute |= {host: max(took, compute.get(host, 0)) for host, took in part.compute.items()}
+    digests = [part.partial_digest for part in parts if part.partial_digest]
     return Totals(
         first.subject,
         first.rank,
         tuple(losses),
-        sum(ballot.count for ballot in ballots),
-        None if squares is None else str(squares),
-        reduce(or_, (ballot.flags for ballot in ballots)),
+        sum(part.count for part in parts),
+        in_decimal(squares),
+        reduce(or_, (part.flags for part in parts)),
         compute,
-        max(ballot.seconds for ballot in ballots),
-        digest.add(lanes).tobytes() if lanes else b"",
+        max(part.seconds for part in parts),
+        digest.add_encoded(digests).tobytes() if digests else b"",
     )
 
 
 class TotalsAllReduce:
-    """A host's first rank merges its ranks' ballots, and rank 0 merges the hosts' and answers."""
+    """A host's first rank merges its ranks' parts, and rank 0 merges the hosts' and answers."""
 
     def __init__(self, layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> None:
         self._rank, self._memory, self._mesh = rank, memory, mesh
-        self._root = memory.even_shares.root
+        self._root = memory.even_assignment.root
         self._slot = rank - layout.ranks_on(memory.host).start
         hosts = range(len(layout.ranks) if rank == 0 else 0)
         self._heads = [ranks[0] for host in hosts if (ranks := layout.ranks_on(host))][1:]
         self._rounds = 0
 
-    def vote(self, ballot: Totals) -> Totals:
+    def all_reduce(self, part: Totals) -> Totals:
         """Everyone's total. Refused on every rank if they don't agree on the subject."""
         memory, spin = self._memory, self._mesh.spin
         self._rounds += 1
-        self._write(self._slot, ballot)
-        memory.ballots_in.arrive()
+        self._write(self._slot, part)
+        memory.totals_in.arrive()
         if self._slot:
             memory.result_out.wait(0, self._rounds, spin)
             total = self._read(-1)
         else:
-            memory.ballots_in.wait(0, self._rounds, spin)
-            ballots = [self._read(slot) for slot in range(len(memory.ballots) - 1)]
-            total = self._between_hosts(merge(self._root, ballots))
+            memory.totals_in.wait(0, self._rounds, spin)
+            parts = [self._read(slot) for slot in range(len(memory.totals) - 1)]
+            total = self._between_hosts(merge(self._root, parts))
             self._write(-1, total)
             memory.result_out.arrive()
-        if total.dissent:
-            raise Refused(total.dissent)
+        if total.mismatch:
+            raise Refused(total.mismatch)
         return total
 
     def _between_hosts(self, ours: Totals) -> Totals:
         mesh, number = self._mesh, self._rounds
         if self._rank:
-            mesh.send(0, number, "ballot", [msgspec.msgpack.encode(ours)])
+            mesh.send(0, number, "totals", [msgspec.msgpack.encode(ours)])
             return _decode(mesh.receive(0, number, "result").wait())
         if not self._heads:
             return ours
-        arriving = [mesh.receive(head, number, "ballot") for head in self._heads]
+        arriving = [mesh.receive(head, number, "totals") for head in self._heads]
         total = merge(self._root, [ours, *(_decode(each.wait()) for each in arriving)])
         encoded = msgspec.msgpack.encode(total)
         for sent in [mesh.send(head, number, "result", [encoded]) for head in self._heads]:
             sent.wait()
         return total
 
-    def _write(self, slot: int, ballot: Totals) -> None:
-        encoded = msgspec.msgpack.encode(ballot)
+    def _write(self, slot: int, part: Totals) -> None:
+        encoded = msgspec.msgpack.encode(part)
         framed = len(encoded).to_bytes(4, "little") + encoded
-        self._memory.ballots[slot].data[: len(framed)] = framed
+        self._memory.totals[slot].data[: len(framed)] = framed
 
     def _read(self, slot: int) -> Totals:
-        space = self._memory.ballots[slot].data
+        space = self._memory.totals[slot].data
         return _decode(space[4 : 4 + int.from_bytes(space[:4], "little")])
 
 

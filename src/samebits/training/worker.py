@@ -4,7 +4,6 @@ import math
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,16 +22,18 @@ from samebits.optim import optimizer
 from samebits.runtime.program import Arena, Program
 from samebits.state import digest, held_out
 from samebits.state.non_finite import naming_bad_data
+from samebits.state.record import StepRecord
 from samebits.store import Manifest, Store
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
 from samebits.tensor_parallel.collectives import MeshGroup, SharedGroup
 from samebits.tensor_parallel.group import Alone, Group
-from samebits.training.totals import Totals, TotalsAllReduce, merge
+from samebits.training.host_memory import HostMemory
+from samebits.training.loop import StepPart
+from samebits.training.totals import Totals, TotalsAllReduce, in_decimal, merge
 from samebits.transport.mesh import Mesh
 from samebits.zero.accumulator import GradientAccumulator
 from samebits.zero.all_gather import WeightAllGather
-from samebits.zero.host_memory import HostMemory
 from samebits.zero.reduce_scatter import ReduceScatter, ReduceScatterPlan
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.snapshot import Snapshot
@@ -40,18 +41,6 @@ from samebits.zero.snapshot import Snapshot
 
 class WrongDigest(Damaged):
     """What the ranks loaded doesn't add up to the digest. Any of them may be the cause."""
-
-
-class StepPart(NamedTuple):
-    """A step as one rank saw it. Only `lanes`, its blocks' part of the digest, is its own."""
-
-    loss: float | None
-    grad_norm: float | None
-    tokens: int
-    finite: bool
-    lanes: digest.Lanes
-    flags: int
-    compute: tuple[float, ...]
 
 
 class Worker:
@@ -64,24 +53,24 @@ class Worker:
         self.group = _group(layout, rank, memory, mesh)
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
         ranks = layout.ranks_on(memory.host)
-        if len(ranks) >= layout.tp:  # the host has every column, and so reads all of the copy
+        if len(ranks) >= layout.tp:  # the host has every tp_rank, and so reads all of the copy
             shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
-        self._copies = WeightAllGather(layout, rank, memory, mesh)
-        self.owned = ShardedOptimizer(job.spec, layout, rank, memory, self._copies.own)
-        self._poll = TotalsAllReduce(layout, rank, memory, mesh)
-        self._pacer = LoadBalancer(memory.even_shares, memory.levels)
+        self._all_gather = WeightAllGather(layout, rank, memory, mesh)
+        self.optimizer = ShardedOptimizer(job.spec, layout, rank, memory, self._all_gather.own)
+        self._totals = TotalsAllReduce(layout, rank, memory, mesh)
+        self._pacer = LoadBalancer(memory.even_assignment, memory.levels)
         self._clock = Stopwatch()
-        self._sink = GradientAccumulator(layout, rank, memory, self._clock)
-        self._mover = ThreadPoolExecutor(1, "gradients")
+        self._accumulator = GradientAccumulator(layout, rank, memory, self._clock)
+        self._thread = ThreadPoolExecutor(1, "gradients")
         self._programs: dict[int, Program] = {}
         self._scorers: dict[int, Scorer] = {}
         self._snapshot: Snapshot | None = None
         self._steps = 0
-        self._adopt(memory.even_shares)
+        self._adopt(memory.even_assignment)
 
     def initialize(self) -> str:
         """Start from the initial weights, each made by its owner alone. Returns their digest."""
-        return self._start(0, self.owned.initialize(self.job), None)
+        return self._start(0, self.optimizer.initialize(self.job), None)
 
     def load(self, store: Store, manifest: Manifest) -> str:
         """Start from a checkpoint of any layout. Returns its digest."""
@@ -89,136 +78,155 @@ class Worker:
             raise Damaged(
                 f"The checkpoint of step {manifest.step} is of another spec than the run's."
             )
-        return self._start(manifest.step, self.owned.load(store, manifest), manifest.digest)
+        return self._start(manifest.step, self.optimizer.load(store, manifest), manifest.digest)
 
-    def _start(self, step: int, lanes: digest.Lanes, expected: str | None) -> str:
-        buckets = self._copies.expect(step)
+    def _start(self, step: int, ours: digest.Lanes, expected: str | None) -> str:
+        buckets = self._all_gather.expect(step)
         subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
-        total = self._poll.vote(Totals(subject, self.rank, lanes=lanes.tobytes()))
-        found = digest.finish(np.frombuffer(total.lanes, "<u2"))
+        total = self._totals.all_reduce(Totals(subject, self.rank, partial_digest=ours.tobytes()))
+        found = digest.finish(digest.add_encoded([total.partial_digest]))
         if expected not in (None, found):
             raise WrongDigest(
                 f"The checkpoint of step {step} holds state with the digest {found[:16]}, "
                 f"but that step's digest is {expected}."
             )
         for bucket in buckets:
-            self._copies.publish(bucket, step)
+            self._all_gather.send(bucket, step)
         return found
 
     def step(self, step: int, flags: int = 0) -> StepPart:
         """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together."""
         self._steps += 1
         whole = Stopwatch()
-        overlap = self._passes and self._memory.buckets.move_early
-        moving = self._mover.submit(self._move_gradients, step) if overlap else None
-        computed = self._compute(step)
-        self._memory.weights_used.arrive()
-        squares = moving.result() if moving else self._exchange.run(step, self._steps)
-        self._copies.wait_for_all()
-        self._copies.check_received(self._steps)
-        self.owned.check_frozen()
 
-        buckets = self._copies.expect(step)
-        squared = None if squares is None else str(squares)
-        ballot = replace(computed, squares=squared, flags=flags, seconds=whole.seconds())
-        total = self._poll.vote(ballot)
-        squares = None if total.squares is None else int(total.squares)
-        if squares is not None and math.isfinite(total.loss):
-            decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
-            lanes = self._update(step, buckets, decision)
-        else:
-            # Every rank checks its weights first: a corrupted one would be the cause to report.
-            lanes = self._update(step, buckets, None)
-            self._poll.vote(Totals(f"the check after step {step}", self.rank))
-            with naming_bad_data(self._spec, self.job.data, step):
-                decision = optimizer.decide(self._spec, step, total.loss, total.count, squares)
+        # 1. Forward and backward. Where that hides time, a thread reduce-scatters behind them.
+        overlap = self._micro_batches and self._memory.buckets.move_early
+        reducing = self._thread.submit(self._reduce_scatter_behind, step) if overlap else None
+        ours = self._forward_and_backward(step)
+        self._memory.weights_used.arrive()
+
+        # 2. Reduce-scatter: each owner gets its shard of the whole batch's gradient.
+        squares = reducing.result() if reducing else self._reduce_scatter.run(step, self._steps)
+        self._check_weights()
+
+        # 3. All-reduce the loss, the count of targets and the gradient's norm.
+        buckets = self._all_gather.expect(step)
+        ours = replace(ours, squares=in_decimal(squares), flags=flags, seconds=whole.seconds())
+        total = self._totals.all_reduce(ours)
+        finite = total.exact_sum is not None and math.isfinite(total.loss)
+        decision = self._decide(step, total) if finite else None
+
+        # 4. The sharded update, and 5. the all-gather, which the next forward pass waits for.
+        partial_digest = self._update_and_all_gather(step, buckets, decision)
+        if decision is None:
+            # Every rank has checked its weights by then: a corrupted one is the cause to report.
+            self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
+            decision = self._decide(step, total)
 
         self._pacer.observe(total.compute, total.seconds)
-        if self._pacer.shares is not self.shares:
+        if self._pacer.shares is not self.assignment:
             self._adopt(self._pacer.shares)
-        loss, norm, finite = decision.loss, decision.grad_norm, decision.finite
         hosts = range(len(self.layout.ranks))
-        compute = tuple(round(total.compute.get(host, 0.0), 4) for host in hosts)
-        return StepPart(loss, norm, total.count, finite, lanes, total.flags, compute)
+        record = StepRecord(
+            step,
+            decision.loss,
+            decision.grad_norm,
+            total.count,
+            whole.seconds(),
+            digest="",
+            skipped=not decision.finite,
+            compute=tuple(round(total.compute.get(host, 0.0), 4) for host in hosts),
+        )
+        return StepPart(record, partial_digest.tobytes(), total.flags)
 
-    def _update(
+    def _check_weights(self) -> None:
+        """Those that this step read, and that no update here will check."""
+        self._all_gather.wait_for_all()
+        self._all_gather.check_received(self._steps)
+        self.optimizer.check_frozen()
+
+    def _decide(self, step: int, total: Totals) -> optimizer.Decision:
+        with naming_bad_data(self._spec, self.job.data, step):
+            return optimizer.decide(self._spec, step, total.loss, total.count, total.exact_sum)
+
+    def _update_and_all_gather(
         self, step: int, buckets: list[int], decision: optimizer.Decision | None
     ) -> digest.Lanes:
         """Each bucket's weights leave as soon as they are written, the first layers' first."""
         self._detach()
-        lanes = [self.owned.frozen_lanes]
+        digests = [self.optimizer.frozen_digest]
         # What other threads updated would have to come back from their caches to be hashed.
         kernels.configure(self.layout.isa, 1)
         for bucket in buckets:
-            lanes.append(self.owned.update(bucket, decision))
-            self._copies.publish(bucket, step)
+            digests.append(self.optimizer.update(bucket, decision))
+            self._all_gather.send(bucket, step)
         kernels.configure(self.layout.isa, self.layout.threads[self._memory.host])
-        return digest.add(lanes)
+        return digest.add(digests)
 
-    def _move_gradients(self, step: int) -> int | None:
+    def _reduce_scatter_behind(self, step: int) -> int | None:
         try:
-            return self._exchange.run(step, self._steps)
+            return self._reduce_scatter.run(step, self._steps)
         except BaseException as error:
             self.mesh.fail(error)  # backward may be waiting for this thread, and would never ask
             raise
 
-    def _compute(self, step: int) -> Totals:
-        """Forward and backward for this replica's leaves."""
+    def _forward_and_backward(self, step: int) -> Totals:
+        """This replica's micro-batches, one after another."""
         subject = f"step {step}"
-        if not any(each.last_early for each in self._passes):
-            self._sink.skip_early()
-        if not self._passes:
-            self._sink.skip()
+        if not any(each.last_early for each in self._micro_batches):
+            self._accumulator.skip_early()
+        if not self._micro_batches:
+            self._accumulator.skip()
             return Totals(subject, self.rank)
         leaf_rows = self._spec.graph.leaf_rows
-        programs = [self._program(each.leaves.size * leaf_rows) for each in self._passes]
+        programs = [self._program(each.leaves.size * leaf_rows) for each in self._micro_batches]
         self._clock.restart()
         results = {}
-        for each, program in zip(self._passes, programs, strict=True):
-            self._sink.begin(each, self._steps)
+        for each, program in zip(self._micro_batches, programs, strict=True):
+            self._accumulator.begin(each, self._steps)
             batch, first_row = self.job.batch(step, each.leaves), each.leaves.lo * leaf_rows
-            results[each.leaves] = program.run(batch, step, first_row, self._sink, self._before_use)
+            results[each.leaves] = program.run(
+                batch, step, first_row, self._accumulator, self._before_use
+            )
         compute = {self._memory.host: self._clock.seconds()}
-        return replace(self._ballot(subject, results), compute=compute)
+        return replace(self._loss_totals(subject, results), compute=compute)
 
-    def _ballot(self, subject: str, results: Mapping[Span, tuple[np.float32, int]]) -> Totals:
-        if self.group.index:  # every member of a replica has the same losses
+    def _loss_totals(self, subject: str, results: Mapping[Span, tuple[np.float32, int]]) -> Totals:
+        if self.group.index:  # every rank of a replica has the same losses
             return Totals(subject, self.rank)
         losses = tuple((span, float(loss)) for span, (loss, _) in results.items())
         count = sum(count for _, count in results.values())
-        ballot = Totals(subject, self.rank, losses, count)
-        return merge(self.shares.root, [ballot]) if len(losses) > 1 else ballot
+        part = Totals(subject, self.rank, losses, count)
+        return merge(self.assignment.root, [part]) if len(losses) > 1 else part
 
     def evaluate(self, dataset: Dataset, batches: int) -> float:
         """The mean loss, without dropout, over the rows of the first `batches` batches."""
         graph, parts = self._spec.graph, []
         end = held_out.rows_used(graph, dataset, batches)
         for first in range(0, end, graph.batch):
-            for each in self._passes:
+            for each in self._micro_batches:
                 lo, hi = (min(first + edge * graph.leaf_rows, end) for edge in each.leaves)
                 if lo < hi:
                     parts += held_out.score(
                         self._scorer, dataset, Span(lo, hi), graph.leaf_rows, self._before_use
                     )
-        # Every member of a replica has the same losses.
+        # Every rank of a replica has the same losses.
         units, count = held_out.add([] if self.group.index else parts)
-        exact = None if units is None else str(units)
-        total = self._poll.vote(Totals("the held-out loss", self.rank, count=count, squares=exact))
-        return held_out.Total(
-            None if total.squares is None else int(total.squares), total.count
-        ).mean
+        ours = Totals("the held-out loss", self.rank, count=count, squares=in_decimal(units))
+        total = self._totals.all_reduce(ours)
+        return held_out.Total(total.exact_sum, total.count).mean
 
     def weights(self) -> Mapping[str, Array]:
         """This host's working copy, once all that it needs has arrived."""
-        self._copies.wait_for_all()
+        self._all_gather.wait_for_all()
         return self._memory.weights
 
     def snapshot(self) -> Snapshot:
         """The owned blocks as they are now, whatever steps are taken before it is written."""
         self._detach()
-        blocks = sorted((block.id, arrays) for block, arrays in self.owned.blocks())
+        blocks = sorted((block.id, arrays) for block, arrays in self.optimizer.blocks())
         ranks = self.layout.ranks[self._memory.host]
-        self._snapshot = Snapshot(self.rank, ranks, blocks, self.owned.check_all)
+        self._snapshot = Snapshot(self.rank, ranks, blocks, self.optimizer.check_all)
         return self._snapshot
 
     def _detach(self) -> None:
@@ -228,16 +236,18 @@ class Worker:
 
     def close(self) -> None:
         """Return once every rank has all that was sent to it, so that any may exit."""
-        self._copies.wait_for_all()
-        self._poll.vote(Totals("the end", self.rank))
-        self._mover.shutdown()
+        self._all_gather.wait_for_all()
+        self._totals.all_reduce(Totals("the end", self.rank))
+        self._thread.shutdown()
 
-    def _adopt(self, shares: BatchAssignment) -> None:
-        self.shares = shares
-        self._passes = shares.passes(self.rank // self.layout.tp)
-        self._memory.stacks[self.rank].will_use(self._passes)
-        routes = ReduceScatterPlan(self._spec.graph, shares, self.rank, self._memory, self.owned)
-        self._exchange = ReduceScatter(routes, self.mesh)
+    def _adopt(self, assignment: BatchAssignment) -> None:
+        self.assignment = assignment
+        self._micro_batches = assignment.passes(self.rank // self.layout.tp)
+        self._memory.gradients[self.rank].will_use(self._micro_batches)
+        plan = ReduceScatterPlan(
+            self._spec.graph, assignment, self.rank, self._memory, self.optimizer
+        )
+        self._reduce_scatter = ReduceScatter(plan, self.mesh)
 
     @cached_property
     def _arena(self) -> Arena:
@@ -263,9 +273,9 @@ class Worker:
         return self._scorers[rows]
 
     def _before_use(self, parameter: str) -> None:
-        if self._copies.is_awaited(parameter):
+        if self._all_gather.is_awaited(parameter):
             with self._clock.paused():
-                self._copies.wait_for(parameter)
+                self._all_gather.wait_for(parameter)
 
 
 def _group(layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> Group:

@@ -19,8 +19,8 @@ from samebits.transport.link import Link, Listener, views
 from samebits.transport.window import Window
 
 Item = TypeVar("Item")
-# The lowest bit of a frame's operation asks for a receipt, which is an empty frame of its own.
-_ASKS, _RECEIPT = 1, 0
+# The lowest bit of a frame's operation asks for an ack, which is an empty frame of its own.
+_ASKS, _ACK = 1, 0
 
 
 class PeerLost(Unavailable):
@@ -148,11 +148,11 @@ class Mesh:
         if header.tag.generation != self._generation:
             raise BadFrame(f"it sent a frame of generation {header.tag.generation}")
         operation = header.tag.operation
-        if operation == _RECEIPT:
+        if operation == _ACK:
             with self._lock:
                 if header.size or not self._window.awaits(link.peer):
-                    raise BadFrame("it sent a receipt that nothing had asked for")
-                self._window.receipt(link.peer, time.monotonic(), link.round_trip)
+                    raise BadFrame("it sent an ack that nothing had asked for")
+                self._window.ack(link.peer, time.monotonic(), link.round_trip)
             return [], self._release
         tag = header.tag._replace(operation=operation & ~_ASKS)
         parts, arrived = self._room_for((link.peer, tag), header.size)
@@ -160,7 +160,7 @@ class Mesh:
         def answer() -> None:
             with self._lock:
                 self.sent_frames += 1
-            link.send(Tag(self._generation, 0, _RECEIPT), [])
+            link.send(Tag(self._generation, 0, _ACK), [])
             arrived()
 
         return parts, answer if operation & _ASKS else arrived

@@ -1,8 +1,8 @@
 """How much a rank may have on its way to all of its peers together. There is no I/O here.
 
 TCP limits each connection by itself. Dozens of them then overflow the queue of the link that they
-share, and each goes at its own pace, whatever is needed first. So bulk frames wait in one line, and
-receipts from the peers let them go.
+share, and each goes at its own pace, whatever is needed first. So bulk frames wait in one queue,
+and acks from the peers let them go.
 """
 
 from collections import defaultdict, deque
@@ -14,56 +14,56 @@ Frame = TypeVar("Frame")
 # What may always be on its way. Ranks that share a link each add this, which evens out their rates.
 LEAST_BYTES = 512 << 10
 LEAST_FRAMES = 3  # or the link would stand still between large ones
-# A receipt is on time within two round trips, and this long for queues and for a core.
+# An ack is on time within two round trips, and this long for queues and for a core.
 SLACK_SECONDS = 0.025
-# The part of a correction that is made in one round trip, since receipts come in bursts.
+# The part of a correction that is made in one round trip, since acks come in bursts.
 GAIN = 0.25
-# One receipt stands for at least this much, sent to any peers, so small frames seldom need one.
-RECEIPT_BYTES = 128 << 10
-MOST_RECEIPTS = 16  # for a whole window, since each costs as much of a core as a frame
+# One ack stands for at least this much, sent to any peers, so small frames seldom need one.
+ACK_BYTES = 128 << 10
+MOST_ACKS = 16  # for a whole window, since each costs as much of a core as a frame
 
 
 class Window(Generic[Frame]):
-    """A frame may leave while under `size` bytes, or under `LEAST_FRAMES`, await a receipt.
+    """A frame may leave while under `size` bytes, or under `LEAST_FRAMES`, await an ack.
 
-    The size tends to `LEAST_BYTES`, plus what the link carries in the time allowed for a receipt.
+    The size tends to `LEAST_BYTES`, plus what the link carries in the time allowed for an ack.
     """
 
     def __init__(self) -> None:
         self.size: float = LEAST_BYTES
-        self._line: deque[tuple[int, int, Frame]] = deque()
-        self._unasked = self._awaited = self._receipts = 0
+        self._queue: deque[tuple[int, int, Frame]] = deque()
+        self._unasked = self._awaited = self._acks = 0
         self._asked: defaultdict[int, deque[tuple[float, int]]] = defaultdict(deque)
 
     def add(self, peer: int, nbytes: int, frame: Frame) -> None:
-        self._line.append((peer, nbytes, frame))
+        self._queue.append((peer, nbytes, frame))
 
     def release(self, now: float) -> Iterator[tuple[Frame, bool]]:
-        """The frames that may leave, oldest first, and whether each must ask for a receipt."""
-        while self._line and (self._awaited < self.size or self._receipts < LEAST_FRAMES):
-            peer, nbytes, frame = self._line.popleft()
+        """The frames that may leave, oldest first, and whether each must ask for an ack."""
+        while self._queue and (self._awaited < self.size or self._acks < LEAST_FRAMES):
+            peer, nbytes, frame = self._queue.popleft()
             self._unasked += nbytes
-            if asks := self._unasked >= max(RECEIPT_BYTES, self.size / MOST_RECEIPTS):
+            if asks := self._unasked >= max(ACK_BYTES, self.size / MOST_ACKS):
                 self._asked[peer].append((now, self._unasked))
                 self._awaited += self._unasked
-                self._receipts += 1
+                self._acks += 1
                 self._unasked = 0
             yield frame, asks
 
     def awaits(self, peer: int) -> bool:
         return bool(self._asked[peer])
 
-    def receipt(self, peer: int, now: float, round_trip: float) -> None:
-        """`peer` has the oldest frame that asked it for a receipt.
+    def ack(self, peer: int, now: float, round_trip: float) -> None:
+        """`peer` has the oldest frame that asked it for an ack.
 
-        `round_trip` is that of an idle link. Judged from receipts it would include other ranks'
+        `round_trip` is that of an idle link. Judged from acks it would include other ranks'
         queues, and a rank that thought it longer would starve those that didn't.
         """
         sent, nbytes = self._asked[peer].popleft()
         self._awaited -= nbytes
-        self._receipts -= 1
-        if self._line:  # or the window held nothing back, and this says nothing of its size
+        self._acks -= 1
+        if self._queue:  # or the window held nothing back, and this says nothing of its size
             lateness = (now - sent) / (2 * round_trip + SLACK_SECONDS)
             change = LEAST_BYTES + self.size * (1 - lateness)
-            share = min(1.0, nbytes / self.size)
-            self.size = max(LEAST_BYTES, self.size + GAIN * share * change)
+            fraction = min(1.0, nbytes / self.size)
+            self.size = max(LEAST_BYTES, self.size + GAIN * fraction * change)

@@ -1,1 +1,20 @@
-"""ZeRO: reduce-scatter the gradients, update each shard at its owner, all-gather the weights."""
+"""ZeRO: each rank owns a shard of the master weights, the moments and the summed gradients.
+
+In the order of `training.worker.Worker.step`:
+
+    accumulator        backward adds a replica's micro-batches into its gradient buffers
+    reduce_scatter     each full bucket is summed at its owners, while backward goes on
+    sharded_optimizer  an owner updates its shard, once the step's totals are all-reduced
+    all_gather         the new weights go to every host, while the next forward pass begins
+
+And what those stand on:
+
+    partition          which rank owns each block, and which relays for it on other hosts
+    buckets            which gradients leave together, and where they lie
+    memory             the weights, gradient buffers and barriers that a host's ranks share
+    snapshot           a shard as a checkpoint sees it
+
+This is DeepSpeed's stage 2, with two differences. Sums follow one fixed tree over the batch, so
+owners receive subtrees directly and nothing is summed around a ring. And the working weights are
+held once for each host, not for each rank. The ranks with one `tp_rank` are a data-parallel group.
+"""

@@ -1,4 +1,4 @@
-"""Where backward writes: a stack that adds a replica's micro-batches by the tree."""
+"""Where backward writes: it adds a replica's micro-batches by the tree, as they come."""
 
 from collections.abc import Callable
 
@@ -8,14 +8,14 @@ from samebits.layout.layout import Layout
 from samebits.system.stopwatch import Stopwatch
 from samebits.tensor_parallel.group import Writer, add_sparse
 from samebits.zero.buckets import UNREAD_BUCKETS
-from samebits.zero.host_memory import HostMemory
+from samebits.zero.memory import ZeroMemory
 
 
 class GradientAccumulator:
-    """One rank's GradientSink. In a step's last pass it tells the host of each full bucket."""
+    """Takes one rank's gradients. In a step's last micro-batch, it signals each full bucket."""
 
-    def __init__(self, layout: Layout, rank: int, memory: HostMemory, clock: Stopwatch) -> None:
-        self._stack = memory.stacks[rank]
+    def __init__(self, layout: Layout, rank: int, memory: ZeroMemory, clock: Stopwatch) -> None:
+        self._buffers = memory.gradients[rank]
         self._early = memory.early_written[rank % layout.tp]
         self._written = memory.gradients_written[rank % layout.tp]
         self._read = memory.gradients_read[rank % layout.tp]
@@ -25,11 +25,11 @@ class GradientAccumulator:
         self._clock = clock
         self._calls: dict[object, Callable[[], object]] = {}
 
-    def begin(self, this: MicroBatch, steps: int) -> None:
-        """Get ready for a pass of this worker's nth step."""
-        self._pass = this
+    def begin(self, micro_batch: MicroBatch, steps: int) -> None:
+        """Get ready for a micro-batch of this worker's nth step."""
+        self._micro_batch = micro_batch
         self._steps = steps
-        self._levels = (self._place(this), *this.addends)
+        self._levels = (self._place(micro_batch), *micro_batch.addends)
         self._free = UNREAD_BUCKETS + 1
 
     def skip(self) -> None:
@@ -50,23 +50,23 @@ class GradientAccumulator:
                 self._read.wait(bucket - UNREAD_BUCKETS - 1, self._steps)
             self._free = bucket + 1
         if (writer, levels) not in self._calls:
-            out, *addends = (self._stack.dense(use, level) for level in levels)
+            out, *addends = (self._buffers.dense(use, level) for level in levels)
             self._calls[writer, levels] = writer(out, addends)
         self._calls[writer, levels]()
         self._done(use)
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
         everything = slice(0, 2**31 - 1)
-        for level in self._pass.addends:
-            earlier = self._stack.read_sparse(use, level, everything)
+        for level in self._micro_batch.addends:
+            earlier = self._buffers.read_sparse(use, level, everything)
             rows, values = add_sparse(earlier, (rows, values))
-        self._stack.write_sparse(use, self._pass.level, rows, values)
+        self._buffers.write_sparse(use, self._micro_batch.level, rows, values)
         self._done(use)
 
     def _done(self, use: int) -> None:
         bucket = self._bucket_of[use]
         if use == self._buckets[bucket].uses[-1]:
-            if self._pass.last:
+            if self._micro_batch.last:
                 self._written.arrive(bucket)
-            elif self._pass.last_early:
+            elif self._micro_batch.last_early:
                 self._early.arrive(bucket)

@@ -12,7 +12,7 @@ from samebits.layout.layout import Layout
 OWNER_ELEMENTS = 1 << 16
 # ...but a large model isn't cut finer than this, which already overlaps all but its last 2%.
 MOST_BUCKETS = 48
-# Between hosts it is cut up to this much finer, while a pass has these FLOP for each message.
+# Between hosts it is cut up to this much finer, while a micro-batch has these FLOP a message.
 MOST_FINER = 16
 FLOPS_A_MESSAGE = 1 << 27
 # While backward writes a bucket to the ring, owners may still be reading this many before it.
@@ -30,7 +30,7 @@ def local_shape(info: ParameterInfo, tp: int) -> tuple[int, ...]:
 
 
 def dense_sizes(graph: Graph, tp: int) -> list[int]:
-    """The values that one rank writes for each use in a pass, counting a sparse use as 0."""
+    """The values that one rank writes for each use of a parameter, or 0 for a sparse use."""
     sizes = {info.name: math.prod(local_shape(info, tp)) for info in graph.parameters}
     return [0 if use.sparse else sizes[use.parameter] for use in graph.uses]
 
@@ -38,9 +38,9 @@ def dense_sizes(graph: Graph, tp: int) -> list[int]:
 class Buckets:
     """The buckets in the order that backward fills them, and where each use's gradient lies.
 
-    A rank has a stack of levels, each with room for every use, and a ring. A gradient that is
-    finished in one pass needs no level: it goes to the ring, whose buckets are written over as soon
-    as their owners have read them. Offsets and sizes count float32 elements.
+    A rank has a buffer for each level of the tree, with room for every use, and a ring buffer. A
+    gradient that one micro-batch finishes needs no level: it goes to the ring buffer, whose buckets
+    are written over as soon as their owners have read them. Offsets and sizes count float32s.
     """
 
     def __init__(self, graph: Graph, layout: Layout) -> None:
@@ -93,7 +93,7 @@ def sparse_header(shape: tuple[int, ...]) -> int:
 
 def _between_hosts(graph: Graph, layout: Layout, dense_size: int) -> int:
     """Nothing hides the first bucket of weights on a link, or the last of gradients, so small ones
-    shorten a step. But messages take a core's time, and a short pass hides little anyway."""
+    shorten a step. But messages take a core's time, and a short step hides little anyway."""
     flops = graph.flops * graph.leaf_rows * layout.micro_batch // layout.tp
     elements = dense_size * FLOPS_A_MESSAGE // max(1, flops)
     return min(max(elements, OWNER_ELEMENTS // MOST_FINER), OWNER_ELEMENTS)

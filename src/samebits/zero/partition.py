@@ -33,7 +33,7 @@ class Piece(NamedTuple):
         return (self.blocks[-1].stop - self.blocks[0].start, *self.info.shape[1:])
 
     def local_rows(self, tp: int) -> slice:
-        """The same rows, counted within the slice that the owner's column holds."""
+        """The same rows, counted within the slice that the owner's `tp_rank` holds."""
         first = self.owner % tp * (self.info.shape[0] // tp) if self.info.split else 0
         return slice(self.blocks[0].start - first, self.blocks[-1].stop - first)
 
@@ -50,7 +50,7 @@ class Piece(NamedTuple):
 
 
 class Partition:
-    """Every block's owner. The owner is always in a column that computes the block's gradient.
+    """Every block's owner. Its data-parallel group always computes the block's gradient.
 
     `runs[b][rank]` is what `rank` owns of the parameters whose gradients bucket b finishes. There
     is one more entry than there are buckets, for the frozen parameters.
@@ -68,37 +68,39 @@ class Partition:
         }
         self.runs: list[dict[int, dict[str, Piece]]] = [{} for _ in range(frozen + 1)]
         for index, runs in enumerate(self.runs):
-            columns: list[list[tuple[ParameterInfo, Block]]] = [[] for _ in range(layout.tp)]
+            by_tp_rank: list[list[tuple[ParameterInfo, Block]]] = [[] for _ in range(layout.tp)]
             for turn, info in enumerate(graph.parameters):
                 if self.bucket_of[info.name] == index:
                     for block in blocks[info.name]:
-                        # Every column has all of an unsplit parameter's gradient: they take turns.
-                        column = block.start * layout.tp // info.shape[0]
-                        columns[(column + (0 if info.split else turn)) % layout.tp].append(
-                            (info, block)
-                        )
-            for column, members in enumerate(columns):
-                for piece in self._cut(members, range(column, layout.size, layout.tp)):
+                        # Every group has all of an unsplit parameter's gradient: they take turns.
+                        tp_rank = block.start * layout.tp // info.shape[0]
+                        if not info.split:
+                            tp_rank = (tp_rank + turn) % layout.tp
+                        by_tp_rank[tp_rank].append((info, block))
+            for tp_rank, group_blocks in enumerate(by_tp_rank):
+                for piece in self._cut(group_blocks, range(tp_rank, layout.size, layout.tp)):
                     runs.setdefault(piece.owner, {})[piece.info.name] = piece
         pieces = [piece for runs in self.runs for run in runs.values() for piece in run.values()]
         check_owners(blocks, pieces)
 
     def _cut(
-        self, members: Sequence[tuple[ParameterInfo, Block]], owners: range
+        self, group_blocks: Sequence[tuple[ParameterInfo, Block]], owners: range
     ) -> Iterable[Piece]:
         """One run of consecutive blocks for each owner, sized to even out their totals so far."""
-        sizes = [(block.stop - block.start) * math.prod(info.shape[1:]) for info, block in members]
+        sizes = [
+            (block.stop - block.start) * math.prod(info.shape[1:]) for info, block in group_blocks
+        ]
         if not sizes:
             return
         total = sum(sizes)
         goal = -(-(total + sum(self._loads[owner] for owner in owners)) // len(owners))
         bounds = list(accumulate(max(0, goal - self._loads[owner]) for owner in owners))
-        dealt = []
-        for (info, block), size, end in zip(members, sizes, accumulate(sizes), strict=True):
+        assigned = []
+        for (info, block), size, end in zip(group_blocks, sizes, accumulate(sizes), strict=True):
             owner = owners[bisect_right(bounds, (2 * end - size) * bounds[-1] // (2 * total))]
             self._loads[owner] += size
-            dealt.append((info, owner, block))
-        for (info, owner), run in groupby(dealt, key=lambda each: each[:2]):
+            assigned.append((info, owner, block))
+        for (info, owner), run in groupby(assigned, key=lambda each: each[:2]):
             yield Piece(info, owner, tuple(block for _, _, block in run))
 
     def piece(self, parameter: str, owner: int) -> Piece | None:
@@ -107,9 +109,9 @@ class Partition:
     def needed_on(self, host: int, bucket: int, owner: int) -> list[Piece]:
         """The owner's pieces in that bucket whose weights some rank on `host` reads."""
         layout = self._layout
-        same_column = bool(layout.column_on(host, owner % layout.tp))
+        has_slice = bool(layout.column_on(host, owner % layout.tp))
         pieces = self.runs[bucket].get(owner, {}).values() if layout.ranks[host] else ()
-        return [piece for piece in pieces if same_column or not piece.info.split]
+        return [piece for piece in pieces if has_slice or not piece.info.split]
 
 
 def relay_for(layout: Layout, owner: int, host: int) -> int:
@@ -117,9 +119,9 @@ def relay_for(layout: Layout, owner: int, host: int) -> int:
 
     Between equal hosts it is the rank in the owner's position, so a rank has one peer a host.
     """
-    column = owner % layout.tp
-    position = layout.column_on(layout.host_of(owner), column).index(owner)
-    ranks = layout.column_on(host, column) or layout.ranks_on(host)
+    tp_rank = owner % layout.tp
+    position = layout.column_on(layout.host_of(owner), tp_rank).index(owner)
+    ranks = layout.column_on(host, tp_rank) or layout.ranks_on(host)
     return ranks[position % len(ranks)]
 
 

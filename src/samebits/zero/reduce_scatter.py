@@ -1,7 +1,8 @@
-"""Gradients on their way to their owners, bucket by bucket, while backward still runs.
+"""The reduce-scatter of the gradients to their owners, bucket by bucket, while backward runs.
 
-A host with several subtrees sends a gradient for each. Those that are finished before the final
-passes go early, in messages of their own, so that the link has the whole step to carry them.
+An owner adds its own host's subtrees of the batch from shared memory. On every other host, a relay
+rank adds that host's and sends one gradient for each whole subtree. Those that are finished before
+the last micro-batches go early, in messages of their own, so the link has the whole step for them.
 """
 
 import math
@@ -14,10 +15,10 @@ from samebits.arithmetic.kernels import Array, Call
 from samebits.arithmetic.tree import Span
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, Part
-from samebits.optim.optimizer import add_squares
+from samebits.optim.clipping import add_squares
 from samebits.tensor_parallel.group import Sparse, add_sparse
 from samebits.transport.mesh import Mesh, Transfer
-from samebits.zero.host_memory import HostMemory
+from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece, relay_for
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 
@@ -25,37 +26,37 @@ Source = tuple[int, bool]  # a relay, and whether the message is its early one
 
 
 class ReduceScatterPlan:
-    """For one rank and one sharing of the batch: which subtrees come from where, and go where."""
+    """For one rank and one batch assignment: which subtrees come from where, and go where."""
 
     def __init__(
         self,
         graph: Graph,
-        shares: BatchAssignment,
+        assignment: BatchAssignment,
         rank: int,
-        memory: HostMemory,
-        owned: ShardedOptimizer,
+        memory: ZeroMemory,
+        optimizer: ShardedOptimizer,
     ) -> None:
-        layout = shares.layout
+        layout = assignment.layout
         self.graph = graph
-        self.root = shares.root
+        self.root = assignment.root
         self.tp = layout.tp
         self.rank = rank
         self.memory = memory
-        self.owned = owned
-        column = rank % layout.tp
-        self.parts = shares.parts_on(memory.host, column)
+        self.optimizer = optimizer
+        tp_rank = rank % layout.tp
+        self.parts = assignment.parts_on(memory.host, tp_rank)
         self.leaving = {
             node: [part for part in self.parts if node.lo <= part.leaves.lo < node.hi]
-            for node in shares.shipped_by(memory.host, column)
+            for node in assignment.shipped_by(memory.host, tp_rank)
         }
         relayed = memory.relayed[rank] if self.parts else []
-        self.owners = [owner for owner in relayed if owner % layout.tp == column]
+        self.owners = [owner for owner in relayed if owner % layout.tp == tp_rank]
         self.arriving: dict[int, list[Span]] = {}
-        self.early = set(shares.shipped_early(memory.host, column))
-        for host in range(len(layout.ranks) if owned.gradients else 0):
-            if host != memory.host and (nodes := shares.shipped_by(host, column)):
+        self.early = set(assignment.shipped_early(memory.host, tp_rank))
+        for host in range(len(layout.ranks) if optimizer.gradients else 0):
+            if host != memory.host and (nodes := assignment.shipped_by(host, tp_rank)):
                 self.arriving[relay_for(layout, rank, host)] = nodes
-                self.early.update(shares.shipped_early(host, column))
+                self.early.update(assignment.shipped_early(host, tp_rank))
 
     def by_time(self, nodes: Iterable[Span]) -> dict[bool, list[Span]]:
         """The nodes of the early message and of the other, for each that has any."""
@@ -65,7 +66,7 @@ class ReduceScatterPlan:
         return groups
 
     def pieces(self, uses: range, owner: int) -> list[tuple[int, Piece]]:
-        pieces = (self.memory.ownership.piece(self.graph.uses[u].parameter, owner) for u in uses)
+        pieces = (self.memory.partition.piece(self.graph.uses[u].parameter, owner) for u in uses)
         return [(use, piece) for use, piece in zip(uses, pieces, strict=True) if piece]
 
     def is_first(self, use: int) -> bool:
@@ -77,25 +78,25 @@ class ReduceScatterPlan:
 class DenseBucket:
     """Every addition is bound in advance, so a step costs a few calls for each owner."""
 
-    def __init__(self, routes: ReduceScatterPlan, uses: range) -> None:
-        self._routes = routes
+    def __init__(self, plan: ReduceScatterPlan, uses: range) -> None:
+        self._plan = plan
         self._sends = {
             early: [
                 (owner, *self._plan_send(pieces, nodes))
-                for owner in routes.owners
-                if (pieces := routes.pieces(uses, owner))
+                for owner in plan.owners
+                if (pieces := plan.pieces(uses, owner))
             ]
-            for early, nodes in routes.by_time(routes.leaving).items()
+            for early, nodes in plan.by_time(plan.leaving).items()
         }
         self.inboxes: dict[Source, list[Array] | None] = {}
         self._finishes: list[Call] = []
-        if pieces := routes.pieces(uses, routes.rank):
+        if pieces := plan.pieces(uses, plan.rank):
             self._plan_finish(pieces)
 
     def _local(self, part: Part, use: int, piece: Piece) -> Array:
-        memory = self._routes.memory
-        whole = memory.stacks[part.rank].dense(use, memory.buckets.place(part))
-        return whole[piece.local_rows(self._routes.tp)].reshape(-1)
+        memory = self._plan.memory
+        whole = memory.gradients[part.rank].dense(use, memory.buckets.place(part))
+        return whole[piece.local_rows(self._plan.tp)].reshape(-1)
 
     def _plan_send(
         self, pieces: list[tuple[int, Piece]], nodes: list[Span]
@@ -103,7 +104,7 @@ class DenseBucket:
         calls, buffers = [], []
         for use, piece in pieces:
             for node in nodes:
-                parts = self._routes.leaving[node]
+                parts = self._plan.leaving[node]
                 values = [self._local(part, use, piece) for part in parts]
                 if len(parts) > 1:
                     merges = tree.merges(node, [part.leaves for part in parts])
@@ -114,26 +115,26 @@ class DenseBucket:
         return calls, buffers
 
     def _plan_finish(self, pieces: list[tuple[int, Piece]]) -> None:
-        routes = self._routes
+        plan = self._plan
         size = sum(math.prod(piece.shape) for _, piece in pieces)
         sources = {
             (relay, early): group
-            for relay, nodes in routes.arriving.items()
-            for early, group in routes.by_time(nodes).items()
+            for relay, nodes in plan.arriving.items()
+            for early, group in plan.by_time(nodes).items()
         }
         unread = {
             source: np.empty(len(nodes) * size, np.float32) for source, nodes in sources.items()
         }
         self.inboxes = {source: [inbox] for source, inbox in unread.items()}
         for use, piece in pieces:
-            out = routes.owned.gradients[piece.info.name].reshape(-1)
-            values = {part.leaves: self._local(part, use, piece) for part in routes.parts}
+            out = plan.optimizer.gradients[piece.info.name].reshape(-1)
+            values = {part.leaves: self._local(part, use, piece) for part in plan.parts}
             for source, nodes in sources.items():
                 for node in nodes:
                     values[node], unread[source] = np.split(unread[source], [out.size])
             order = sorted(values)
-            terms, merges = [values[node] for node in order], tree.merges(routes.root, order)
-            if not routes.is_first(use):
+            terms, merges = [values[node] for node in order], tree.merges(plan.root, order)
+            if not plan.is_first(use):
                 terms, merges = [*terms, out], (*merges, 1)
             if len(terms) > 1 or not np.may_share_memory(terms[0], out):
                 self._finishes.append(kernels.add.bind(out, terms, merges))
@@ -156,20 +157,20 @@ class SparseBucket:
     small, so none goes early.
     """
 
-    def __init__(self, routes: ReduceScatterPlan, uses: range) -> None:
-        self._routes = routes
+    def __init__(self, plan: ReduceScatterPlan, uses: range) -> None:
+        self._plan = plan
         self._use = uses[0]
-        self._first = routes.is_first(self._use)
-        self._sent = [piece for owner in routes.owners for _, piece in routes.pieces(uses, owner)]
-        self._own = [piece for _, piece in routes.pieces(uses, routes.rank)]
+        self._first = plan.is_first(self._use)
+        self._sent = [piece for owner in plan.owners for _, piece in plan.pieces(uses, owner)]
+        self._own = [piece for _, piece in plan.pieces(uses, plan.rank)]
         self.inboxes: dict[Source, list[Array] | None] = {
-            (relay, False): None for relay in routes.arriving if self._own
+            (relay, False): None for relay in plan.arriving if self._own
         }
 
     def _local(self, parts: list[Part], piece: Piece) -> dict[Span, Sparse]:
-        stacks, rows = self._routes.memory.stacks, piece.local_rows(self._routes.tp)
+        buffers, rows = self._plan.memory.gradients, piece.local_rows(self._plan.tp)
         return {
-            part.leaves: stacks[part.rank].read_sparse(self._use, part.level, rows)
+            part.leaves: buffers[part.rank].read_sparse(self._use, part.level, rows)
             for part in parts
         }
 
@@ -177,7 +178,7 @@ class SparseBucket:
         for piece in () if early else self._sent:
             sums = [
                 tree.fold(node, self._local(parts, piece), _add_sparse)
-                for node, parts in self._routes.leaving.items()
+                for node, parts in self._plan.leaving.items()
             ]
             buffers = [np.array([len(rows) for rows, _ in sums], np.int32)]
             for rows, values in sums:
@@ -185,17 +186,17 @@ class SparseBucket:
             yield piece.owner, buffers
 
     def finish(self, arrived: dict[Source, Transfer]) -> None:
-        routes = self._routes
+        plan = self._plan
         for piece in self._own:
-            out = routes.owned.gradients[piece.info.name]
-            sums = self._local(routes.parts, piece)
+            out = plan.optimizer.gradients[piece.info.name]
+            sums = self._local(plan.parts, piece)
             for (relay, _), transfer in arrived.items():
-                nodes = routes.arriving[relay]
+                nodes = plan.arriving[relay]
                 counts, rest = np.split(np.frombuffer(transfer.data, np.int32), [len(nodes)])
                 for node, count in zip(nodes, counts.tolist(), strict=True):
                     rows, values, rest = np.split(rest, [count, count * (1 + out[0].size)])
                     sums[node] = rows, values.view(np.float32).reshape(count, *out.shape[1:])
-            rows, values = tree.fold(routes.root, sums, _add_sparse)
+            rows, values = tree.fold(plan.root, sums, _add_sparse)
             if self._first:
                 out.fill(0)
             out[rows] += values
@@ -210,16 +211,16 @@ def _add_sparse(left: Sparse, right: Sparse) -> Sparse:
 class ReduceScatter:
     """One rank's part in moving gradients: as a relay for other hosts' owners, and as an owner."""
 
-    def __init__(self, routes: ReduceScatterPlan, mesh: Mesh) -> None:
+    def __init__(self, plan: ReduceScatterPlan, mesh: Mesh) -> None:
         self._mesh = mesh
-        self._owned = routes.owned
-        self._has_early = bool(routes.owners and routes.early & routes.leaving.keys())
-        self._early = routes.memory.early_written[routes.rank % routes.tp]
-        self._written = routes.memory.gradients_written[routes.rank % routes.tp]
-        self._read = routes.memory.gradients_read[routes.rank % routes.tp]
+        self._optimizer = plan.optimizer
+        self._has_early = bool(plan.owners and plan.early & plan.leaving.keys())
+        self._early = plan.memory.early_written[plan.rank % plan.tp]
+        self._written = plan.memory.gradients_written[plan.rank % plan.tp]
+        self._read = plan.memory.gradients_read[plan.rank % plan.tp]
         self._buckets = [
-            (SparseBucket if bucket.sparse else DenseBucket)(routes, bucket.uses)
-            for bucket in routes.memory.buckets.buckets
+            (SparseBucket if bucket.sparse else DenseBucket)(plan, bucket.uses)
+            for bucket in plan.memory.buckets.buckets
         ]
 
     def run(self, step: int, steps: int) -> int | None:
@@ -239,9 +240,10 @@ class ReduceScatter:
             self._written.wait(index, steps)
             self._send(index, step, early=False)
             # Waiting here for another host would hold up the next bucket's sends.
-            while (next_up := len(squares)) <= index and (
-                index == len(self._buckets) - 1 or all(t.done for t in arriving[next_up].values())
-            ):
+            all_sent = index == len(self._buckets) - 1
+            for next_up in range(len(squares), index + 1):
+                if not all_sent and not all(each.done for each in arriving[next_up].values()):
+                    break
                 squares.append(self._finish(next_up, arriving[next_up]))
         return add_squares(squares)
 
@@ -252,10 +254,10 @@ class ReduceScatter:
     def _finish(self, index: int, arriving: dict[Source, Transfer]) -> int | None:
         for transfer in arriving.values():
             transfer.wait()
-        with np.errstate(all="ignore"):  # what isn't finite is for the vote to report
+        with np.errstate(all="ignore"):  # what isn't finite is for the step's totals to report
             self._buckets[index].finish(arriving)
         self._read.arrive(index)
-        return self._owned.squares(index)
+        return self._optimizer.squares(index)
 
 
 def _operation(bucket: int, early: bool) -> str:

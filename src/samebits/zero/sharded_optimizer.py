@@ -1,4 +1,4 @@
-"""The blocks that one rank owns: master weights, moments and summed gradients."""
+"""The sharded update. A rank holds its own blocks' master weights, moments and gradients."""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -12,35 +12,35 @@ from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.optim import optimizer
+from samebits.optim import clipping, optimizer
 from samebits.spec import Spec
 from samebits.state import digest
 from samebits.state.blocks import Block
 from samebits.store import Manifest, Store, read_blocks
 from samebits.zero.all_gather import Checksum, WeightShard
-from samebits.zero.host_memory import HostMemory
+from samebits.zero.memory import ZeroMemory
 
 
 class _Stretch(NamedTuple):
     """A few blocks that are checked, updated and digested while they are in cache."""
 
-    seal: Checksum
+    checksum: Checksum
     arrays: list[Array]
     gradient: Array
     blocks: list[tuple[Block, list[Array]]]
-    checksums: dict[int, int]  # by place in `arrays`, of those that are not the working copy
+    private: dict[int, int]  # by place in `arrays`, the checksums of all but the working copy
 
     def renew(self) -> None:
-        self.seal.renew()
-        for slot in range(not self.seal.stretch.info.rounded, len(self.arrays)):
-            self.checksums[slot] = xxh3_64_intdigest(self.arrays[slot].data)
+        self.checksum.renew()
+        for slot in range(not self.checksum.stretch.info.rounded, len(self.arrays)):
+            self.private[slot] = xxh3_64_intdigest(self.arrays[slot].data)
 
     def check(self, rank: int) -> None:
         """Raises unless every byte is as `renew` saw it."""
-        self.seal.check()
-        for slot, checksum in self.checksums.items():
+        self.checksum.check()
+        for slot, checksum in self.private.items():
             if xxh3_64_intdigest(self.arrays[slot].data) != checksum:
-                piece, what = self.seal.stretch, "moments" if slot else "master weights"
+                piece, what = self.checksum.stretch, "moments" if slot else "master weights"
                 raise Diverged(
                     f"Rank {rank}'s {what} of {piece.info.name} changed in memory after they were "
                     f"written, somewhere in rows {piece.rows.start} to {piece.rows.stop - 1}. No "
@@ -53,17 +53,17 @@ class ShardedOptimizer:
     """Where the working copy is float32, its rows are the master weights, held just once."""
 
     def __init__(
-        self, spec: Spec, layout: Layout, rank: int, memory: HostMemory, parcels: list[WeightShard]
+        self, spec: Spec, layout: Layout, rank: int, memory: ZeroMemory, shards: list[WeightShard]
     ) -> None:
         self._spec, self._rank = spec, rank
-        pieces = [piece for runs in memory.ownership.runs for piece in runs.get(rank, {}).values()]
+        pieces = [piece for runs in memory.partition.runs for piece in runs.get(rank, {}).values()]
         self.gradients: dict[str, Array] = {}
         shapes = []
         for piece in pieces:
             info = piece.info
             count = optimizer.slots(spec, info) - (not info.rounded)
             if (use := memory.buckets.in_place.get(info.name)) is not None:
-                whole = memory.stacks[rank].dense(use, 0)
+                whole = memory.gradients[rank].dense(use, 0)
                 self.gradients[info.name] = whole[piece.local_rows(layout.tp)]
             elif info.trainable:
                 count += 1
@@ -77,20 +77,20 @@ class ShardedOptimizer:
                 arrays.insert(0, memory.weights[name][piece.rows])
             held[name] = piece, arrays
 
-        def stretch(seal: Checksum) -> _Stretch:
-            piece, arrays = held[seal.stretch.info.name]
-            rows = piece.within(seal.stretch.rows.start, seal.stretch.rows.stop)
+        def stretch(checksum: Checksum) -> _Stretch:
+            piece, arrays = held[checksum.stretch.info.name]
+            rows = piece.within(checksum.stretch.rows.start, checksum.stretch.rows.stop)
             blocks = [
                 (block, [array[piece.within(block.start, block.stop)] for array in arrays])
-                for block in seal.stretch.blocks
+                for block in checksum.stretch.blocks
             ]
             gradient = self.gradients.get(piece.info.name, arrays[0])[rows]
-            return _Stretch(seal, [array[rows] for array in arrays], gradient, blocks, {})
+            return _Stretch(checksum, [array[rows] for array in arrays], gradient, blocks, {})
 
-        self._buckets = [[stretch(seal) for seal in parcel.seals] for parcel in parcels]
+        self._buckets = [[stretch(checksum) for checksum in shard.checksums] for shard in shards]
         self._gradient_blocks = [
             [
-                each.gradient[each.seal.stretch.within(block.start, block.stop)]
+                each.gradient[each.checksum.stretch.within(block.start, block.stop)]
                 for each in stretches
                 for block, _ in each.blocks
             ]
@@ -106,7 +106,7 @@ class ShardedOptimizer:
 
     def initialize(self, job: Job) -> digest.Lanes:
         for each in self._stretches():
-            piece = each.seal.stretch
+            piece = each.checksum.stretch
             each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
         return self._settle()
 
@@ -116,29 +116,29 @@ class ShardedOptimizer:
 
     def _settle(self) -> digest.Lanes:
         for each in self._stretches():
-            if each.seal.stretch.info.rounded:
-                kernels.convert(each.seal.values, each.arrays[0])
+            if each.checksum.stretch.info.rounded:
+                kernels.convert(each.checksum.values, each.arrays[0])
             each.renew()
-        lanes = [self.update(bucket, None) for bucket in range(len(self._buckets))]
-        self.frozen_lanes = lanes[-1]
-        return digest.add(lanes)
+        digests = [self.update(bucket, None) for bucket in range(len(self._buckets))]
+        self.frozen_digest = digests[-1]
+        return digest.add(digests)
 
     def squares(self, bucket: int) -> int | None:
         """The sum of squares of the gradients that this bucket finishes."""
-        return optimizer.add_squares(map(optimizer.squares, self._gradient_blocks[bucket]))
+        return clipping.add_squares(map(clipping.squares, self._gradient_blocks[bucket]))
 
     def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Lanes:
-        """Apply the step to one bucket's blocks, and return their lanes. None only checks them."""
-        lanes = []
+        """Apply the step to one bucket's blocks, and return their digest. None only checks them."""
+        digests = []
         for each in self._buckets[bucket]:
             each.check(self._rank)
             if decision:
-                info = each.seal.stretch.info
-                copy = each.seal.values if info.rounded else None
+                info = each.checksum.stretch.info
+                copy = each.checksum.values if info.rounded else None
                 optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
                 each.renew()
-            lanes += [digest.block_lanes(*block) for block in each.blocks]
-        return digest.add(lanes)
+            digests += [digest.block_lanes(*block) for block in each.blocks]
+        return digest.add(digests)
 
     def check_frozen(self) -> None:
         """The blocks that no update reads."""

@@ -12,7 +12,6 @@ from functools import partial
 from itertools import groupby
 
 import msgspec
-import numpy as np
 from msgspec import Struct
 
 from samebits.cluster.host.rank import Board, Duty, Rank, Stopping
@@ -36,7 +35,7 @@ from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, Minder, Pipe
-from samebits.zero.host_memory import HostMemory
+from samebits.training.host_memory import HostMemory
 
 Report = Ready | Stepped | Stopping | Written
 
@@ -88,7 +87,7 @@ class ForkServer:
         self._minders: list[Minder] = []
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
         self._step = 0
-        self._turns = CpuRotation(loop, [])
+        self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
         for minder in self._minders:
@@ -132,7 +131,7 @@ class ForkServer:
         )
         ranks = layout.ranks_on(start.host)
         for rank, listener in zip(ranks, self._listeners, strict=False):
-            child = processes.fork(f"sb-rank-{rank}", partial(_be_rank, duty, rank, listener))
+            child = Rank(duty, rank, listener).fork()
             lost = partial(self._lost, plan.generation, rank, child)
             self._children.append(child)
             self._pipes.append(Pipe(loop, child.sock, partial(self._collect, rank, len(ranks))))
@@ -141,10 +140,10 @@ class ForkServer:
             zip(ranks, self._children, strict=True), lambda pair: pair[0] // layout.tp
         )
         groups = [[child for _, child in members] for _, members in replicas]
-        self._turns = CpuRotation(loop, groups, layout.threads[start.host])
+        self._rotation = CpuRotation(loop, groups, layout.threads[start.host])
 
     def _kill(self) -> None:
-        self._turns.stop()
+        self._rotation.stop()
         processes.end_all(self._children)
         for pipe in self._pipes:
             pipe.close()
@@ -171,15 +170,15 @@ class ForkServer:
             self._step = max(self._step, step)
             self._agent.send(merge([reports[rank] for rank in sorted(reports)]))
             if isinstance(report, Stepped):
-                self._turns.after_step(report.record.seconds)
+                self._rotation.after_step(report.record.seconds)
 
 
 def merge(reports: Sequence[Report]) -> Report:
     """One report for a host, from the same one of each of its ranks."""
     first = reports[0]
     if isinstance(first, Stepped):
-        parts = (np.frombuffer(one.lanes, np.uint16) for one in reports if isinstance(one, Stepped))
-        return msgspec.structs.replace(first, lanes=digest.add(parts).tobytes())
+        parts = (one.lanes for one in reports if isinstance(one, Stepped))
+        return msgspec.structs.replace(first, lanes=digest.add_encoded(parts).tobytes())
     if isinstance(first, Written):
         writes = [one for one in reports if isinstance(one, Written)]
         return msgspec.structs.replace(
@@ -189,8 +188,3 @@ def merge(reports: Sequence[Report]) -> Report:
             seconds=max(one.seconds for one in writes),
         )
     return first
-
-
-def _be_rank(duty: Duty, rank: int, listener: int, sock: socket.socket) -> None:
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    Rank(duty, rank, sock).run(socket.socket(fileno=listener))

@@ -1,12 +1,11 @@
 """A rank's life: load, take steps, save in the background, and report to the fork server."""
 
-import faulthandler
 import math
 import os
 import socket
-import sys
 import threading
 import time
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -25,19 +24,20 @@ from samebits.config import Cluster
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.state import held_out
-from samebits.state.record import StepRecord
 from samebits.store import Store, read_manifest
 from samebits.system import machine, processes
 from samebits.system.loop import Loop
+from samebits.system.processes import Child
 from samebits.system.shared import Counters
+from samebits.training.host_memory import HostMemory
+from samebits.training.loop import StepPart, take_steps
+from samebits.training.spawn import RankMesh, fork_rank
 from samebits.training.worker import Worker, WrongDigest
 from samebits.transport.addresses import Address
-from samebits.transport.mesh import Mesh, PeerLost
-from samebits.zero.host_memory import HostMemory
+from samebits.transport.mesh import PeerLost
 from samebits.zero.snapshot import Snapshot
 
-SAVE, STOP = 1, 2  # the flags that ride on a step's vote
+SAVE, STOP = 1, 2  # the flags that are all-reduced with a step's totals
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
 NICE_STEP = 1.25  # what each step of niceness divides a thread's share of a core by
 
@@ -60,7 +60,7 @@ class Board:
         self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
 
     def flags_for(self, step: int, snapped: int) -> int:
-        """Wait for leave to take `step`, and give this rank's vote."""
+        """Wait for leave to take `step`, and give this rank's flags."""
         self._counters.wait(self.LIMIT, step)
         get = self._counters.get
         return SAVE * (get(self.SAVE) > snapped) | STOP * get(self.STOP)
@@ -81,41 +81,35 @@ class Duty(msgspec.Struct, frozen=True):
 
 
 class Rank:
-    """It never exits, even after an error: its peers would take that for a second failure."""
+    """`fork` is for the fork server, and the rest runs in the new process."""
 
-    def __init__(self, duty: Duty, rank: int, sock: socket.socket) -> None:
-        self._duty, self._rank = duty, rank
+    def __init__(self, duty: Duty, rank: int, listener: int) -> None:
+        self._duty, self._rank, self._listener = duty, rank, listener
         self._step = duty.plan.step
-        self._loop = Loop()
-        self._report = processes.Pipe(self._loop, sock).send
         self._writer: threading.Thread | None = None
 
-    def run(self, listener: socket.socket) -> None:
+    def fork(self) -> Child:
+        return fork_rank(self._rank, self._connect, self._train, self._trouble)
+
+    def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> RankMesh:
         duty, plan = self._duty, self._duty.plan
-        faulthandler.enable(2)
-        sys.setswitchinterval(0.001)  # or a frame could wait 5 ms for the interpreter's lock
+        self._fail = on_failure
         addresses = [
             Address(Address.parse(peer.address).ip, port)
             for peer, used in zip(plan.hosts, plan.ranks, strict=True)
             for port in peer.ports[:used]
         ]
-        mesh = Mesh(
-            self._loop,
+        return RankMesh(
+            loop,
             self._rank,
-            listener,
+            socket.socket(fileno=self._listener),
             addresses,
             duty.secret,
             generation=plan.generation,
             timeout=duty.cluster.timeout + 1,
             spin=self._take_cores(),
-            on_failure=self._fail,
+            on_failure=on_failure,
         )
-        processes.in_background(self._loop.run, self._fail)
-        try:
-            self._train(Worker(duty.job, duty.layout, self._rank, duty.memory, mesh))
-        except BaseException as error:
-            self._fail(error)
-        threading.Event().wait()
 
     def _take_cores(self) -> bool:
         """Whether this rank has cores of its own."""
@@ -128,35 +122,28 @@ class Rank:
             os.nice(round(math.log(wanted / cores, NICE_STEP)))
         return wanted <= cores
 
-    def _train(self, worker: Worker) -> None:
+    def _train(self, mesh: RankMesh) -> None:
         duty, plan = self._duty, self._duty.plan
+        self._report = mesh.tell
+        worker = Worker(duty.job, duty.layout, self._rank, duty.memory, mesh)
         if plan.checkpoint:
             try:
                 worker.load(duty.store, read_manifest(duty.store, plan.checkpoint))
             except Damaged as error:
-                self._fail(error, "damaged")
+                self._report(self._trouble(error, "damaged"))
                 return
         else:
             worker.initialize()
         self._report(Ready(plan.generation))
-        snapped, began = plan.step, time.perf_counter()
-        for step in range(plan.step + 1, plan.until + 1):
-            part = worker.step(step, duty.board.flags_for(step, snapped))
-            held_out_loss = self._evaluate(worker, step)
-            ended = time.perf_counter()
-            record = StepRecord(
-                step,
-                part.loss,
-                part.grad_norm,
-                part.tokens,
-                seconds=ended - began,
-                digest="",
-                skipped=not part.finite,
-                eval_loss=held_out_loss,
-                compute=part.compute,
-            )
-            self._step, began = step, ended
-            self._report(Stepped(plan.generation, record, part.lanes.tobytes()))
+        snapped = plan.step
+
+        def take_step(step: int) -> StepPart:
+            return worker.step(step, duty.board.flags_for(step, snapped))
+
+        steps = range(plan.step + 1, plan.until + 1)
+        for part in take_steps(duty.job, steps, take_step, worker.evaluate, plan.evaluation):
+            self._step = step = part.record.step
+            self._report(Stepped(plan.generation, part.record, part.partial_digest))
             last = step == plan.until or bool(part.flags & STOP)
             if last:
                 self._report(Stopping())
@@ -165,13 +152,6 @@ class Rank:
                 snapped = step
             if last:
                 return
-
-    def _evaluate(self, worker: Worker, step: int) -> float | None:
-        job, evaluation = self._duty.job, self._duty.plan.evaluation
-        if job.held_out is None or not held_out.is_due(evaluation, step, job.spec.train.steps):
-            return None
-        loss = worker.evaluate(job.held_out, evaluation.batches)
-        return loss if math.isfinite(loss) else None
 
     def _save(self, worker: Worker, step: int, last: bool) -> None:
         """There is one snapshot at a time, so slow saves slow the training and never pile up."""
@@ -186,8 +166,8 @@ class Rank:
         seconds = time.perf_counter() - began
         self._report(Written(generation, step, shards, last, snapshot.stall, seconds))
 
-    def _fail(self, error: BaseException, kind: str = "error") -> None:
+    def _trouble(self, error: BaseException, kind: str = "error") -> Trouble:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
         shared = isinstance(error, WrongDigest)
-        self._report(Trouble(self._duty.plan.generation, kind, failure, self._step, peer, shared))
+        return Trouble(self._duty.plan.generation, kind, failure, self._step, peer, shared)

@@ -1,4 +1,4 @@
-"""What the ranks of one host share: the plan, one copy of the weights, and their gradients."""
+"""What the ranks of one host share: the partition, one copy of the weights, and their gradients."""
 
 import math
 from collections.abc import Sequence
@@ -7,34 +7,28 @@ from itertools import groupby
 import numpy as np
 
 from samebits.arithmetic.kernels import Array
+from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, MicroBatch
 from samebits.layout.layout import Layout
-from samebits.runtime.program import activation_bytes
 from samebits.runtime.weights import copy_bytes, lay_out
-from samebits.spec import Spec
 from samebits.system import shared
 from samebits.system.shared import Barriers
-from samebits.tensor_parallel.collectives import GroupMemory
 from samebits.zero.buckets import Buckets, sparse_header
 from samebits.zero.partition import Partition, relay_for
 
-# Room for a ballot: the digest's lanes, the losses of a rank's subtrees, and a time for each host.
-BALLOT_BYTES = 8192
-BALLOT_BYTES_A_HOST = 16
-
 
 class GradientBuffers:
-    """One rank's gradients, which the other ranks of its column on this host read."""
+    """One rank's gradients, which its data-parallel peers on this host read."""
 
     def __init__(self, buckets: Buckets, levels: int) -> None:
         self._buckets = buckets
         self._levels = shared.array((levels, max(1, buckets.level_size)), np.float32)
         self._ring = shared.array((max(1, buckets.ring_size),), np.float32)
 
-    def will_use(self, passes: Sequence[MicroBatch]) -> None:
-        """Ask for huge pages where these passes write. Most of a sparse use's room stays empty."""
+    def will_use(self, micro_batches: Sequence[MicroBatch]) -> None:
+        """Ask for huge pages where these micro-batches write. Sparse uses stay mostly empty."""
         buckets = self._buckets
-        levels = {buckets.place(each) for each in passes}
+        levels = {buckets.place(each) for each in micro_batches}
         edges = [*buckets.level_offsets, buckets.level_size]
         for level in levels:
             if level is None:
@@ -74,52 +68,39 @@ class GradientBuffers:
         return space[:header].view(np.int32), space[header:][: math.prod(shape)].reshape(shape)
 
 
-class HostMemory:
-    """Made once for each host, before its ranks are forked. Pages cost nothing until touched."""
+class ZeroMemory:
+    """Each set of barriers has one for each bucket. Those of gradients are kept by `tp_rank`."""
 
-    def __init__(self, spec: Spec, layout: Layout, host: int) -> None:
-        graph = spec.graph
+    def __init__(self, graph: Graph, layout: Layout, host: int) -> None:
         graph.check_degree(layout.tp)
         ranks = layout.ranks_on(host)
         self.host = host
-        self.spec_hash = spec.hash
         self.buckets = Buckets(graph, layout)
-        self.ownership = Partition(graph, layout, self.buckets)
-        self.even_shares = BatchAssignment(layout, graph.leaves)
-        self.levels = self.even_shares.depth() + layout.spare_levels
+        self.partition = Partition(graph, layout, self.buckets)
+        self.even_assignment = BatchAssignment(layout, graph.leaves)
+        self.levels = self.even_assignment.depth() + layout.spare_levels
         self.relayed: dict[int, list[int]] = {rank: [] for rank in ranks}
-        owners = {owner for runs in self.ownership.runs for owner in runs}
+        owners = {owner for runs in self.partition.runs for owner in runs}
         for other in layout.hosts_after(host) if ranks else ():
             for owner in sorted(owners.intersection(layout.ranks_on(other))):
                 self.relayed[relay_for(layout, owner, host)].append(owner)
 
-        # A host touches only its own columns' slices.
+        # A host touches only the slices of its own ranks' `tp_rank`s.
         self.weight_bytes = shared.array(copy_bytes(graph), np.uint8)
         self.weights = lay_out(graph, self.weight_bytes)
         self.weights_arrived = Barriers(
             [
-                sum(bool(self.ownership.needed_on(host, bucket, owner)) for owner in runs)
-                for bucket, runs in enumerate(self.ownership.runs)
+                sum(bool(self.partition.needed_on(host, bucket, owner)) for owner in runs)
+                for bucket, runs in enumerate(self.partition.runs)
             ]
         )
         self.weights_used = Barriers([len(ranks)])
 
-        self.stacks = {rank: GradientBuffers(self.buckets, self.levels) for rank in ranks}
+        self.gradients = {rank: GradientBuffers(self.buckets, self.levels) for rank in ranks}
         parties = {
-            column: [len(layout.column_on(host, column))] * len(self.buckets.buckets)
-            for column in {rank % layout.tp for rank in ranks}
+            tp_rank: [len(layout.column_on(host, tp_rank))] * len(self.buckets.buckets)
+            for tp_rank in {rank % layout.tp for rank in ranks}
         }
-        self.early_written = {column: Barriers(each) for column, each in parties.items()}
-        self.gradients_written = {column: Barriers(each) for column, each in parties.items()}
-        self.gradients_read = {column: Barriers(each) for column, each in parties.items()}
-
-        room = BALLOT_BYTES + BALLOT_BYTES_A_HOST * len(layout.ranks)
-        self.ballots = shared.array((len(ranks) + 1, room), np.uint8)
-        self.ballots_in = Barriers([len(ranks)])
-        self.result_out = Barriers([1])
-
-        rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
-        firsts = layout.sharing_on(host)[:: layout.tp]
-        self.groups = {first: GroupMemory(layout.tp) for first in firsts if layout.tp > 1}
-        shares = layout.all_share_on(host)
-        self.arena_bytes = activation_bytes(graph, rows, layout.tp, layout.recompute, shares).own
+        self.early_written = {tp_rank: Barriers(each) for tp_rank, each in parties.items()}
+        self.gradients_written = {tp_rank: Barriers(each) for tp_rank, each in parties.items()}
+        self.gradients_read = {tp_rank: Barriers(each) for tp_rank, each in parties.items()}

@@ -1,0 +1,31 @@
+"""The gradient's global norm, added exactly so that no layout changes it, and clipping by it."""
+
+import math
+from collections.abc import Iterable
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.kernels import Array
+
+# Every finite float32 is a whole multiple of 2^-149, so sums in that unit are exact integers.
+UNITS = 2**149
+_GUARD = 1e-6
+
+
+def squares(gradient: Array) -> int | None:
+    """One block's sum of squares as an exact integer, or None if it is not finite."""
+    total = float(kernels.sum_squares(gradient))
+    return int(total * UNITS) if math.isfinite(total) else None
+
+
+def add_squares(parts: Iterable[int | None]) -> int | None:
+    total = 0
+    for part in parts:
+        if part is None:
+            return None
+        total += part
+    return total
+
+
+def factor(norm: float, limit: float | None) -> float:
+    """What a gradient of that norm is multiplied by."""
+    return min(1.0, limit / (norm + _GUARD)) if limit else 1.0
