@@ -16,7 +16,7 @@ from tests.training.harness import (
 
 
 def test_early_and_late_frames_keep_their_bytes_while_they_wait_in_line(monkeypatch):
-    for name in "LEAST_BYTES", "LEAST_FRAMES", "RECEIPT_BYTES":
+    for name in "LEAST_BYTES", "LEAST_FRAMES", "ACK_BYTES":
         monkeypatch.setattr(window, name, 1)
     monkeypatch.setattr(window, "GAIN", 0)
     job = job_of(*llama(), batch=8)
