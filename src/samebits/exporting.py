@@ -133,10 +133,10 @@ def _write_weights(
         rows = [trained.weights.read(name, 0, infos[name].rows) for name in names]
         whole = np.concatenate(rows) if len(rows) > 1 else rows[0]
         whole = tensors.transposed(whole) if places[names[0]].transposed else whole
-        file.write(tensors.narrowed(whole, dtype).data)
+        file.write(tensors.downcast(whole, dtype).data)
         on_progress(done, len(parts))
     for shape in zeros.values():
-        file.write(tensors.narrowed(np.zeros(shape, np.float32), dtype).data)
+        file.write(tensors.downcast(np.zeros(shape, np.float32), dtype).data)
 
 
 def _describe(
@@ -151,7 +151,7 @@ def _describe(
         notes.append(f"The published model's context length is left out. {error}")
     kind = "gpt2" if isinstance(model, GPT2) else "qwen2" if model.config.qkv_bias else "llama"
     bare = "llama" if kind == "qwen2" != original.get("model_type") else kind
-    beside = folder.Beside({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
+    beside = folder.TokenizerFiles({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
     if named := Named(chosen) if chosen else trained.tokenizer:
         try:
             beside = folder.tokenizer_files(named, kind)

@@ -33,6 +33,10 @@ def opened(path: Path) -> Iterator[BinaryIO]:
         raise kind(f"Can't read {path}: {error.strerror or error}.") from None
 
 
+def size_of(file: BinaryIO) -> int:
+    return os.fstat(file.fileno()).st_size
+
+
 def read_text(path: Path, most_mib: int) -> str:
     """A UTF-8 file's text, without any byte order mark."""
     with opened(path) as file:

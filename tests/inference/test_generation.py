@@ -10,7 +10,7 @@ from samebits.cli import main
 from samebits.data.tokenizer import Bytes
 from samebits.errors import Refused
 from samebits.inference import generation
-from samebits.inference.text import Text
+from samebits.inference.detokenizer import Detokenizer
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
 from tests.inference.runs import SEQ, classifier_run, config, training_logits
@@ -56,7 +56,7 @@ def test_a_waiting_prompt_takes_the_place_of_the_first_that_ends(run):
 
 
 def test_streamed_text_waits_for_whole_characters():
-    text = Text(Bytes(), list("\u00e9\u00e9\u00e9\u00e9a".encode()))
+    text = Detokenizer(Bytes(), list("\u00e9\u00e9\u00e9\u00e9a".encode()))
     assert [text.add(byte) for byte in "n\u00e9\u4e16".encode()] == [
         *("n", "", "\u00e9"),
         *("", "", "\u4e16"),

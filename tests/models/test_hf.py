@@ -255,4 +255,4 @@ def test_export_rounds_to_bfloat16_as_pytorch_does():
     bits = np.random.default_rng(0).integers(0, 0x7F000000, 100_000, np.uint32)
     values = np.concatenate([bits, bits & 0xFFFF8000, bits | 1 << 31]).view(np.float32)
     expected = torch.from_numpy(values).bfloat16().view(torch.uint16).numpy()
-    assert tensors.narrowed(values, "bfloat16").tobytes() == expected.tobytes()
+    assert tensors.downcast(values, "bfloat16").tobytes() == expected.tobytes()

@@ -149,10 +149,10 @@ def _prepare(
     run: str | PathLike[str],
     overrides: Overrides,
     on_event: OnEvent | None,
-    **wishes: int | None,
+    **layout_keys: int | None,
 ) -> tuple[Job, Settings]:
     job, settings = resolve(job, overrides, partial(recorded_sources, run))
-    given = {name: value for name, value in wishes.items() if value is not None}
+    given = {name: value for name, value in layout_keys.items() if value is not None}
     layout = config.convert(replace(settings.layout, **given), config.LayoutWishes, "layout")
     if layout.tp is not None:
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.

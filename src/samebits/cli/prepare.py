@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -30,36 +31,17 @@ from samebits.data.prepare import prepare
 @click.option("--prompt-field", help="A JSON field that goes first and is left out of the loss.")
 @click.option("--seq", type=options.COUNT, help="Make each document one row, padded or cut to fit.")
 @click.option("--overwrite", is_flag=True, help="Replace the output if it exists.")
-def command(
-    inputs: tuple[str, ...],
-    out: Path,
-    tokenizer: str,
-    revision: str | None,
-    field: str | None,
-    prompt_field: str | None,
-    seq: int | None,
-    overwrite: bool,
-) -> None:
+def command(inputs: tuple[str, ...], out: Path, **keys: Any) -> None:
     """Turn text and JSON Lines files into a token file."""
     with progress("Tokenizing") as on_progress:
-        done = prepare(
-            inputs,
-            out,
-            tokenizer=tokenizer,
-            revision=revision,
-            field=field,
-            prompt_field=prompt_field,
-            seq=seq,
-            overwrite=overwrite,
-            on_progress=on_progress,
-        )
+        done = prepare(inputs, out, on_progress=on_progress, **keys)
     click.echo(f"Wrote {done.tokens:,} tokens from {done.documents:,} documents to {out}.")
     if done.cut:
         click.echo(f"{done.cut:,} documents were longer than a row, and lost their ends.")
     click.echo(f"Train on it with a vocabulary of at least {done.vocab}, and:\n\n[data]")
-    keys = {"kind": "tokens", "files": out, "mask": done.mask, "tokenizer": tokenizer}
-    keys["tokenizer_revision"] = revision
-    for key, value in keys.items():
+    table = {"kind": "tokens", "files": out, "mask": done.mask, "tokenizer": keys["tokenizer"]}
+    table["tokenizer_revision"] = keys["revision"]
+    for key, value in table.items():
         if value:
             click.echo(f"{key} = {json.dumps(str(value), ensure_ascii=False)}")
-    click.echo(f"seq = {seq or 256}")
+    click.echo(f"seq = {keys['seq'] or 256}")

@@ -41,7 +41,7 @@ def as_dataset(source: Source) -> Dataset:
             f"A {type(source).__name__} is not a dataset. Pass Tokens, Arrays, or an object with "
             "__len__ and __getitem__."
         )
-    return _Items(source)
+    return _MapStyle(source)
 
 
 def hold_out(source: Source, rows: int) -> tuple[Dataset, Dataset]:
@@ -56,7 +56,7 @@ class Arrays(Dataset):
         self._columns = {
             name: _Mapped(name, Path(array))
             if isinstance(array, str | os.PathLike)
-            else _Held(name, array)
+            else _InMemory(name, array)
             for name, array in sorted(arrays.items())
         }
         lengths = {name: column.shape[0] for name, column in self._columns.items()}
@@ -80,11 +80,11 @@ class Arrays(Dataset):
         )
 
 
-class _Held:
+class _InMemory:
     """A copy of an array, so that later changes to the original can't reach training."""
 
     def __init__(self, name: str, array: ArrayLike) -> None:
-        self._array = _narrowed(array, f"The array {name}")
+        self._array = _as_field(array, f"The array {name}")
         if not self._array.ndim:
             raise Refused(f"The array {name} is one number. It needs a row for each sample.")
         self.shape, self.dtype = self._array.shape, DTYPES[self._array.dtype.kind]
@@ -108,13 +108,13 @@ class _Mapped:
         size = math.prod(self.shape[1:]) * self._file.dtype.itemsize
         data = b"".join(self._bytes.read(0, i * size, (i + 1) * size) for i in indices.tolist())
         rows = np.frombuffer(data, self._file.dtype).reshape(len(indices), *self.shape[1:])
-        return _narrowed(rows, str(self._file.extent.path))
+        return _as_field(rows, str(self._file.extent.path))
 
     def seal(self, memo: Memo | None) -> str:
         return fingerprint_of(self._file.dtype.str, self._bytes.seal(memo))
 
 
-class _Items(Dataset):
+class _MapStyle(Dataset):
     """A user's class. Every row is read once to be hashed, and checked when it is read again.
 
     A class with a `fingerprint` string skips both, and answers for its own content.
@@ -154,7 +154,7 @@ class _Items(Dataset):
                 f"{self._name}[{index}] is a {type(row).__name__}. A row must be a dict of "
                 "arrays, or a pair (inputs, targets)."
             )
-        return {key: _narrowed(row[key], f"{self._name}[{index}][{key!r}]") for key in sorted(row)}
+        return {key: _as_field(row[key], f"{self._name}[{index}][{key!r}]") for key in sorted(row)}
 
     def _checked_row(self, index: int) -> Batch:
         row = self._row(index)
@@ -183,7 +183,7 @@ def _hash_row(row: Batch) -> int:
     return xxh3_64_intdigest(b"".join(array.tobytes() for array in row.values()))
 
 
-def _narrowed(value: ArrayLike, where: str) -> NDArray[Any]:
+def _as_field(value: ArrayLike, where: str) -> NDArray[Any]:
     """A copy of `value` as float32, int32 or bool."""
     try:
         array = np.asarray(value)
@@ -193,7 +193,7 @@ def _narrowed(value: ArrayLike, where: str) -> NDArray[Any]:
         raise Refused(f"{where} can't be read as a NumPy array: {error}") from None
     if array.dtype.kind not in DTYPES:
         raise Refused(f"{where} holds {array.dtype}. Only numbers and booleans can be trained on.")
-    narrow = array.astype(DTYPES[array.dtype.kind], order="C")
-    if array.dtype.kind in "iu" and (lost := narrow != array).any():
+    cast = array.astype(DTYPES[array.dtype.kind], order="C")
+    if array.dtype.kind in "iu" and (lost := cast != array).any():
         raise Refused(f"{where} holds {array[lost].flat[0]}, which doesn't fit in 32 bits.")
-    return narrow
+    return cast

@@ -5,7 +5,6 @@ fingerprint without reading the files, and still never uses a byte that differs 
 """
 
 import mmap
-import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
@@ -16,7 +15,7 @@ import numpy as np
 from blake3 import blake3
 
 from samebits.errors import Refused
-from samebits.userfiles import opened
+from samebits.userfiles import opened, size_of
 
 CHUNK = 1 << 16
 HASH = 16
@@ -37,7 +36,7 @@ class Memo(Protocol):
     def put(self, key: str, value: bytes) -> None: ...
 
 
-class MemoPart:
+class _MemoPart:
     """The part of a memo for one of a job's inputs, such as a column or the mask.
 
     Files are looked up by their sizes and ends, and two inputs can have those in common.
@@ -57,7 +56,7 @@ class MemoPart:
 
 
 def memo_for(memo: Memo | None, name: str) -> Memo | None:
-    return None if memo is None else MemoPart(memo, name)
+    return None if memo is None else _MemoPart(memo, name)
 
 
 class Extent(NamedTuple):
@@ -186,7 +185,7 @@ def _load(extent: Extent, start: int, size: int) -> bytes:
 
 
 def _check_length(extent: Extent, file: BinaryIO) -> None:
-    length = os.fstat(file.fileno()).st_size
+    length = size_of(file)
     if length < extent.offset + extent.size:
         raise Refused(
             f"{extent.path} has {length} bytes, but had {extent.offset + extent.size} when it was "

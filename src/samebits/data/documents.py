@@ -111,9 +111,9 @@ def _passages(
         require_no_table(path, _AS_PLAIN_TEXT)
     elif field:
         require_no_table(path)
-    packed = path.suffix.lower() == ".gz"
+    gzipped = path.suffix.lower() == ".gz"
     with opened(path) as file:
-        text = io.TextIOWrapper(gzip.GzipFile(fileobj=file) if packed else file, "utf-8-sig")
+        text = io.TextIOWrapper(gzip.GzipFile(fileobj=file) if gzipped else file, "utf-8-sig")
         if field or prompt_field or _suffix(path) in _JSON_LINES:
             found = _json(text, path, field or "text", prompt_field)
         else:

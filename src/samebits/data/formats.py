@@ -16,7 +16,7 @@ from numpy.lib import format as npy
 from samebits.data.chunks import Extent
 from samebits.data.documents import is_text, require_no_table
 from samebits.errors import Refused
-from samebits.userfiles import opened
+from samebits.userfiles import opened, size_of
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
@@ -99,8 +99,7 @@ def mask_beside(path: Path) -> Path:
 def open_tokens(path: Path, bare: str | None) -> ArrayFile:
     """The array in `path`, whose format is told by its content. A bare file holds `bare`s."""
     with opened(path) as file:
-        head = file.read(_HEAD)
-        size = os.fstat(file.fileno()).st_size
+        head, size = file.read(_HEAD), size_of(file)
     if head.startswith(npy.MAGIC_PREFIX):
         return open_npy(path)
     if head.startswith(_MEGATRON_MAGIC):
@@ -142,7 +141,7 @@ def open_npy(path: Path) -> ArrayFile:
             shape, by_columns, dtype = _npy_header(file)
         except (ValueError, TypeError, SyntaxError, tokenize.TokenError) as error:
             raise Refused(f"{path} is not a valid .npy file: {error}.") from None
-        offset, size = file.tell(), os.fstat(file.fileno()).st_size
+        offset, size = file.tell(), size_of(file)
     if dtype.kind not in "biuf" or not shape or min(shape) < 0:
         raise Refused(f"{path} holds {dtype} in the shape {shape}. It must hold rows of numbers.")
     if by_columns and len(shape) > 1:
@@ -179,7 +178,7 @@ def _megatron(index: Path, path: Path) -> ArrayFile:
             raise Refused(f"{index} has the type code {code}, which is not an integer type.")
         lengths = _MEGATRON_HEADER.size
         offsets = lengths + 4 * sequences
-        if os.fstat(file.fileno()).st_size < offsets + 8 * (sequences + documents):
+        if size_of(file) < offsets + 8 * (sequences + documents):
             raise Refused(f"{index} is cut short: it should list {sequences} sequences.")
         dtype, end = np.dtype(_MEGATRON_TYPES[code]), 0
         if sequences:
@@ -188,7 +187,7 @@ def _megatron(index: Path, path: Path) -> ArrayFile:
             (start,) = struct.unpack("<Q", os.pread(file.fileno(), 8, offsets + 8 * sequences - 8))
             end = start // dtype.itemsize + length
     with opened(path) as file:
-        return _array(path, 0, os.fstat(file.fileno()).st_size, dtype, (end,))
+        return _array(path, 0, size_of(file), dtype, (end,))
 
 
 def _array(

@@ -13,7 +13,7 @@ from samebits.data.dataset import Dataset, split_off
 from samebits.data.documents import pieces
 from samebits.data.formats import find, require_apart
 from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
-from samebits.data.tokens import HeldTokens, Tokens, Zipf
+from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
 from samebits.errors import Refused, SamebitsError
 
 MAX_TEXT = 64 << 20
@@ -164,7 +164,7 @@ def _pydoc(data: PydocTable, vocab: int) -> Dataset:
 
     text = "".join(topics[name] for name in sorted(topics))
     (tokens,) = load_tokenizer(*data.named(data.tokenizer)).encode([text], [False])
-    return HeldTokens(tokens, "Python's documentation", seq=data.seq, vocab=vocab)
+    return InMemoryTokens(tokens, "Python's documentation", seq=data.seq, vocab=vocab)
 
 
 def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
@@ -181,4 +181,4 @@ def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
         parts.append(piece.tokens)
         if (count := count + len(piece.tokens)) > MAX_TEXT:
             raise too_large
-    return HeldTokens(np.concatenate(parts), name, seq=data.seq, vocab=vocab)
+    return InMemoryTokens(np.concatenate(parts), name, seq=data.seq, vocab=vocab)

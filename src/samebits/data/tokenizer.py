@@ -74,6 +74,11 @@ def settings_beside(path: Path) -> dict[str, Table]:
     return {path.name: hub.read_json(path) for path in paths if path.exists()}
 
 
+def as_list(ids: object) -> list[object]:
+    """A key such as `eos_token_id` holds one id or several."""
+    return ids if isinstance(ids, list) else [ids]
+
+
 def _line_feed(text: str) -> tuple[str, tuple[int, ...]]:
     """With no token to end a document, a line feed keeps it apart from the next."""
     return "" if text.endswith("\n") else "\n", ()
@@ -153,14 +158,16 @@ class Published:
         written = self._rules > 1 and text.rstrip().endswith(self._end_texts)
         return "", () if written else (self.end,)
 
+    def id_of(self, token: object) -> int | None:
+        """The id of a token that a settings file names, if there is one."""
+        text = vocabulary.content(token)
+        return None if text is None else self.backend.token_to_id(text)
+
     def _named_ends(self, settings: Mapping[str, Table]) -> list[int]:
         found: list[object] = []
         others = (settings.get(name, {}) for name in ("generation_config.json", "config.json"))
         for keys in (self.keys, *others):
-            if (text := vocabulary.content(keys.get("eos_token"))) is not None:
-                found.append(self.backend.token_to_id(text))
-            ids = keys.get("eos_token_id")
-            found += ids if isinstance(ids, list) else [ids]
+            found += [self.id_of(keys.get("eos_token")), *as_list(keys.get("eos_token_id"))]
         return [token for token in found if isinstance(token, int) and 0 <= token < self.vocab]
 
     def _implied_ends(self, probe: Any) -> list[int]:

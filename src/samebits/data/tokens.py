@@ -67,7 +67,7 @@ class Tokens(Dataset):
         return fingerprint_of("tokens", self._seq, self._stride, *streams)
 
 
-class HeldTokens(Dataset):
+class InMemoryTokens(Dataset):
     """A stream of tokens in memory. `name` is what messages call it."""
 
     def __init__(self, tokens: NDArray[Any], name: str, *, seq: int, vocab: int) -> None:

@@ -109,18 +109,18 @@ def _totals(
         on_progress(done := done + count, rows)
 
     spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
-    shares = [spans[i :: shape.replicas] for i in range(shape.replicas)]
-    work = partial(_work, graph, dataset, shares)
+    by_replica = [spans[i :: shape.replicas] for i in range(shape.replicas)]
+    work = partial(_work, graph, dataset, by_replica)
     parts = chain.from_iterable(local.run(graph, trained.weights, shape, work, on_message))
     return [held_out.add(totals) for totals in zip(*parts, strict=True)]
 
 
 def _work(
-    graph: Graph, dataset: datasets.Dataset, shares: list[list[Span]], member: local.Member
+    graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], member: local.Member
 ) -> list[list[held_out.Total]]:
     scorer_for = cache(lambda rows: Scorer(graph, rows, member.group, member.weights, entropy=True))
     parts = []
-    for span in shares[member.replica]:
+    for span in by_replica[member.replica]:
         parts.append(held_out.score(scorer_for, dataset, span, graph.leaf_rows))
         member.tell(span.size)
     return parts

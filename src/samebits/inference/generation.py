@@ -18,8 +18,8 @@ from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
+from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.sampling import Sampling, choose
-from samebits.inference.text import Text
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
 from samebits.system import shared
 
@@ -29,7 +29,7 @@ _SLOTS = 32  # prompts that one replica decodes together
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
 
 Prompt = str | Sequence[int]
-_News = list[tuple[int, int, str]]  # prompts' numbers, each with its new token and text
+_NewTokens = list[tuple[int, int, str]]  # prompts' numbers, each with its new token and text
 
 
 class Completion(msgspec.Struct, frozen=True):
@@ -52,14 +52,14 @@ class _Task(NamedTuple):
     max_tokens: int
 
 
-class _Progress(NamedTuple):
+class _Sequence(NamedTuple):
     task: _Task
     tokens: list[int]
     logits: list[NDArray[np.float32]]
-    text: Text
+    text: Detokenizer
 
 
-class _Plan(NamedTuple):
+class _Request(NamedTuple):
     graph: Graph
     sampling: Sampling
     coder: Tokenizer | None
@@ -111,54 +111,56 @@ def generate(
     tasks = _tasks([_encode(prompt, coder) for prompt in prompts], vocab, max_tokens, limit)
 
     shape = local.arrange(graph, ranks, tp, threads, -(-len(tasks) // _WORTH_A_REPLICA))
-    shares = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
-    slots = min(_SLOTS, len(shares[0]))
+    by_replica = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
+    slots = min(_SLOTS, len(by_replica[0]))
     _check_memory(graph, shape.replicas * slots * _capacity(tasks))
-    plan = _Plan(graph, sampling, coder, stop_tokens, strings, logits, slots, shares)
+    request = _Request(graph, sampling, coder, stop_tokens, strings, logits, slots, by_replica)
 
-    def on_message(news: _News) -> None:
+    def on_message(new_tokens: _NewTokens) -> None:
         if on_token:
-            for each in news:
+            for each in new_tokens:
                 on_token(*each)
 
-    parts = local.run(graph, trained.weights, shape, partial(_work, plan), on_message)
+    parts = local.run(graph, trained.weights, shape, partial(_work, request), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
     return [done[task.number] for task in tasks]
 
 
-def _work(plan: _Plan, member: local.Member) -> dict[int, Completion]:
+def _work(request: _Request, member: local.Member) -> dict[int, Completion]:
     """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
-    waiting = deque(plan.tasks[member.replica])
-    decoder = Decoder(plan.graph, member.group, member.weights, plan.slots, _capacity(waiting))
-    going: dict[int, _Progress] = {}
+    waiting = deque(request.tasks[member.replica])
+    decoder = Decoder(
+        request.graph, member.group, member.weights, request.slots, _capacity(waiting)
+    )
+    running: dict[int, _Sequence] = {}
     done: dict[int, Completion] = {}
-    while waiting or going:
-        inputs: list[Sequence[int]] = [()] * plan.slots
-        for slot in range(plan.slots):
-            if slot in going:
-                inputs[slot] = going[slot].tokens[-1:]
+    while waiting or running:
+        inputs: list[Sequence[int]] = [()] * request.slots
+        for slot in range(request.slots):
+            if slot in running:
+                inputs[slot] = running[slot].tokens[-1:]
             elif waiting:
                 decoder.reset(slot)
                 task = waiting.popleft()
-                going[slot] = _Progress(
-                    task, [], [], Text(plan.coder, task.prompt, plan.stop_strings)
+                running[slot] = _Sequence(
+                    task, [], [], Detokenizer(request.coder, task.prompt, request.stop_strings)
                 )
                 inputs[slot] = task.prompt
-        logits, news = decoder.extend(inputs), []
-        for slot, (task, tokens, kept, text) in list(going.items()):
-            token = choose(logits[slot], plan.sampling, task.stream, len(tokens))
-            if plan.keep_logits:
+        logits, new_tokens = decoder.extend(inputs), []
+        for slot, (task, tokens, kept, text) in list(running.items()):
+            token = choose(logits[slot], request.sampling, task.stream, len(tokens))
+            if request.keep_logits:
                 kept.append(logits[slot].copy())
-            added = None if token in plan.stop_tokens else text.add(token)
+            added = None if token in request.stop_tokens else text.add(token)
             if added is not None:
                 tokens.append(token)
-                news.append((task.number, token, added))
+                new_tokens.append((task.number, token, added))
             if (stopped := added is None) or len(tokens) == task.max_tokens:
                 rows = np.array(kept) if kept else None
-                whole = text.whole() if plan.coder else None
+                whole = text.whole() if request.coder else None
                 done[task.number] = Completion(task.prompt, tuple(tokens), whole, stopped, rows)
-                del going[slot]
-        member.tell(news)
+                del running[slot]
+        member.tell(new_tokens)
     return done if member.group.index == 0 else {}
 
 
@@ -240,7 +242,6 @@ def _length(prompt: int, max_tokens: int | None, limit: int) -> int:
 
 def _check_memory(graph: Graph, positions: int) -> None:
     keys = [graph.types[node.inputs[1]] for node in graph.nodes if node.op == "attention"]
-    size = (
-        2 * positions * sum(key.shape[-1] for key in keys) * (4 if graph.precision == "fp32" else 2)
-    )
+    values = 2 * positions * sum(key.shape[-1] for key in keys)
+    size = values * (4 if graph.precision == "fp32" else 2)
     shared.require_memory(size, "The cache for so many prompts and tokens")

@@ -46,8 +46,8 @@ def predict(
     leaves = math.ceil(len(dataset) / graph.leaf_rows)
     shape = local.arrange(graph, ranks, tp, threads, leaves)
     rows = graph.leaf_rows * local.micro_batch(graph, leaves, shape)
-    shares = np.array_split(np.arange(0, len(dataset), rows), shape.replicas)
-    work = partial(_work, graph, dataset, rows, [share.tolist() for share in shares])
+    by_replica = np.array_split(np.arange(0, len(dataset), rows), shape.replicas)
+    work = partial(_work, graph, dataset, rows, [starts.tolist() for starts in by_replica])
     parts = local.run(graph, trained.weights, shape, work, lambda _: None)
     return np.concatenate([output for part in parts for output in part])
 
@@ -56,11 +56,11 @@ def _work(
     graph: Graph,
     dataset: datasets.Dataset,
     rows: int,
-    shares: list[list[int]],
+    by_replica: list[list[int]],
     member: local.Member,
 ) -> list[NDArray[np.float32]]:
     predictor, outputs = Predictor(graph, rows, member.group, member.weights), []
-    for first in shares[member.replica]:
+    for first in by_replica[member.replica]:
         # The last micro-batch is filled out with copies of the last row.
         indices = np.minimum(np.arange(first, first + rows), len(dataset) - 1)
         output = predictor.run(dataset.read(indices))

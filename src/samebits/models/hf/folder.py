@@ -7,7 +7,14 @@ import msgspec
 
 from samebits.config import Table
 from samebits.data import hub, vocabulary
-from samebits.data.tokenizer import BYTES, Named, Published, find_tokenizer, settings_beside
+from samebits.data.tokenizer import (
+    BYTES,
+    Named,
+    Published,
+    as_list,
+    find_tokenizer,
+    settings_beside,
+)
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.userfiles import opened
 
@@ -21,7 +28,7 @@ _OF_A_MODEL = (
 )
 
 
-class Beside(NamedTuple):
+class TokenizerFiles(NamedTuple):
     """A tokenizer's files by name, the ids for `config.json`, and the `model_type` they suit."""
 
     files: dict[str, bytes]
@@ -38,7 +45,7 @@ def encoded(keys: Table) -> bytes:
     return msgspec.json.format(msgspec.json.encode(keys, order="sorted"))
 
 
-def tokenizer_files(named: Named, model_type: str) -> Beside:
+def tokenizer_files(named: Named, model_type: str) -> TokenizerFiles:
     """Files from which `AutoTokenizer` gives the tokens of `named`, beside a `model_type`.
 
     transformers gives every `qwen2` Qwen's way to split text, whatever its files say. So with any
@@ -46,7 +53,7 @@ def tokenizer_files(named: Named, model_type: str) -> Beside:
     """
     portable = "llama" if model_type == "qwen2" else model_type
     if named.source == BYTES:
-        return Beside(_byte_tokenizer(), {}, portable)
+        return TokenizerFiles(_byte_tokenizer(), {}, portable)
     found = find_tokenizer(named.source, named.revision)
     settings = settings_beside(found)
     ours = Published(found, settings, named.rules)
@@ -59,7 +66,7 @@ def tokenizer_files(named: Named, model_type: str) -> Beside:
     for candidate in dict.fromkeys((model_type, portable)):
         theirs = Published(found, settings | {CONFIG: {"model_type": candidate}})
         if vocabulary.behaviour(theirs.backend) == wanted:
-            if ours.end is not None and _id(theirs, "eos_token") != ours.end:
+            if ours.end is not None and theirs.id_of(theirs.keys.get("eos_token")) != ours.end:
                 keys = settings.get(_TOKENIZER_CONFIG, {}) | _end_key(ours)
                 files[_TOKENIZER_CONFIG] = encoded(keys)
             break
@@ -67,29 +74,20 @@ def tokenizer_files(named: Named, model_type: str) -> Beside:
         files = {name: data for name, data in files.items() if "chat_template" in name}
         files |= _spelled_out(ours)
     ids = {key: settings.get(CONFIG, {}).get(key) for key in SPECIAL_TOKENS}
-    if (start := _id(ours, "bos_token")) is not None:
+    if (start := ours.id_of(ours.keys.get("bos_token"))) is not None:
         ids["bos_token_id"] = start
     generation = settings.get(_GENERATION)
     if ours.end is not None:
         ends = [ours.end, *sorted(ours.stops - {ours.end})]
-        if ours.end not in _listed(ids["eos_token_id"]):
+        if ours.end not in as_list(ids["eos_token_id"]):
             ids["eos_token_id"] = ours.end
         if generation is None:
             generation = {key: id for key, id in ids.items() if id is not None}
-        if set(_listed(generation.get("eos_token_id"))) != ours.stops:
+        if set(as_list(generation.get("eos_token_id"))) != ours.stops:
             generation = generation | {"eos_token_id": ends if ends[1:] else ours.end}
     if generation is not None:
         files[_GENERATION] = encoded(generation)
-    return Beside(files, ids, candidate)
-
-
-def _listed(ids: object) -> list[object]:
-    return ids if isinstance(ids, list) else [ids]
-
-
-def _id(tokenizer: Published, key: str) -> int | None:
-    text = vocabulary.content(tokenizer.keys.get(key))
-    return None if text is None else tokenizer.backend.token_to_id(text)
+    return TokenizerFiles(files, ids, candidate)
 
 
 def _end_key(tokenizer: Published) -> Table:

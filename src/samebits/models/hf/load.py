@@ -20,7 +20,7 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import Place, Settings
-from samebits.models.hf.tensors import TYPES, Entry, read_header, transposed, widened
+from samebits.models.hf.tensors import TYPES, Entry, read_header, transposed, upcast
 from samebits.models.llama import Llama
 
 WEIGHTS = "model.safetensors"
@@ -148,14 +148,14 @@ class Published:
     def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
         place = self._places[name]
         if not place.transposed:
-            return widened(self._rows(place.tensor, start, stop))
+            return upcast(self._rows(place.tensor, start, stop))
         # Our rows are its columns, which touch every chunk. Check those once, not once a block.
         last = self._last
         if last is None or last[0] != place.tensor:
             last = self._last = place.tensor, self._rows(place.tensor, 0, None)
         whole = last[1]
         first = whole.shape[-1] // place.parts * place.part
-        return widened(transposed(whole[..., first + start : first + stop]))
+        return upcast(transposed(whole[..., first + start : first + stop]))
 
     def _rows(self, tensor: str, start: int, stop: int | None) -> NDArray[Any]:
         index, entry = self._tensors[tensor]
@@ -189,10 +189,7 @@ class Published:
                 f'model.ignore = ["{_HEAD}"].'
             )
         for name in sorted(unused.intersection(zeros)):
-            if (
-                self._tensors[name][1].dtype not in TYPES
-                or widened(self._rows(name, 0, None)).any()
-            ):
+            if self._tensors[name][1].dtype not in TYPES or upcast(self._rows(name, 0, None)).any():
                 raise Refused(
                     f"{name} in {folder} is not zero. attention_bias = True is supported only for "
                     "queries, keys and values."
@@ -209,7 +206,7 @@ class Published:
             return False
         for start in range(0, shape[0], _COMPARED_ROWS):
             stop = min(start + _COMPARED_ROWS, shape[0])
-            a, b = (widened(self._rows(name, start, stop)) for name in (copied, original))
+            a, b = (upcast(self._rows(name, start, stop)) for name in (copied, original))
             if not np.array_equal(a.view(np.uint32), b.view(np.uint32)):
                 return False
         return True

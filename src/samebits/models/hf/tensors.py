@@ -5,7 +5,6 @@ bfloat16 without PyTorch, and writes only what is in memory all at once.
 """
 
 import math
-import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -16,7 +15,7 @@ from numpy.typing import NDArray
 
 from samebits.data.chunks import Extent
 from samebits.errors import Refused
-from samebits.userfiles import opened
+from samebits.userfiles import opened, size_of
 
 MAX_HEADER = 100_000_000  # the format's own limit
 TYPES: Mapping[str, np.dtype[Any]] = {
@@ -38,7 +37,7 @@ class Entry(msgspec.Struct, frozen=True):
 def read_header(path: Path) -> tuple[Extent, dict[str, Entry]]:
     """The whole file, and its tensors with their offsets counted from the file's start."""
     with opened(path) as file:
-        size = os.fstat(file.fileno()).st_size
+        size = size_of(file)
         head = file.read(8)
         length = int.from_bytes(head, "little")
         if head == b"version ":
@@ -75,7 +74,7 @@ def header(shapes: Mapping[str, tuple[int, ...]], dtype: FloatName) -> bytes:
     return len(text).to_bytes(8, "little") + text
 
 
-def widened(values: NDArray[Any]) -> NDArray[np.float32]:
+def upcast(values: NDArray[Any]) -> NDArray[np.float32]:
     """A float32 copy, in C order, of values of one of `TYPES`."""
     if values.dtype == TYPES["BF16"]:
         wide = values.astype(np.uint32, order="C")
@@ -92,7 +91,7 @@ def transposed(values: NDArray[Any]) -> NDArray[Any]:
     return out
 
 
-def narrowed(values: NDArray[np.float32], dtype: FloatName) -> NDArray[Any]:
+def downcast(values: NDArray[np.float32], dtype: FloatName) -> NDArray[Any]:
     """`values` as a file holds them. Unlike training's rounding, this keeps tiny values."""
     values = np.ascontiguousarray(values)
     if dtype == "float32":

@@ -17,7 +17,7 @@ from tests.data.tokenizers import TEXT, byte_level, sentence_piece
 from tests.models.folders import edit_config, saved
 
 NAME, FIRST, SECOND = "lab/model", "a" * 40, "b" * 40
-FIRST_RULES = Path(__file__).parent / "data/first_rules"  # stopped at step 2 of 4 by b7f91ac
+FIRST_RULES = Path(__file__).parent / "first_rules"  # stopped at step 2 of 4 by b7f91ac
 ITS_LAST_DIGEST = "90b2fadeddcb22a3d30798d7714345b60ad27f2a8ae0f8d25495a04b717617c2"
 
 

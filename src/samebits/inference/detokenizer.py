@@ -7,8 +7,8 @@ from samebits.data.tokenizer import Tokenizer
 _CONTEXT = 8  # a token's text can depend on its neighbours, and on the prompt's
 
 
-class Text:
-    """It ends just before the first of `stops`. Without a tokenizer it stays empty."""
+class Detokenizer:
+    """The text ends just before the first of `stops`. Without a tokenizer it stays empty."""
 
     def __init__(
         self, coder: Tokenizer | None, prompt: Sequence[int], stops: Sequence[str] = ()

@@ -19,8 +19,8 @@ from tests.data.tokenizers import (
     tokens,
 )
 from tests.inference.runs import training_logits
+from tests.inference.test_exporting import contents
 from tests.models.folders import loaded, saved
-from tests.test_exporting import contents
 
 SIZES = "dim = 32\nlayers = 1\nheads = 2\nffn = 32\nvocab = 409\n"
 MODELS = {
