@@ -1,6 +1,6 @@
-# The baseline: `first-cluster`
+# The baseline, which entries call `first-cluster`
 
-The first commit that did the whole main job is tagged `first-cluster`:
+The first commit that did the whole main job is:
 
     01483c110dabaa4ee324f64a5b12b3729c11ddba
 

@@ -1,8 +1,8 @@
-# Real networks
+# Measured on real networks
 
 What samebits did on separate machines: through faults, on capped links, and as hosts were added.
-Every timed step, redone ones included, had the reference's digest. [sizing.md](../docs/guides/sizing.md) has the
-projections for larger jobs.
+Every timed step, redone ones included, had the reference's digest. These are the notes behind
+[the benchmarks](../docs/benchmarks.md#training-across-machines), which also say how to run them.
 
 | Goal | Result |
 |---|---|
@@ -60,13 +60,7 @@ This run trained `examples/demo.toml` (3M parameters) on 1,024 ranks at TP 16, w
 of 16 tokens, for 366 steps and 7 redone ones. Sixteen ranks shared two vCPUs, so it shows correctness
 and recovery, and not speed. A save came every 3 to 4 s.
 
-| Fault | Until noticed, s | Start and load, s | Steps up to a new one, s | Redone | In all, s |
-|---|--:|--:|--:|--:|--:|
-| a host loses power | 0.9 | 1.6 | 2.8 | 0 | 5.3 |
-| all that one host sends is lost for 28 s | 15.4 | 1.8 | 2.6 | 0 | 19.8 |
-| the leader is paused for 30 s | 16.4 | 2.4 | 4.8 | 2 | 23.6 |
-| a host is destroyed | 15.5 | 1.8 | 6.9 | 5 | 24.2 |
-| a host joins, three times | 0.6 to 0.7 | 1.5 to 1.7 | 2.0 to 2.9 | 0 | 4.3 to 5.3 |
+[The benchmarks](../docs/benchmarks.md#on-separate-machines) have the time that each fault cost.
 
 A generation's first step takes 2 to 3 s, since it also makes the ranks' connections.
 
@@ -177,23 +171,3 @@ On four hosts, a busy loop took half of one host's core for 45 s of a 44-step ru
 If work could be cut anywhere, the cost would be 14%. It was 30, 26 and 8%; the third run had another slow
 host to begin with. `samebits status` shows each host's compute time, and `samebits log --json` has it for
 every step.
-
-## Running these
-
-On every host, and then on any one machine:
-
-```sh
-python -m benchmarks.network.host benchmarks/network/deep.toml --run s3://runs/a --interface eth0 \
-    --ranks 1 --min-hosts 8 --until 14 \
-    --set train.batch=128 --set layout.threads=1 --set checkpoint.seconds=9999
-python -m benchmarks.network.report benchmarks/network/deep.toml --run s3://runs/a \
-    --reference runs/reference --set train.batch=128
-```
-
-| In `benchmarks.network` | Does |
-|---|---|
-| `report` | checks every digest; prints step times, compute, and the parts of each recovery |
-| `peer` | runs PyTorch, on every host |
-| `control` | reads one-host runs that ran at the same time |
-| `namespaces` | caps links and slows a host on one machine, as root |
-| `preemptions` | checks [`plan`'s cost of a preemption](../docs/guides/sizing.md#measured), on one machine |

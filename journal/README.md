@@ -1,0 +1,90 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, what failed, and why we chose
+as we did. [experiments/](experiments) has the code of probes and of designs that lost.
+
+Entries are not kept up to date. For the present, read [the architecture](../docs/architecture.md) and
+[the benchmarks](../docs/benchmarks.md). Old entries and experiments use the module, class and page names of their time, so
+an experiment may run only at the commit that added it (`git log --diff-filter=A -- FILE`). These are the commonest old words:
+
+| Then | Now |
+|---|---|
+| exchange, routes | the reduce-scatter, and its plan |
+| copies, parcel, seal, publish | the weight all-gather, a shard, its checksum |
+| vote, poll, ballot | the all-reduce of the step's totals |
+| sink, stack | the gradient accumulator |
+| shares, pass | the batch assignment, a micro-batch |
+| column, member | a data-parallel group, a rank of a TP group |
+| gate, receipt | barrier, ack |
+| clerk, books, post, roster | store client, commit tracker, control channel, membership |
+| calm | fault-free |
+
+## Arithmetic and kernels
+
+- [The tree, or order-free fixed-point sums](tree-or-fixed-point.md)
+- [The document is the standard](the-document-is-the-standard.md)
+- [The matrix product](matrix-product.md)
+- [The order of attention and of the softmax over the vocabulary](attention-and-softmax.md)
+- [The step digest and the gradient norm: two sums with no order](digest-and-norm.md)
+- [What went into C](what-went-into-c.md)
+- [Threads in a rank](threads.md)
+- [One held-out loss](one-held-out-loss.md)
+
+## Models and tracing
+
+- [From a user's model to kernel calls](tracing-and-lowering.md)
+- [PyTorch's value, or a refusal](pytorch-idioms.md)
+- [Keeping stored runs through new keys and new traces](editions.md)
+- [Gradients without a copy for each slice or leaf](gradients-without-copies.md)
+- [Published weights, and running a trained model](published-weights.md)
+
+## Tensor parallelism and ZeRO
+
+- [A TP group inside a host](tp-inside-a-host.md)
+- [How gradients reach their owners](gradient-exchange.md)
+- [One copy of the weights a host, and how it is checked](weight-copies.md)
+- [Checking master weights and moments between steps](state-at-rest.md)
+- [Choosing a layout, and sharing work with a slow host](choosing-a-layout.md)
+- [The cost model in `plan`](cost-model.md)
+- [Replicas take turns on the cores](taking-turns.md)
+- [What a host loses outside the passes](outside-the-passes.md)
+
+## Hosts, the network and faults
+
+- [The processes on a host](processes.md)
+- [Moving bytes between ranks](transport.md)
+- [One window for all peers](send-window.md)
+- [Election: a lease to find each other, the log to be safe](election.md)
+- [What hosts prove to each other](what-hosts-prove.md)
+- [One failure policy: does the failure follow the host, or the work?](failure-policy.md)
+- [False alarms on starved cores](starvation.md)
+- [The simulator, and what it found](simulator.md)
+- [Checking the promises from the outside](promise-check.md)
+
+## The store and audits
+
+- [The run log: finding its end, and going on past damage](run-log.md)
+- [Shards: small files, written side by side](shards.md)
+- [Saving without a copy of the state](saving-without-a-copy.md)
+- [How often to save](checkpoint-interval.md)
+- [Retention, and readers of a live run](retention-and-readers.md)
+- [What is left in a bucket](left-in-a-bucket.md)
+- [Replay without the user's code, and forks that stand alone](replay.md)
+
+## Data and everyday use
+
+- [Knowing the data without reading it at every restart](data-fingerprints.md)
+- [Giving text transformers' tokens](tokenizers.md)
+- [A fork's place in the data, and data without targets](rows-and-targets.md)
+- [Output that can't stop training](output-and-tensorboard.md)
+- [First use](first-use.md)
+
+## Measurements
+
+- [Measuring against PyTorch](benchmark-method.md)
+- [The baseline, which entries call `first-cluster`](first-cluster.md)
+- [Where a step's time goes](where-the-time-goes.md)
+- [Against PyTorch: the goals, and side runs](measured-against-pytorch.md)
+- [Recovery and scale on one machine: the goals, and side runs](measured-at-scale.md)
+- [Measured on real networks](measured-on-real-networks.md)
+- [What separate machines changed](real-networks.md)

@@ -1,0 +1,37 @@
+# Against PyTorch: the goals, and side runs
+
+[The benchmarks](../docs/benchmarks.md#training-on-one-machine) have the tables and the method. We aimed at twice PyTorch's speed, and
+missed in all but one case: PyTorch itself often runs at over half of these processors' peak.
+[where-the-time-goes.md](where-the-time-goes.md) shows what is left.
+
+## Against the goals
+
+| Goal | Result |
+|---|---|
+| bf16: 2x on S and M | reached, within the noise, for S on 32 cores. Otherwise missed: 1.6 to 1.9x on S, and 1.4 to 1.7x on M |
+| fp32: 2x on S, 1.5x on M | missed: 1.3 to 1.85x, and 1.2 to 1.4x |
+| TP 4: 3x PyTorch's TP 4 x FSDP2 | met for S in bf16. Missed in fp32 (2.3x) and for M (1.8x) |
+| TP 8: 85% of our best layout | missed: 78% on S in bf16 on Zen 4 (71,091 against 90,936 tokens/s), and 52 to 62% on Zen 5 |
+| M in half of PyTorch's memory | met on Zen 5, and just missed on Zen 3. Missed on Zen 4, where PyTorch is fastest as one process and we take 1.6 to 2.4 times its memory |
+| first step of S on 16 ranks in 1 s | met on Zen 4 (0.7 and 0.9 s); 1.2 s on Zen 3 |
+| digests, checksums and checkpoints under 3% | met: 0.9% on S in fp32, and 1.4% in bf16 (`python -m benchmarks.overhead`), without the [checks of master weights and moments](../docs/reference/layout.md#corrupted-weights), which were measured apart |
+| generation at 2x transformers | met for one prompt on 8 cores |
+| nothing slower than PyTorch | met in training. Missed by `export` and a short prompt's first token, if imports aren't counted |
+
+Loading the 2B checkpoint reached 60% of the disk's rate on Zen 5 and 76% on Zen 4, where the goal was 70%.
+
+## Side runs
+
+The Zen 4 machine's speed drifted with its other tenants. S in bf16 on 16 cores also ran at 90,936 tokens/s for us,
+and at 58,370 for PyTorch, at other times.
+
+On S with 16 Zen 3 cores, [the first complete commit](first-cluster.md) ran at 24,408 tokens/s (23,081-25,358) in 2.1 GiB.
+Alternated with it five times, this version ran at 36,223 (32,953-39,099) in 1.3 GiB: a gain of 48%.
+
+On 16 of a larger Zen 5 machine's 32 vCPUs, with the soak on eight others, and PyTorch in its best set-ups for Zen 4:
+
+| Job | samebits, tokens/s | PyTorch | Ratio | Share of peak | GiB | First step, s |
+|---|--:|--:|--:|--:|--:|--:|
+| S bf16 | 102,816 (98,501-107,269) | 54,579 (53,416-57,025) | 1.88x | 56% / 30% | 1.3 / 5.2 | 1.1 / 8.5 |
+| S fp32 | 60,582 (58,707-65,480) | 36,343 (35,601-38,627) | 1.67x | 60% / 36% | 1.3 / 2.1 | 1.1 / 6.7 |
+| M bf16 | 5,034 (4,962-5,196) | 3,088 (2,727-3,258) | 1.63x | 59% / 36% | 11.3 / 4.8 | 8.6 / 14.2 |
