@@ -11,8 +11,10 @@ from samebits import nn
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.ops import OPS
+from samebits.graph.ops.base import Op
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.runtime.ops import LOWERINGS
 from tests.nn import harness
 
 BATCH = harness.token_batch(2, 4, 5)
@@ -86,3 +88,16 @@ def test_a_damaged_graph_is_refused_or_runs(name):
         except (msgspec.ValidationError, Refused):
             refused += 1
     assert refused > 400 and ran > 30
+
+
+def test_every_operation_has_a_lowering():
+    assert set(LOWERINGS) == set(OPS)
+
+
+def test_an_operation_must_state_its_cost():
+    class Unpriced(Op):
+        def infer(self, node, types):
+            return types[0]
+
+    with pytest.raises(TypeError, match="flops"):
+        Unpriced()

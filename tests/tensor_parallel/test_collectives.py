@@ -20,14 +20,14 @@ from tests.nn import harness
 SHAPES = [(1, 5), (3, 7, 9), (11,), (301, 130), (2, 65, 257)]
 
 
-def on_members(size, function):
+def on_ranks(size, function):
     def work(host, rank, memory, mesh):
         return function(MeshGroup(mesh, range(size)))
 
     return run_ranks([1] * size, lambda host: None, work)
 
 
-def on_sharing_members(size, function):
+def on_sharing_ranks(size, function):
     def work(host, rank, memory, mesh):
         return function(SharedGroup(memory, rank))
 
@@ -66,16 +66,16 @@ def test_every_member_gets_the_trees_sum(size, leaves):
     for shape in SHAPES:
         total, (first, second) = subtree(Span(0, leaves), shape), addends(shape)
         expected += [total.tobytes(), (total + first + second).tobytes()]
-    assert on_members(size, reduce_all) == [expected] * size
+    assert on_ranks(size, reduce_all) == [expected] * size
     in_rank_order = sum(leaf(index, SHAPES[-1]) for index in range(leaves))
     assert in_rank_order.tobytes() != expected[-2]
 
 
 @pytest.mark.parametrize("size", [1, 2, 3])
 def test_gather_takes_strided_parts_of_any_type_back_to_back(size):
-    def part(member, turn):
+    def part(rank, turn):
         dtype = (np.float32, np.uint16, np.int32)[turn % 3]
-        return (np.arange(60).reshape(6, 10) * turn + member).astype(dtype)[:, ::2]
+        return (np.arange(60).reshape(6, 10) * turn + rank).astype(dtype)[:, ::2]
 
     def gather_all(group):
         wrong = 0
@@ -85,7 +85,7 @@ def test_gather_takes_strided_parts_of_any_type_back_to_back(size):
             wrong += out.tobytes() != np.stack([part(i, turn) for i in range(size)]).tobytes()
         return wrong
 
-    assert on_members(size, gather_all) == [0] * size
+    assert on_ranks(size, gather_all) == [0] * size
 
 
 def test_members_that_call_different_collectives_all_name_both():
@@ -98,9 +98,9 @@ def test_members_that_call_different_collectives_all_name_both():
                 group.all_reduce("blocks.0.mlp.down", 3, out, lambda span, buffer: buffer.fill(1))
         return str(refusal.value)
 
-    for message in on_members(3, disagree):
-        assert "member 0 called all_reduce [3, 4] for blocks.0.mlp.down" in message
-        assert "member 2 called all_gather [3, 4] for blocks.0.keys" in message
+    for message in on_ranks(3, disagree):
+        assert "TP rank 0 called all_reduce [3, 4] for blocks.0.mlp.down" in message
+        assert "TP rank 2 called all_gather [3, 4] for blocks.0.keys" in message
 
 
 def test_members_whose_programs_differ_are_all_refused_before_they_share_anything():
@@ -115,8 +115,8 @@ def test_members_whose_programs_differ_are_all_refused_before_they_share_anythin
             program.run({name: x[:rows] for name, x in batch.items()}, 1, 0)
         return str(refusal.value)
 
-    for message in on_sharing_members(4, disagree):
-        assert re.search(r"member 0 called plan \S+, and member 2 called plan", message)
+    for message in on_sharing_ranks(4, disagree):
+        assert re.search(r"TP rank 0 called plan \S+, and TP rank 2 called plan", message)
 
 
 def test_a_wait_returns_only_once_all_have_arrived_there_however_far_ahead_they_are():
@@ -132,7 +132,7 @@ def test_a_wait_returns_only_once_all_have_arrived_there_however_far_ahead_they_
                 early += int(marks.min() <= point - MOST_AHEAD)
         return early
 
-    assert on_sharing_members(4, work) == [0] * 4
+    assert on_sharing_ranks(4, work) == [0] * 4
 
 
 def test_each_number_is_claimed_once():
@@ -143,5 +143,5 @@ def test_each_number_is_claimed_once():
             group.begin("the next")
         return series
 
-    for count, each in enumerate(zip(*on_sharing_members(3, work), strict=True)):
+    for count, each in enumerate(zip(*on_sharing_ranks(3, work), strict=True)):
         assert sorted(number for numbers in each for number in numbers) == list(range(count))

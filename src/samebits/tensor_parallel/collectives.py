@@ -24,10 +24,10 @@ from samebits.tensor_parallel.tcp import MeshGroup as MeshGroup
 def all_reduce(
     b: Builder, op: str, shape: Shape, part: Callable[[Span], Call], addends: Sequence[View] = ()
 ) -> View:
-    """The tree over the grain's leaves, and then each addend, on every member.
+    """The tree over the grain's leaves, and then each addend, on every rank.
 
     `part(span)` is a call, less its first argument, that writes the value of one subtree. The
-    span counts from this member's first leaf.
+    span counts from this rank's first leaf.
     """
     out, more = b.new(shape), {"addends": list(addends)} if addends else {}
     subtrees, first = subtrees_by_rank(b.grain, b.tp_size), b.tp_rank * b.share
@@ -51,7 +51,7 @@ def all_reduce(
 
 
 def all_gather(b: Builder, op: str, x: View, axis: int) -> View:
-    """Every member's `x`, joined along `axis`."""
+    """Every rank's `x`, joined along `axis`."""
     if b.tp_size == 1:
         return x
     shape = (*x.shape[:axis], b.tp_size * x.shape[axis], *x.shape[axis + 1 :])
@@ -64,7 +64,7 @@ def all_gather(b: Builder, op: str, x: View, axis: int) -> View:
 
 
 def all_gather_stacked(b: Builder, op: str, x: View) -> View:
-    """Every member's `x`, along a new first axis."""
+    """Every rank's `x`, along a new first axis."""
     if b.tp_size == 1 or b.shares:
         return all_gather(b, op, x.insert(0), 0)
     out = b.new((b.tp_size, *x.shape), x.buffer.dtype)

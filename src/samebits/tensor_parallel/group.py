@@ -39,45 +39,45 @@ class Alone:
 
 @runtime_checkable
 class Sharing(Group, Protocol):
-    """Members on one host. They share memory, and each can read all of every weight."""
+    """Ranks on one host. They share memory, and each can read all of every weight."""
 
     def memory(self, nbytes: int) -> Array:
-        """The first bytes of the memory that all members see."""
+        """The first bytes of the memory that all ranks see."""
 
     def begin(self, label: str) -> None:
-        """Return once every member has ended its last pass, and has come with this label."""
+        """Return once every rank has ended its last pass, and has come with this label."""
 
     def arrive(self) -> None:
-        """Mark this member's next point of progress. Up to MOST_AHEAD may be unawaited."""
+        """Mark this rank's next point of progress. Up to MOST_AHEAD may be unawaited."""
 
     def wait(self) -> None:
-        """Return once every member has arrived at the first point that wasn't yet waited for."""
+        """Return once every rank has arrived at the first point that wasn't yet waited for."""
 
     def claims(self, count: int) -> Iterator[int]:
-        """Numbers under `count`, each given to whichever member asks first.
+        """Numbers under `count`, each given to whichever rank asks first.
 
-        All members must have finished one such series before any begins the next.
+        All ranks must have finished one such series before any begins the next.
         """
 
 
 class Exchanging(Group, Protocol):
-    """Members that can only send each other messages. All call the same collectives in order."""
+    """Ranks that can only send each other messages. All call the same collectives in order."""
 
     def all_reduce(
         self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
-        """Write the tree over `leaves`, and then each addend in turn, into `out` on every member.
+        """Write the tree over `leaves`, and then each addend in turn, into `out` on every rank.
 
-        The members hold equal runs of leaves, in order. `fill(span, buffer)` writes the value of
-        one of this member's subtrees. Addends are the same on every member.
+        The ranks hold equal runs of leaves, in order. `fill(span, buffer)` writes the value of
+        one of this rank's subtrees. Addends are the same on every rank.
         """
 
     def all_gather(self, op: str, part: Array, out: Array) -> None:
-        """Set `out[i]` to member i's `part`, on every member."""
+        """Set `out[i]` to TP rank i's `part`, on every rank."""
 
 
 class GroupRank(NamedTuple):
-    """All that a member's calls depend on."""
+    """All that a rank's calls depend on."""
 
     tp_size: int
     tp_rank: int
@@ -89,16 +89,16 @@ class GroupRank(NamedTuple):
 
 
 @cache
-def subtrees_by_rank(leaves: int, members: int) -> list[list[Span]]:
-    """The subtrees that hold each member's equal run of the leaves."""
-    edges = [member * leaves // members for member in range(members + 1)]
+def subtrees_by_rank(leaves: int, tp_size: int) -> list[list[Span]]:
+    """The subtrees that hold each rank's equal run of the leaves."""
+    edges = [rank * leaves // tp_size for rank in range(tp_size + 1)]
     return [tree.cover(Span(0, leaves), Span(*run)) for run in pairwise(edges)]
 
 
 @cache
-def finishing_merges(leaves: int, members: int, addends: int) -> tuple[int, ...]:
-    """The schedule that adds all members' subtrees, and then so many addends."""
-    spans = [span for spans in subtrees_by_rank(leaves, members) for span in spans]
+def finishing_merges(leaves: int, tp_size: int, addends: int) -> tuple[int, ...]:
+    """The schedule that adds all ranks' subtrees, and then so many addends."""
+    spans = [span for spans in subtrees_by_rank(leaves, tp_size) for span in spans]
     return tree.merges(Span(0, leaves), spans) + (1,) * addends
 
 
@@ -108,10 +108,10 @@ def padded_label(label: str) -> bytes:
 
 
 def check_labels(labels: list[bytes]) -> None:
-    for member, label in enumerate(labels):
+    for rank, label in enumerate(labels):
         if label != labels[0]:
             first, other = (text.decode(errors="replace").rstrip() for text in (labels[0], label))
             raise Refused(
-                f"Ranks of one TP group called different collectives: member 0 called {first}, "
-                f"and member {member} called {other}. Run the same code on every host."
+                f"Ranks of one TP group called different collectives: TP rank 0 called {first}, "
+                f"and TP rank {rank} called {other}. Run the same code on every host."
             )

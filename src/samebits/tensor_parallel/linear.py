@@ -88,7 +88,7 @@ def _pooling_pays(b: Builder, rows: int, columns: int, depth: int) -> bool:
 
 
 def whole_matrix(weight: View) -> View:
-    """The matrix of which `weight` is this member's rows."""
+    """The matrix of which `weight` is this rank's rows."""
     return View.of(weight.buffer, (weight.buffer.size // weight.shape[1], weight.shape[1]))
 
 

@@ -10,19 +10,19 @@ from samebits.tensor_parallel.group import LABEL_BYTES, MOST_AHEAD, check_labels
 
 
 class GroupMemory:
-    """What the members of one group on one host share. Make it before they fork."""
+    """What the ranks of one group on one host share. Make it before they fork."""
 
     def __init__(self, size: int) -> None:
         self.size = size
         self.activations = shared.Region()
-        # Two sets, used in turn: a member can be one pass ahead of the slowest.
+        # Two sets, used in turn: a rank can be one pass ahead of the slowest.
         self.labels = shared.array((2, size * LABEL_BYTES), np.uint8)
         self.barriers = shared.Barriers([size] * MOST_AHEAD)
         self.claimed = shared.Counters(1)
 
 
 class SharedGroup:
-    """A member of a group inside one host. Its programs work in the group's memory directly."""
+    """A rank of a group inside one host. Its programs work in the group's memory directly."""
 
     def __init__(self, memory: GroupMemory, index: int, spin: bool = False) -> None:
         self.size, self.index = memory.size, index
@@ -44,7 +44,7 @@ class SharedGroup:
 
     def claims(self, count: int) -> Iterator[int]:
         first = self._claimed + 1
-        self._claimed += count + self.size  # every member also draws one number that is too large
+        self._claimed += count + self.size  # every rank also draws one number that is too large
         while (number := (self._memory.claimed.add(0) - first) % 2**32) < count:
             yield number
 

@@ -19,7 +19,7 @@ from samebits.transport.mesh import Mesh
 
 
 class MeshGroup:
-    """A member of a group that spans hosts. `ranks` are its members' ranks, in order."""
+    """A rank of a group that spans hosts. `ranks` are the group's global ranks, in order."""
 
     def __init__(self, mesh: Mesh, ranks: Sequence[int]) -> None:
         self.size, self.index = len(ranks), list(ranks).index(mesh.rank)
@@ -35,7 +35,7 @@ class MeshGroup:
         values = np.empty((len(subtrees[self.index]), *out.shape), np.float32)
         for span, value in zip(subtrees[self.index], values, strict=True):
             fill(span, value)
-        edges = [member * len(result) // self.size for member in range(self.size + 1)]
+        edges = [rank * len(result) // self.size for rank in range(self.size + 1)]
         shares = [slice(*each) for each in pairwise(edges)]
         received = self._exchange(label, [[_rows(x)[share] for x in values] for share in shares])
         rows = shares[self.index]
@@ -54,16 +54,16 @@ class MeshGroup:
     def all_gather(self, op: str, part: Array, out: Array) -> None:
         label = padded_label(f"all_gather {list(out.shape)} for {op}")
         received = self._exchange(label, [[np.ascontiguousarray(part)]] * self.size)
-        for member, data in enumerate(received):
-            out[member] = data.view(out.dtype).reshape(part.shape)
+        for rank, data in enumerate(received):
+            out[rank] = data.view(out.dtype).reshape(part.shape)
 
     def _exchange(self, label: bytes, outgoing: Sequence[Sequence[Array]]) -> list[Array]:
-        """Send `outgoing[i]` to member i, and give the bytes that each member sent to this one."""
+        """Send `outgoing[i]` to TP rank i, and give the bytes that each rank sent to this one."""
         self._exchanges += 1
         mesh, tag = self._mesh, (self._exchanges, "group")
-        others = [(member, rank) for member, rank in enumerate(self._ranks) if member != self.index]
-        receives = [mesh.receive(rank, *tag) for _, rank in others]
-        sends = [mesh.send(rank, *tag, [label, *outgoing[member]]) for member, rank in others]
+        others = [(i, peer) for i, peer in enumerate(self._ranks) if i != self.index]
+        receives = [mesh.receive(peer, *tag) for _, peer in others]
+        sends = [mesh.send(peer, *tag, [label, *outgoing[i]]) for i, peer in others]
         received = [transfer.wait() for transfer in receives]
         for transfer in sends:
             transfer.wait()

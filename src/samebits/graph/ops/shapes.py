@@ -108,7 +108,7 @@ class Concatenate(WithoutProducts):
 
 
 class Gather(WithoutProducts):
-    """Gives every member the whole of a split tensor, without its padding."""
+    """Gives every TP rank the whole of a split tensor, without its padding."""
 
     backward_alone = True
 
@@ -125,7 +125,7 @@ class Gather(WithoutProducts):
 
 
 class Split(WithoutProducts):
-    """Leaves each member its own slice of one axis."""
+    """Leaves each TP rank its own slice of one axis."""
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
         (x,), (axis,) = types, node.ints

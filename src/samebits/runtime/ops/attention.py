@@ -57,7 +57,7 @@ def attention(b: Builder, site: Site) -> Lowered:
 
 
 class _Heads:
-    """One member's part of one attention node."""
+    """One rank's part of one attention node."""
 
     def __init__(self, b: Builder, site: Site) -> None:
         self.b, self.site = b, site
@@ -65,11 +65,11 @@ class _Heads:
         self.dim = site.type.shape[2] // self.heads
         kv_heads = site.types[1].shape[2] // self.dim
         self.group = self.heads // kv_heads
-        members, member = (1, 0) if site.type.split is None else (b.tp_size, b.tp_rank)
-        self.held = self.heads // members
-        self.first = member * self.held
+        tp_size, tp_rank = (1, 0) if site.type.split is None else (b.tp_size, b.tp_rank)
+        self.held = self.heads // tp_size
+        self.first = tp_rank * self.held
         self.used = range(self.first // self.group, -(-(self.first + self.held) // self.group))
-        self.spans_members = kv_heads % members != 0
+        self.spans_ranks = kv_heads % tp_size != 0
         leaves, rows, self.length, _ = site.inputs[0].shape
         self.sequences = leaves * rows
         self.positions = b.positions(self.sequences, self.length)
@@ -125,19 +125,19 @@ class _Heads:
         return self.b.packed(x).reshape(self.sequences, self.length, -1, self.dim)
 
     def _used_heads(self, x: View, what: str) -> View:
-        """The key or value heads that this member's queries use."""
-        if not self.spans_members:
+        """The key or value heads that this rank's queries use."""
+        if not self.spans_ranks:
             return self._by_head(x)
         whole = self._by_head(all_gather(self.b, f"{self.site.label}.{what}", x, 3))
-        # Copied even by a member that uses all heads, so that all let go of `whole` together.
+        # Copied even by a rank that uses all heads, so that all let go of `whole` together.
         return self.b.copy(whole.cut(1, self.used.start, self.used.stop))
 
     def _shared(self, x: View, what: str) -> View:
-        """For each head that this member uses, the tree over all query heads that share it."""
+        """For each head that this rank uses, the tree over all query heads that share it."""
         b, group, merges = self.b, self.group, tree.leaf_merges(self.group)
         if group == 1:
             return x
-        if not self.spans_members:
+        if not self.spans_ranks:
             sharers = x.reshape(-1, group, self.dim)
             out = b.new((sharers.shape[0], self.dim))
             b.call(kernels.add, out.result, [sharers.at(1, i) for i in range(group)], merges)
@@ -146,13 +146,13 @@ class _Heads:
         out = b.new((x.shape[0], len(self.used), self.dim))
         for index, head in enumerate(self.used):
             places = (divmod(head * group + i, self.held) for i in range(group))
-            values = [everyone.at(0, member).at(1, local) for member, local in places]
+            values = [everyone.at(0, rank).at(1, local) for rank, local in places]
             b.call(kernels.add, out.at(1, index).written, values, merges)
         return out
 
     def _own_columns(self, x: View) -> View:
-        """This member's columns always lie within the heads that its queries use."""
-        if not self.spans_members:
+        """This rank's columns always lie within the heads that its queries use."""
+        if not self.spans_ranks:
             return x
         width = self.site.inputs[1].shape[-1]
         start = self.b.tp_rank * width - self.used.start * self.dim
