@@ -85,7 +85,7 @@ def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
 
         if worker.rank == 2:
             worker.job.batch = slowly
-        result = take_steps(worker, steps, lambda w, _: loads.append(w.shares.loads[2]))
+        result = take_steps(worker, steps, lambda w, _: loads.append(w.assignment.loads[2]))
         return result, tuple(loads)
 
     layout = layout_of([1, 1, 1], spare_levels=3)
@@ -111,7 +111,7 @@ def test_new_shares_at_every_step_change_no_bit(layout):
 
     def reshuffle(worker, step):
         paces = random.Random(step).choices([1, 2, 5, 100], k=len(layout.ranks))
-        worker._pacer.shares = BatchAssignment(layout, 23, paces)
-        worker._pacer.observe = lambda *_: None
+        worker._balancer.shares = BatchAssignment(layout, 23, paces)
+        worker._balancer.observe = lambda *_: None
 
     assert sharded(job, layout, range(1, 25), reshuffle) == reference(job, 24)

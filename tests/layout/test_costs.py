@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from samebits.layout.costs import CostModel, least_traffic
-from samebits.zero.host_memory import HostMemory
+from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}

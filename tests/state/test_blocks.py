@@ -32,7 +32,7 @@ def test_the_digest_ignores_the_order_of_blocks_and_nothing_else():
     state = reference.state()
 
     def of(blocks):
-        return digest.finish(digest.add(digest.block_lanes(*block) for block in blocks))
+        return digest.finish(digest.add(digest.of_block(*block) for block in blocks))
 
     (first, a), (second, b), *rest = state
     seen = {of(state), of([(first, b), (second, a), *rest]), of(state[1:]), of([*state, state[0]])}

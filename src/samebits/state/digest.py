@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 
 from samebits.state.blocks import Block
 
-LANES = 1024
-Lanes = NDArray[np.uint16]
+WORDS = 1024
+Partial = NDArray[np.uint16]  # the sum of some blocks' hashes
 
 
-def block_lanes(block: Block, arrays: Iterable[NDArray[np.float32]]) -> Lanes:
+def of_block(block: Block, arrays: Iterable[NDArray[np.float32]]) -> Partial:
     """A block's part of the digest. `arrays` are its rows of the master weights and moments."""
     hasher = blake3()
     for array in arrays:
@@ -21,22 +21,25 @@ def block_lanes(block: Block, arrays: Iterable[NDArray[np.float32]]) -> Lanes:
     # The label goes last: BLAKE3 is fastest on input that starts at a chunk boundary.
     name = block.parameter.encode()
     hasher.update(name + struct.pack("<II", len(name), block.index))
-    return np.frombuffer(hasher.digest(2 * LANES), "<u2")
+    return np.frombuffer(hasher.digest(2 * WORDS), "<u2")
 
 
-def add(parts: Iterable[Lanes]) -> Lanes:
-    """The sum of parts, lane by lane, with wrap-around."""
-    total = np.zeros(LANES, np.uint16)
+block_lanes = of_block
+
+
+def add(parts: Iterable[Partial]) -> Partial:
+    """The sum of parts, word by word, with wrap-around."""
+    total = np.zeros(WORDS, np.uint16)
     for part in parts:
         total += part
     return total
 
 
-def add_encoded(parts: Iterable[bytes]) -> Lanes:
+def add_encoded(parts: Iterable[bytes]) -> Partial:
     """The same for partial digests as messages carry them."""
     return add(np.frombuffer(part, "<u2") for part in parts if part)
 
 
-def finish(lanes: Lanes) -> str:
-    """The digest of the state whose blocks add up to `lanes`."""
-    return blake3(lanes.tobytes()).hexdigest()
+def finish(total: Partial) -> str:
+    """The digest of the state whose blocks add up to `total`."""
+    return blake3(total.tobytes()).hexdigest()

@@ -64,16 +64,16 @@ class Contents:
         `visit` gets each shard's number and arrays, from several threads.
         """
 
-        def lanes(number: int) -> digest.Lanes | Damaged:
+        def digest_of(number: int) -> digest.Partial | Damaged:
             try:
                 arrays = self._read_shard(self.manifest.shards[number])
             except Damaged as error:
                 return error
             if visit:
                 visit(number, arrays)
-            return digest.add(digest.block_lanes(self.blocks[id], [a]) for id, a in arrays.items())
+            return digest.add(digest.of_block(self.blocks[id], [a]) for id, a in arrays.items())
 
-        parts = in_threads(lanes, range(len(self.manifest.shards)))
+        parts = in_threads(digest_of, range(len(self.manifest.shards)))
         if errors := [str(part) for part in parts if isinstance(part, Damaged)]:
             raise Damaged("\n".join(errors))
         found = digest.finish(digest.add(part for part in parts if isinstance(part, np.ndarray)))

@@ -116,7 +116,7 @@ class Child:
         return f"was killed by {names.get(-self.code, f'signal {-self.code}')}"
 
 
-class Minder:
+class ChildMonitor:
     """Tells of a child's death, and of a stop that lasts `timeout`. Call `check` on SIGCHLD.
 
     The kernel reports stops, so a child that is merely starved of CPU is never suspected. A stop

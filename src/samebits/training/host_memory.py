@@ -7,7 +7,7 @@ from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
 from samebits.system import shared
 from samebits.system.shared import Barriers
-from samebits.tensor_parallel.collectives import GroupMemory
+from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.zero.memory import ZeroMemory
 
 # Room for a rank's totals: a partial digest, its subtrees' losses, and a time for each host.

@@ -26,8 +26,9 @@ from samebits.state.record import StepRecord
 from samebits.store import Manifest, Store
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
-from samebits.tensor_parallel.collectives import MeshGroup, SharedGroup
 from samebits.tensor_parallel.group import Alone, Group
+from samebits.tensor_parallel.shared_memory import SharedGroup
+from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart
 from samebits.training.totals import Totals, TotalsAllReduce, in_decimal, merge
@@ -58,7 +59,7 @@ class Worker:
         self._all_gather = WeightAllGather(layout, rank, memory, mesh)
         self.optimizer = ShardedOptimizer(job.spec, layout, rank, memory, self._all_gather.own)
         self._totals = TotalsAllReduce(layout, rank, memory, mesh)
-        self._pacer = LoadBalancer(memory.even_assignment, memory.levels)
+        self._balancer = LoadBalancer(memory.even_assignment, memory.levels)
         self._clock = Stopwatch()
         self._accumulator = GradientAccumulator(layout, rank, memory, self._clock)
         self._thread = ThreadPoolExecutor(1, "gradients")
@@ -80,7 +81,7 @@ class Worker:
             )
         return self._start(manifest.step, self.optimizer.load(store, manifest), manifest.digest)
 
-    def _start(self, step: int, ours: digest.Lanes, expected: str | None) -> str:
+    def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:
         buckets = self._all_gather.expect(step)
         subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
         total = self._totals.all_reduce(Totals(subject, self.rank, partial_digest=ours.tobytes()))
@@ -123,9 +124,9 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
             decision = self._decide(step, total)
 
-        self._pacer.observe(total.compute, total.seconds)
-        if self._pacer.shares is not self.assignment:
-            self._adopt(self._pacer.shares)
+        self._balancer.observe(total.compute, total.seconds)
+        if self._balancer.shares is not self.assignment:
+            self._adopt(self._balancer.shares)
         hosts = range(len(self.layout.ranks))
         record = StepRecord(
             step,
@@ -151,7 +152,7 @@ class Worker:
 
     def _update_and_all_gather(
         self, step: int, buckets: list[int], decision: optimizer.Decision | None
-    ) -> digest.Lanes:
+    ) -> digest.Partial:
         """Each bucket's weights leave as soon as they are written, the first layers' first."""
         self._detach()
         digests = [self.optimizer.frozen_digest]

@@ -14,7 +14,8 @@ And what those stand on:
     memory             the weights, gradient buffers and barriers that a host's ranks share
     snapshot           a shard as a checkpoint sees it
 
-This is DeepSpeed's stage 2, with two differences. Sums follow one fixed tree over the batch, so
-owners receive subtrees directly and nothing is summed around a ring. And the working weights are
-held once for each host, not for each rank. The ranks with one `tp_rank` are a data-parallel group.
+It communicates like DeepSpeed's stage 2 but, as in stage 1, a replica may hold a whole gradient.
+Sums follow one fixed tree over the batch, so owners receive subtrees directly and nothing is summed
+around a ring. The working weights are held once for each host, not for each rank. The ranks with
+one `tp_rank` are a data-parallel group.
 """

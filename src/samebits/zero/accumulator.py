@@ -5,8 +5,8 @@ from collections.abc import Callable
 from samebits.arithmetic.kernels import Array
 from samebits.layout.assignment import MicroBatch
 from samebits.layout.layout import Layout
+from samebits.runtime.gradients import Writer, add_sparse
 from samebits.system.stopwatch import Stopwatch
-from samebits.tensor_parallel.group import Writer, add_sparse
 from samebits.zero.buckets import UNREAD_BUCKETS
 from samebits.zero.memory import ZeroMemory
 

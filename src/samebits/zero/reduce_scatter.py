@@ -16,7 +16,7 @@ from samebits.arithmetic.tree import Span
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, Part
 from samebits.optim.clipping import add_squares
-from samebits.tensor_parallel.group import Sparse, add_sparse
+from samebits.runtime.gradients import Sparse, add_sparse
 from samebits.transport.mesh import Mesh, Transfer
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece, relay_for

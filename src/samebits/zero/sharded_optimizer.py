@@ -104,17 +104,17 @@ class ShardedOptimizer:
         """Every owned block, with its rows of the master weights and moments."""
         return [block for each in self._stretches() for block in each.blocks]
 
-    def initialize(self, job: Job) -> digest.Lanes:
+    def initialize(self, job: Job) -> digest.Partial:
         for each in self._stretches():
             piece = each.checksum.stretch
             each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
         return self._settle()
 
-    def load(self, store: Store, manifest: Manifest) -> digest.Lanes:
+    def load(self, store: Store, manifest: Manifest) -> digest.Partial:
         read_blocks(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
         return self._settle()
 
-    def _settle(self) -> digest.Lanes:
+    def _settle(self) -> digest.Partial:
         for each in self._stretches():
             if each.checksum.stretch.info.rounded:
                 kernels.convert(each.checksum.values, each.arrays[0])
@@ -127,7 +127,7 @@ class ShardedOptimizer:
         """The sum of squares of the gradients that this bucket finishes."""
         return clipping.add_squares(map(clipping.squares, self._gradient_blocks[bucket]))
 
-    def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Lanes:
+    def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Partial:
         """Apply the step to one bucket's blocks, and return their digest. None only checks them."""
         digests = []
         for each in self._buckets[bucket]:
@@ -137,7 +137,7 @@ class ShardedOptimizer:
                 copy = each.checksum.values if info.rounded else None
                 optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
                 each.renew()
-            digests += [digest.block_lanes(*block) for block in each.blocks]
+            digests += [digest.of_block(*block) for block in each.blocks]
         return digest.add(digests)
 
     def check_frozen(self) -> None:

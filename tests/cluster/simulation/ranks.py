@@ -18,8 +18,8 @@ def update(value, total, step):
     return hash((value, total, step)) % 2**64
 
 
-def lanes(blocks):
-    """Each block has lanes of its own, so the parts add up to all the values in order."""
+def partial_digest(blocks):
+    """Each block has words of its own, so the parts add up to all the values in order."""
     return b"".join([blocks.get(id, 0).to_bytes(8, "little") for id in range(BLOCKS)])
 
 
@@ -30,7 +30,7 @@ def reference(step):
     if step:  # Steps are asked for in order, so the one before is in the cache.
         before = reference(step - 1)[0]
         blocks = {id: update(value, sum(before.values()), step) for id, value in before.items()}
-    return blocks, blake3(lanes(blocks)).hexdigest()
+    return blocks, blake3(partial_digest(blocks)).hexdigest()
 
 
 class Ranks:
@@ -134,7 +134,7 @@ class Ranks:
         self.blocks = {id: update(value, total, self.step) for id, value in self.blocks.items()}
         record = StepRecord(self.step, 1.0, 1.0, 1, world.now - self.began, "")
         self.began = world.now
-        self.host.deliver(m.Stepped(self.plan.generation, record, lanes(self.blocks)))
+        self.host.deliver(m.Stepped(self.plan.generation, record, partial_digest(self.blocks)))
         last = self.step == self.plan.until or bool(flags & STOP)
         if last or flags & SAVE or self.plan.saves_at(self.step):
             return self.snapshot(last)

@@ -14,7 +14,7 @@ from itertools import groupby
 import msgspec
 from msgspec import Struct
 
-from samebits.cluster.host.rank import Board, Duty, Rank, Stopping
+from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
 from samebits.cluster.protocol.messages import (
     Failure,
     KillRanks,
@@ -34,7 +34,7 @@ from samebits.store import Store
 from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
-from samebits.system.processes import Child, Minder, Pipe
+from samebits.system.processes import Child, ChildMonitor, Pipe
 from samebits.training.host_memory import HostMemory
 
 Report = Ready | Stepped | Stopping | Written
@@ -81,17 +81,17 @@ class ForkServer:
         self._listeners = listeners
         self._agent = Pipe(loop, sock, self._obey, self._close)
         self._secret = b""
-        self._board = Board()
+        self._orders = SharedOrders()
         self._children: list[Child] = []
         self._pipes: list[Pipe] = []
-        self._minders: list[Minder] = []
+        self._child_monitors: list[ChildMonitor] = []
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
         self._step = 0
         self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
-        for minder in self._minders:
-            minder.check()
+        for child_monitor in self._child_monitors:
+            child_monitor.check()
 
     def _obey(self, message: Secret | StartRanks | Orders | KillRanks | Wake) -> None:
         match message:
@@ -104,7 +104,7 @@ class ForkServer:
                     failure = Failure.of(processes.portable(error, "The fork server"))
                     self._agent.send(Trouble(message.plan.generation, "error", failure, self._step))
             case Orders():
-                self._board.post(message)
+                self._orders.post(message)
             case KillRanks():
                 self._kill()
             case Wake():
@@ -114,11 +114,11 @@ class ForkServer:
     def _start(self, start: StartRanks) -> None:
         plan, loop = start.plan, self._loop
         self._step = plan.step
-        self._board = Board()
-        self._board.post(start.orders)
+        self._orders = SharedOrders()
+        self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
         memory = HostMemory(self._job.spec, layout, start.host)
-        duty = Duty(
+        context = RankContext(
             self._job,
             self._store,
             self._cluster,
@@ -127,19 +127,19 @@ class ForkServer:
             layout,
             start.host,
             memory,
-            self._board,
+            self._orders,
         )
         ranks = layout.ranks_on(start.host)
         for rank, listener in zip(ranks, self._listeners, strict=False):
-            child = Rank(duty, rank, listener).fork()
+            child = Rank(context, rank, listener).fork()
             lost = partial(self._lost, plan.generation, rank, child)
             self._children.append(child)
             self._pipes.append(Pipe(loop, child.sock, partial(self._collect, rank, len(ranks))))
-            self._minders.append(Minder(loop, child, self._cluster.timeout, lost))
+            self._child_monitors.append(ChildMonitor(loop, child, self._cluster.timeout, lost))
         replicas = groupby(
             zip(ranks, self._children, strict=True), lambda pair: pair[0] // layout.tp
         )
-        groups = [[child for _, child in members] for _, members in replicas]
+        groups = [[child for _, child in replica] for _, replica in replicas]
         self._rotation = CpuRotation(loop, groups, layout.threads[start.host])
 
     def _kill(self) -> None:
@@ -147,7 +147,7 @@ class ForkServer:
         processes.end_all(self._children)
         for pipe in self._pipes:
             pipe.close()
-        self._children, self._pipes, self._minders = [], [], []
+        self._children, self._pipes, self._child_monitors = [], [], []
         self._reports.clear()
         gc.collect()  # the next generation needs the shared memory that this one's objects hold
 
@@ -177,8 +177,8 @@ def merge(reports: Sequence[Report]) -> Report:
     """One report for a host, from the same one of each of its ranks."""
     first = reports[0]
     if isinstance(first, Stepped):
-        parts = (one.lanes for one in reports if isinstance(one, Stepped))
-        return msgspec.structs.replace(first, lanes=digest.add_encoded(parts).tobytes())
+        parts = (one.partial_digest for one in reports if isinstance(one, Stepped))
+        return msgspec.structs.replace(first, partial_digest=digest.add_encoded(parts).tobytes())
     if isinstance(first, Written):
         writes = [one for one in reports if isinstance(one, Written)]
         return msgspec.structs.replace(

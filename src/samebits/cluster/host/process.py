@@ -50,7 +50,7 @@ from samebits.state.blocks import blocks_of
 from samebits.store import Store, probe
 from samebits.system import machine, processes
 from samebits.system.loop import Loop
-from samebits.system.processes import Child, Minder, Pipe
+from samebits.system.processes import Child, ChildMonitor, Pipe
 from samebits.transport.addresses import Address, address_of, listen
 
 STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
@@ -120,7 +120,7 @@ class Host:
         handlers = {
             signal.SIGTERM: self._terminate,
             signal.SIGINT: self._interrupt,
-            signal.SIGCHLD: lambda: self._minder.check(),
+            signal.SIGCHLD: lambda: self._child_monitor.check(),
         }
         with self._loop.signals(handlers):
             try:
@@ -230,8 +230,8 @@ class Host:
     def _adopt(self, server: Child) -> None:
         self._server = server
         self._pipe = Pipe(self._loop, server.sock, self._hear)
-        self._minder = Minder(self._loop, server, self._timeout, self._replace_server)
-        self._loop.soon(self._minder.check)
+        self._child_monitor = ChildMonitor(self._loop, server, self._timeout, self._replace_server)
+        self._loop.soon(self._child_monitor.check)
 
     def _hear(self, report: object) -> None:
         if isinstance(report, Stopping):

@@ -46,7 +46,7 @@ class Stopping(msgspec.Struct, frozen=True):
     """The rank has taken its last step, and only its checkpoint is left to write."""
 
 
-class Board:
+class SharedOrders:
     """The leader's latest orders, in memory that the fork server shares with its ranks."""
 
     LIMIT, SAVE, STOP = range(3)
@@ -66,7 +66,7 @@ class Board:
         return SAVE * (get(self.SAVE) > snapped) | STOP * get(self.STOP)
 
 
-class Duty(msgspec.Struct, frozen=True):
+class RankContext(msgspec.Struct, frozen=True):
     """What the ranks of one host inherit when they fork."""
 
     job: Job
@@ -77,22 +77,22 @@ class Duty(msgspec.Struct, frozen=True):
     layout: Layout
     host: int
     memory: HostMemory
-    board: Board
+    orders: SharedOrders
 
 
 class Rank:
     """`fork` is for the fork server, and the rest runs in the new process."""
 
-    def __init__(self, duty: Duty, rank: int, listener: int) -> None:
-        self._duty, self._rank, self._listener = duty, rank, listener
-        self._step = duty.plan.step
+    def __init__(self, context: RankContext, rank: int, listener: int) -> None:
+        self._context, self._rank, self._listener = context, rank, listener
+        self._step = context.plan.step
         self._writer: threading.Thread | None = None
 
     def fork(self) -> Child:
         return fork_rank(self._rank, self._connect, self._train, self._trouble)
 
     def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> RankMesh:
-        duty, plan = self._duty, self._duty.plan
+        context, plan = self._context, self._context.plan
         self._fail = on_failure
         addresses = [
             Address(Address.parse(peer.address).ip, port)
@@ -104,18 +104,18 @@ class Rank:
             self._rank,
             socket.socket(fileno=self._listener),
             addresses,
-            duty.secret,
+            context.secret,
             generation=plan.generation,
-            timeout=duty.cluster.timeout + 1,
+            timeout=context.cluster.timeout + 1,
             spin=self._take_cores(),
             on_failure=on_failure,
         )
 
     def _take_cores(self) -> bool:
         """Whether this rank has cores of its own."""
-        duty = self._duty
-        threads = ranks_beside(duty.plan.hosts, duty.layout, duty.host)
-        wanted, cores = sum(threads.values()), duty.plan.hosts[duty.host].cores
+        context = self._context
+        threads = ranks_beside(context.plan.hosts, context.layout, context.host)
+        wanted, cores = sum(threads.values()), context.plan.hosts[context.host].cores
         machine.pin(list(threads.values()), list(threads).index(self._rank))
         if wanted > CROWDED * cores:
             # Together they then weigh as much as one process a core.
@@ -123,12 +123,12 @@ class Rank:
         return wanted <= cores
 
     def _train(self, mesh: RankMesh) -> None:
-        duty, plan = self._duty, self._duty.plan
+        context, plan = self._context, self._context.plan
         self._report = mesh.tell
-        worker = Worker(duty.job, duty.layout, self._rank, duty.memory, mesh)
+        worker = Worker(context.job, context.layout, self._rank, context.memory, mesh)
         if plan.checkpoint:
             try:
-                worker.load(duty.store, read_manifest(duty.store, plan.checkpoint))
+                worker.load(context.store, read_manifest(context.store, plan.checkpoint))
             except Damaged as error:
                 self._report(self._trouble(error, "damaged"))
                 return
@@ -138,10 +138,10 @@ class Rank:
         snapped = plan.step
 
         def take_step(step: int) -> StepPart:
-            return worker.step(step, duty.board.flags_for(step, snapped))
+            return worker.step(step, context.orders.flags_for(step, snapped))
 
         steps = range(plan.step + 1, plan.until + 1)
-        for part in take_steps(duty.job, steps, take_step, worker.evaluate, plan.evaluation):
+        for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):
             self._step = step = part.record.step
             self._report(Stepped(plan.generation, part.record, part.partial_digest))
             last = step == plan.until or bool(part.flags & STOP)
@@ -161,8 +161,8 @@ class Rank:
         self._writer = processes.in_background(write, self._fail)
 
     def _write(self, snapshot: Snapshot, step: int, last: bool) -> None:
-        generation, began = self._duty.plan.generation, time.perf_counter()
-        shards = snapshot.write(self._duty.store, step, generation)
+        generation, began = self._context.plan.generation, time.perf_counter()
+        shards = snapshot.write(self._context.store, step, generation)
         seconds = time.perf_counter() - began
         self._report(Written(generation, step, shards, last, snapshot.stall, seconds))
 
@@ -170,4 +170,4 @@ class Rank:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
         shared = isinstance(error, WrongDigest)
-        return Trouble(self._duty.plan.generation, kind, failure, self._step, peer, shared)
+        return Trouble(self._context.plan.generation, kind, failure, self._step, peer, shared)

@@ -127,8 +127,8 @@ class CommitTracker:
         self.interval = self.plan.saving.seconds or min(self._costs)
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
-        lanes = np.frombuffer(b"".join(part.lanes for part in parts.values()), np.uint16)
-        digest = finish(lanes.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
+        words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)
+        digest = finish(words.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
         record = replace(parts[self.workers[0]].record, digest=digest)
         logged = self._logged.pop(record.step, digest)
         if logged != digest:

@@ -113,11 +113,11 @@ class Ready(Struct, frozen=True, tag=True):
 
 
 class Stepped(Struct, frozen=True, tag=True):
-    """The ranks have applied a step. `lanes` is their part of its digest, as uint16 bytes."""
+    """The ranks have applied a step. `partial_digest` is that of their shards."""
 
     generation: int
     record: StepRecord
-    lanes: bytes
+    partial_digest: bytes
 
 
 class Written(Struct, frozen=True, tag=True):
