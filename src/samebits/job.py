@@ -21,7 +21,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.nn import editions
-from samebits.nn.targets import any_target
+from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more

@@ -20,7 +20,7 @@ from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
-from samebits.nn.scoring import Scorer
+from samebits.runtime.scoring import Scorer
 from samebits.state import held_out
 from samebits.trained import Trained
 
