@@ -1,0 +1,163 @@
+"""Walks the graph for one leaf: forward from the first node, and then backward from the last."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from functools import reduce
+from types import MappingProxyType
+
+import numpy as np
+
+from samebits.arithmetic.floats import F32, Array
+from samebits.graph.graph import Graph
+from samebits.reference.plain import layers, operations
+from samebits.reference.plain.primitives import (
+    joint_product,
+    pad,
+    plus,
+    row_sums,
+    sum_over,
+    weight_as_read,
+)
+from samebits.reference.plain.rule import Backward, ColumnTerm, Context, Rule
+
+RULES: Mapping[str, Rule] = MappingProxyType(
+    {
+        "linear": layers.linear,
+        "row_linear": layers.row_linear,
+        "embedding": layers.embedding,
+        "norm": layers.norm,
+        "attention": layers.attention,
+        "cross_entropy": layers.cross_entropy,
+        "dropout": layers.dropout,
+        "add": operations.add,
+        "subtract": operations.subtract,
+        "multiply": operations.multiply,
+        "divide": operations.divide,
+        "power": operations.power,
+        "integer": operations.integer,
+        "index": operations.index,
+        "less": operations.less,
+        "less_equal": operations.less_equal,
+        "equal": operations.equal,
+        "where": operations.where,
+        "detach": operations.detach,
+        "activation": operations.activation,
+        "function": operations.function,
+        "sum": operations.sum_,
+        "max": operations.max_,
+        "softmax": operations.softmax,
+        "matmul": operations.matmul,
+        "reshape": operations.reshape,
+        "transpose": operations.transpose,
+        "slice": operations.slice_,
+        "concatenate": operations.concatenate,
+        "gather": operations.unchanged,
+        "split": operations.unchanged,
+        "positions": operations.positions,
+    }
+)
+
+
+def read_weights(graph: Graph, masters: Mapping[str, Array]) -> dict[str, Array]:
+    """The weights that a `Leaf` takes, from the master weights."""
+    return {info.name: weight_as_read(info, masters[info.name]) for info in graph.parameters}
+
+
+class Leaf:
+    """The forward pass of the `leaf_rows` rows in `batch`, which begin at `first_row` of a step's.
+
+    `values[i]` is node i's value. After `backward`, `gradients[i]` is the summed loss's gradient
+    with respect to it, for every node between a trainable parameter and the loss. Both are whole
+    and without padding. Without a `step` there is no dropout.
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        weights: Mapping[str, Array],
+        batch: Mapping[str, Array],
+        seed: int = 0,
+        step: int | None = None,
+        first_row: int = 0,
+    ) -> None:
+        self.graph = graph
+        self.values: list[Array] = []
+        self.gradients: dict[int, Array] = {}
+        self._backwards: dict[int, Backward | None] = {}
+        for index, node in enumerate(graph.nodes):
+            if node.op == "input":
+                value = batch[node.name]
+            elif node.op == "parameter":
+                value = weights[node.name]
+            elif node.op == "constant":
+                value = graph.constants[node.ints[0]].array()
+            else:
+                context = self._context(index, seed, step, first_row)
+                inputs = [self.values[source] for source in node.inputs]
+                with np.errstate(all="ignore"):
+                    value, self._backwards[index] = RULES[node.op](context, *inputs)
+            self.values.append(np.asarray(value))
+
+    @property
+    def loss(self) -> np.float32:
+        return F32(row_sums(self.values[self.graph.loss].reshape(-1))[0])
+
+    @property
+    def targets(self) -> int:
+        return int(np.count_nonzero(self.values[self.graph.mask]))
+
+    def by_row(self) -> tuple[Array, Array]:
+        """Each row's summed loss, and its number of targets."""
+        graph = self.graph
+        losses, mask = (
+            self.values[index].reshape(graph.leaf_rows, -1) for index in (graph.loss, graph.mask)
+        )
+        return row_sums(losses)[:, 0], mask.sum(1)
+
+    @np.errstate(all="ignore")
+    def backward(self) -> list[Array]:
+        """Each use's gradient in its parameter's stored shape, in the order that they finish."""
+        graph, uses = self.graph, []
+        pending: dict[int, list[Array | ColumnTerm]] = defaultdict(list)
+        if graph.types[graph.loss].learns:
+            pending[graph.loss].append(np.ones(self.values[graph.loss].shape, F32))
+        for index, node in reversed(list(enumerate(graph.nodes))):
+            if index not in pending:
+                continue
+            dy = self.gradients[index] = self._add_readers(index, pending.pop(index))
+            if node.op == "parameter":
+                uses.append(pad(dy, 0, graph.grain) if graph.types[index].padded else dy)
+            elif backward := self._backwards[index]:
+                for source, gradient in zip(node.inputs, backward(dy), strict=True):
+                    if gradient is not None and graph.types[source].learns:
+                        pending[source].append(self._unbroadcast(index, source, gradient))
+        return uses
+
+    def _context(self, index: int, seed: int, step: int | None, first_row: int) -> Context:
+        graph, node, kind = self.graph, self.graph.nodes[index], self.graph.types[index]
+        shape, start = kind.shape, 0
+        if kind.batch:
+            shape = (kind.shape[0] // graph.leaves, *kind.shape[1:])
+            start = kind.size // graph.batch * first_row
+        types = [graph.types[source] for source in node.inputs]
+        return Context(node, shape, start, types, graph.grain, graph.precision, seed, step)
+
+    def _add_readers(self, index: int, terms: Sequence[Array | ColumnTerm]) -> Array:
+        """`terms` has the last reader's first. Column-parallel layers go ahead of them all."""
+        others = [term for term in terms if not isinstance(term, ColumnTerm)]
+        if layers := [term for term in reversed(terms) if isinstance(term, ColumnTerm)]:
+            joint = joint_product(layers, self.graph.precision, self.graph.grain)
+            others.insert(0, joint.reshape(self.values[index].shape))
+        return np.asarray(reduce(plus, others))
+
+    def _unbroadcast(
+        self, reader: int, source: int, gradient: Array | ColumnTerm
+    ) -> Array | ColumnTerm:
+        """Sums over the axes along which `reader` repeated its input."""
+        if isinstance(gradient, ColumnTerm):
+            return gradient
+        shape = self.values[source].shape
+        own = (1,) * (gradient.ndim - len(shape)) + shape
+        if axes := [axis for axis, size in enumerate(own) if size != gradient.shape[axis]]:
+            gradient = sum_over(gradient, axes, self.graph.types[reader].split, self.graph.grain)
+        return gradient.reshape(shape)

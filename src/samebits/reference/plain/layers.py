@@ -1,0 +1,143 @@
+"""The section "Layers" of docs/operations.md. Each function returns a value and its backward."""
+
+from typing import Any
+
+import numpy as np
+
+from samebits.arithmetic import elementary, kernels, random
+from samebits.arithmetic.floats import F32, Array
+from samebits.reference.plain.primitives import (
+    attend,
+    attend_backward,
+    by_rows,
+    columns,
+    empty,
+    matrix,
+    pad,
+    plus,
+    product,
+    tree,
+)
+from samebits.reference.plain.rule import ColumnTerm, Context, Gradient, Result, indices
+
+
+def linear(c: Context, x: Array, weight: Array, bias: Array | None = None) -> Result:
+    y = product(matrix(x), weight.T, c.precision).reshape(c.shape)
+
+    def backward(dy: Array) -> list[Gradient]:
+        dy = matrix(dy)
+        dx: Gradient
+        if c.input_types[1].split is None:
+            dx = product(dy, weight, c.precision).reshape(x.shape)
+        else:
+            dx = ColumnTerm(pad(dy, 1, c.grain), pad(weight, 0, c.grain))
+        dweight = product(dy.T, matrix(x), c.precision)
+        return [dx, dweight] if bias is None else [dx, dweight, columns(dy)]
+
+    return y if bias is None else plus(y, bias), backward
+
+
+def row_linear(c: Context, x: Array, weight: Array, bias: Array | None = None) -> Result:
+    y = product(matrix(x), weight, c.precision, c.grain).reshape(c.shape)
+
+    def backward(dy: Array) -> list[Gradient]:
+        dy = matrix(dy)
+        dx = product(dy, weight.T, c.precision).reshape(x.shape)
+        dweight = product(matrix(x).T, dy, c.precision)
+        return [dx, dweight] if bias is None else [dx, dweight, columns(dy)]
+
+    return y if bias is None else plus(y, bias), backward
+
+
+def embedding(c: Context, ids: Array, table: Array) -> Result:
+    ids = indices(c, ids, len(table))
+
+    def backward(dy: Array) -> list[Gradient]:
+        dtable = np.zeros(table.shape, F32)
+        for token, row in zip(ids.flat, matrix(dy), strict=True):
+            dtable[token] += row
+        return [None, dtable]
+
+    return table[ids] + F32(0), backward
+
+
+def norm(c: Context, x: Array, *affine: Array) -> Result:
+    (eps,), center = c.node.floats, c.node.name == "layer"
+    gain, *bias = affine or [np.ones(x.shape[-1], F32)]
+    rows = matrix(x)
+
+    def backward(dy: Array) -> list[Gradient]:
+        dx, products = empty(*rows.shape), empty(*rows.shape)
+        kernels.norm_backward(dx, products, matrix(dy), rows, gain, eps, center)
+        return [dx.reshape(x.shape), *map(columns, (products, dy)[: len(affine)])]
+
+    return by_rows(kernels.norm, x.shape, rows, gain, eps, *bias, center=center), backward
+
+
+def _rotary(x: Array, frequencies: Array | None, inverse: bool = False) -> Array:
+    """Turns each head of [sequences, length, heads, features] by its position."""
+    if frequencies is None:
+        return x
+    angles = np.arange(x.shape[1], dtype=np.float64)[:, None, None] * frequencies
+    cos, sin = elementary.cos(angles).astype(F32), elementary.sin(angles).astype(F32)
+    sin = -sin if inverse else sin
+    low, high = np.split(x, 2, -1)
+    return np.concatenate([low * cos - high * sin, high * cos + low * sin], -1)
+
+
+def attention(c: Context, q: Array, k: Array, v: Array, frequencies: Array | None = None) -> Result:
+    (heads, causal), (scale, rate) = c.node.ints, c.node.floats
+    sequences, length, width = q.shape
+    group = width // k.shape[2]  # the query heads that share one key and value head
+    settings: dict[str, Any] = {"scale": scale, "causal": bool(causal)}
+    if rate and c.step is not None:
+        first = c.start // (length * width) * heads
+        seeds = random.words(c.seed, c.node.name, c.step, first, sequences * heads)
+        settings |= {"dropout": rate, "seeds": seeds.reshape(sequences, heads)}
+
+    def by_head(x: Array) -> Array:
+        return np.ascontiguousarray(x).reshape(sequences, length, -1, width // heads)
+
+    def add_sharers(x: Array) -> Array:
+        return tree([x[:, :, sharer::group] for sharer in range(group)]) + F32(0)
+
+    queries = _rotary(by_head(q), frequencies)
+    keys = _rotary(by_head(k), frequencies).repeat(group, 2)
+    values = by_head(v).repeat(group, 2)
+
+    def backward(dy: Array) -> list[Gradient]:
+        dq, dk, dv = attend_backward(by_head(dy), queries, keys, values, c.precision, **settings)
+        dq = _rotary(dq, frequencies, inverse=True).reshape(q.shape)
+        dk = _rotary(add_sharers(dk), frequencies, inverse=True).reshape(k.shape)
+        dv = add_sharers(dv).reshape(v.shape)
+        return [dq, dk, dv] if frequencies is None else [dq, dk, dv, None]
+
+    return attend(queries, keys, values, c.precision, **settings).reshape(q.shape), backward
+
+
+def cross_entropy(c: Context, logits: Array, targets: Array) -> Result:
+    classes, leaves = logits.shape[-1], 1 if c.input_types[0].split is None else c.grain
+    targets = indices(c, targets, classes).reshape(-1)
+    exps, stats = pad(matrix(logits), 1, leaves).copy(), empty(leaves, targets.size, 3)
+    kernels.cross_entropy_leaves(stats, exps, targets, 0, classes)
+
+    def weighted(weights: Array) -> tuple[Array, Array]:
+        losses, factors = empty(targets.size), empty(leaves, targets.size)
+        kernels.cross_entropy(losses, factors, stats, weights)
+        return losses, factors
+
+    def backward(dy: Array) -> list[Gradient]:
+        weights, dlogits = dy.flatten(), empty(*exps.shape)
+        kernels.cross_entropy_backward(dlogits, exps, weighted(weights)[1], targets, weights, 0)
+        return [dlogits[:, :classes].reshape(logits.shape), None]
+
+    return weighted(np.ones(targets.size, F32))[0].reshape(c.shape), backward
+
+
+def dropout(c: Context, x: Array) -> Result:
+    (rate,) = c.node.floats
+    if c.step is None:
+        return x, lambda dy: [dy]
+    draws = random.uniform(c.seed, c.node.name, c.step, c.start, x.size).reshape(x.shape)
+    factor = np.where(draws >= F32(rate), F32(1 / (1 - rate)), F32(0))
+    return x * factor, lambda dy: [dy * factor]
