@@ -1,6 +1,7 @@
 """Computes a run's steps again, in any layout, and compares each with the log."""
 
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from os import PathLike
 from typing import Any, NamedTuple
 
@@ -10,18 +11,23 @@ from msgspec.structs import replace
 from samebits import config
 from samebits import data as datasets
 from samebits import job as jobs
+from samebits.arithmetic import kernels, selftest
 from samebits.audit.inputs import Inputs, Kind, Mismatch, compare_specs
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
-from samebits.store import Parent, Record, RunLog, read_manifest
+from samebits.store import Parent, Record, RunLog, open_store, read_manifest
 from samebits.store.log import committed
 from samebits.store.reading import was_retired
 from samebits.system import machine, processes
-from samebits.training.local import run_steps
+from samebits.training.local import Start, run_steps
+
+# Computes a job's steps up to the given one, from a start, and reports each.
+_Compute = Callable[[jobs.Job, int, Start, Callable[[StepRecord], None]], None]
 
 
 class Difference(Struct, frozen=True):
@@ -62,6 +68,7 @@ def replay(
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
+    plain: bool = False,
     job: jobs.Job | str | PathLike[str] | None = None,
     data: Any = None,
     overrides: config.Overrides = (),
@@ -75,10 +82,22 @@ def replay(
     a `job` brings it. A job's spec is compared with the run's, which checks its model code.
     Steps before a fork are replayed in its parent; `parents` are their places if they have moved,
     nearest first. `on_step` gets each step that matched. `overrides` may set `layout.*` too.
+    With `plain`, this process computes the steps with the plain interpreter, which shares no
+    lowering with the run.
     """
     wishes, overrides = _split_layout(overrides, tp=tp, threads=threads)
-    ranks = processes.default_ranks(wishes.tp, wishes.threads) if ranks is None else ranks
-    processes.require_ranks(ranks)
+    compute: _Compute
+    if plain:
+        if (ranks or 1) > 1 or (wishes.tp or 1) > 1:
+            raise Refused(
+                "A plain replay runs in one process, so leave out --ranks and --tp. It can use "
+                "--threads."
+            )
+        compute = partial(_plainly, wishes)
+    else:
+        ranks = processes.default_ranks(wishes.tp, wishes.threads) if ranks is None else ranks
+        processes.require_ranks(ranks)
+        compute = partial(_on_ranks, ranks, wishes)
     log = RunLog.open(run)
     first = log.state.first_step + 1 if first is None else first
     last = log.state.step if last is None else last
@@ -105,7 +124,7 @@ def replay(
             stored = Spec.decode(log.spec())
             compare_specs(stored, given.resuming(stored, log.sources).spec)
         for stretch in stretches:
-            _recompute(stretch, inputs, stretch.log is not log, ranks, wishes, matched)
+            _recompute(stretch, inputs, stretch.log is not log, compute, matched)
     except Mismatch as found:
         return Replay(first, last, equal, Difference(found.kind, found.step, found.detail))
     return Replay(first, last, equal, None)
@@ -167,8 +186,7 @@ def _recompute(
     stretch: _Stretch,
     inputs: Inputs,
     ancestor: bool,
-    ranks: int,
-    wishes: config.LayoutWishes,
+    compute: _Compute,
     matched: Callable[[StepRecord], None],
 ) -> None:
     log, steps, first, last = stretch
@@ -186,8 +204,6 @@ def _recompute(
         raise Damaged(f"The fork in {log.store.url} has no checkpoint left before step {first}.")
     spec = Spec.decode(log.spec())
     job = inputs.job(log, spec, checkpoint is None, ancestor)
-    host = HostShape(ranks, machine.core_count(), machine.available_memory())
-    layout = choose_layout(spec, [host], wishes)
 
     def compare(found: StepRecord) -> None:
         # A step whose entry was lost has nothing to be compared with, but the next one covers it.
@@ -199,14 +215,40 @@ def _recompute(
         raise Refused(f"The record of step {last} was lost. Replay up to a later step.")
     try:
         start = (log.store.url, read_manifest(log.store, checkpoint)) if checkpoint else None
-        run_steps(job, layout, last, start, compare)
+        compute(job, last, start, compare)
     except Damaged as error:
         if not (checkpoint and was_retired(log.store, checkpoint)):
             raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None
         # The run is live. No step was computed, so begin again from a checkpoint that it still has.
-        _recompute(
-            stretch._replace(log=RunLog(log.store)), inputs, ancestor, ranks, wishes, matched
-        )
+        _recompute(stretch._replace(log=RunLog(log.store)), inputs, ancestor, compute, matched)
+
+
+def _on_ranks(
+    ranks: int,
+    wishes: config.LayoutWishes,
+    job: jobs.Job,
+    last: int,
+    start: Start,
+    on_step: Callable[[StepRecord], None],
+) -> None:
+    host = HostShape(ranks, machine.core_count(), machine.available_memory())
+    run_steps(job, choose_layout(job.spec, [host], wishes), last, start, on_step)
+
+
+def _plainly(
+    wishes: config.LayoutWishes,
+    job: jobs.Job,
+    last: int,
+    start: Start,
+    on_step: Callable[[StepRecord], None],
+) -> None:
+    kernels.configure(wishes.isa, wishes.threads or 1)
+    selftest.check()
+    reference = Reference(job, plain=True)
+    if start:
+        reference.load(open_store(start[0]), start[1])
+    while reference.steps < last:
+        on_step(reference.step())
 
 
 def _digest(steps: dict[int, StepRecord], step: int) -> str | None:
@@ -227,6 +269,6 @@ def _compare(logged: StepRecord, found: StepRecord) -> None:
                 f"Its {field} is {ours} here, and {theirs} in the log, so they part in {stage}. "
                 "The data has the run's fingerprint and the model is the run's own, so this "
                 "machine or the run's computed wrongly, or the log was edited. A replay on a third "
-                "machine shows which.",
+                "machine shows which. If only a plain replay differs, samebits has a bug.",
                 found.step,
             )

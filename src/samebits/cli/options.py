@@ -18,6 +18,11 @@ until = click.option(
 )
 tp = click.option("--tp", type=COUNT, help="Tensor-parallel degree. [default: chosen for speed]")
 threads = click.option("--threads", type=COUNT, help="Threads for each rank.")
+plain = click.option(
+    "--plain",
+    is_flag=True,
+    help="Use the plain interpreter: slower, and independent of the runtime.",
+)
 tensorboard = click.option(
     "--tensorboard",
     type=click.Path(file_okay=False, path_type=Path),

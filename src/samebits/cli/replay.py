@@ -25,6 +25,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 @click.option("--ranks", type=options.COUNT, help="Processes to use. [default: one a core]")
 @options.tp
 @options.threads
+@options.plain
 @click.option(
     "--data", multiple=True, metavar="PATH", help="Where the data files are now; a glob will do."
 )

@@ -2,49 +2,60 @@
 
 import time
 from functools import cache
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
-from samebits.arithmetic import kernels
+from samebits import store
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
-from samebits.errors import Diverged
+from samebits.errors import Damaged, Diverged
 from samebits.job import Job
-from samebits.nn.scoring import Scorer
 from samebits.optim import optimizer
 from samebits.optim.optimizer import Floats
-from samebits.runtime.program import Program, activation_bytes
+from samebits.reference.compiled import Compiled
+from samebits.reference.plain.interpreter import Interpreter
 from samebits.state import digest, held_out
 from samebits.state.blocks import Block, blocks_of
 from samebits.state.non_finite import naming_bad_data
 from samebits.state.record import StepRecord
-from samebits.tensor_parallel.group import Alone, Writer
 
 _ACTIVATION_BYTES = 2 << 30
 
 
 class Reference:
-    """`arrays` holds each parameter's master weights and moments after `steps` steps."""
+    """`arrays` holds each parameter's master weights and moments after `steps` steps.
 
-    def __init__(self, job: Job) -> None:
+    With `plain`, the plain interpreter takes the forward and backward passes, and not the runtime.
+    """
+
+    def __init__(self, job: Job, plain: bool = False) -> None:
         self.job, self.spec, self.graph = job, job.spec, job.spec.graph
         self.blocks = blocks_of(self.graph)
         self.steps = 0
         self.arrays: dict[str, list[Floats]] = {}
         self._last: StepRecord | None = None
-        self._working: dict[str, NDArray[Any]] = {}
-        self._programs: dict[int, Program] = {}
         for info in self.graph.parameters:
             state = [
                 np.zeros(info.shape, np.float32) for _ in range(optimizer.slots(job.spec, info))
             ]
             state[0][:] = job.initial_rows(info, 0, info.shape[0])
             self.arrays[info.name] = state
-            self._working[info.name] = np.zeros(info.shape, np.uint16) if info.rounded else state[0]
-        leaf_bytes = activation_bytes(self.graph, self.graph.leaf_rows, 1).own
-        self._most_leaves = max(1, _ACTIVATION_BYTES // max(1, leaf_bytes))
+        masters, seed = {name: state[0] for name, state in self.arrays.items()}, job.spec.train.seed
+        self._passes = (
+            Interpreter(self.graph, masters, seed)
+            if plain
+            else Compiled(self.graph, masters, seed, _ACTIVATION_BYTES)
+        )
+
+    def load(self, place: store.Store, manifest: store.Manifest) -> None:
+        """Go on from a checkpoint of any layout."""
+        name = f"The checkpoint of step {manifest.step} in {place.url}"
+        if manifest.spec != self.spec.hash:
+            raise Damaged(f"{name} belongs to another spec.")
+        store.read_blocks(place, manifest, {block.id: arrays for block, arrays in self.state()})
+        if self.digest() != manifest.digest:
+            raise Damaged(f"{name} doesn't match its step digest.")
+        self.steps, self._last = manifest.step, None
 
     def step(self) -> StepRecord:
         started, step = time.perf_counter(), self.steps + 1
@@ -77,7 +88,7 @@ class Reference:
 
     def gradients(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
         """A step's summed loss, its count of targets, and the summed loss's gradients."""
-        self._round_weights()
+        self._passes.read_weights()
         gradients: dict[str, Floats] = {}
         with np.errstate(all="ignore"):
             loss, count, by_use = self._tree(step, Span(0, self.graph.leaves))
@@ -87,11 +98,11 @@ class Reference:
 
     def evaluate(self, dataset: Dataset, batches: int) -> float:
         """The mean loss, without dropout, over the rows of the first `batches` batches."""
-        self._round_weights()
+        self._passes.read_weights()
         graph, parts = self.graph, []
         end = held_out.rows_used(graph, dataset, batches)
-        most = min(self._most_leaves, graph.leaves) * graph.leaf_rows
-        scorer_for = cache(lambda rows: Scorer(graph, rows, Alone(), self._working))
+        most = min(self._passes.most_leaves, graph.leaves) * graph.leaf_rows
+        scorer_for = cache(self._scorer)
         for first in range(0, end, most):
             rows = Span(first, min(first + most, end))
             parts += held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
@@ -108,34 +119,14 @@ class Reference:
     def digest(self) -> str:
         return digest.finish(digest.add(digest.block_lanes(*block) for block in self.state()))
 
-    def _round_weights(self) -> None:
-        for info in self.graph.parameters:
-            if info.rounded:
-                kernels.convert(self._working[info.name], self.arrays[info.name][0])
+    def _scorer(self, rows: int) -> held_out.RowScorer:
+        return self._passes.scorer(rows)
 
     def _tree(self, step: int, span: Span) -> tuple[np.float32, int, list[Floats]]:
-        if span.size > self._most_leaves:
+        if span.size > self._passes.most_leaves:
             left, right = (self._tree(step, half) for half in span.halves())
             for total, value in zip(left[2], right[2], strict=True):
                 total += value
             return left[0] + right[0], left[1] + right[1], left[2]
-        rows = span.size * self.graph.leaf_rows
-        if rows not in self._programs:
-            seed = self.spec.train.seed
-            self._programs[rows] = Program(self.graph, rows, Alone(), self._working, seed)
-        sink = _Dense([np.zeros_like(self.arrays[use.parameter][0]) for use in self.graph.uses])
-        batch, first_row = self.job.batch(step, span), span.lo * self.graph.leaf_rows
-        return *self._programs[rows].run(batch, step, first_row, sink), sink.values
-
-
-class _Dense:
-    """Takes each use's gradient as a whole array."""
-
-    def __init__(self, values: list[Floats]) -> None:
-        self.values = values
-
-    def dense(self, use: int, writer: Writer) -> None:
-        writer(self.values[use], ())()
-
-    def sparse(self, use: int, rows: NDArray[np.int64], values: Floats) -> None:
-        self.values[use][rows] = values
+        first_row = span.lo * self.graph.leaf_rows
+        return self._passes.gradients(self.job.batch(step, span), step, first_row)

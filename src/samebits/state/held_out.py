@@ -1,17 +1,24 @@
 """The held-out loss. Rows' losses are added exactly, so no order or layout can change it."""
 
 import math
-from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation
 from samebits.data import Dataset
 from samebits.graph.graph import Graph
-from samebits.nn.scoring import Scorer
 from samebits.optim.optimizer import UNITS, add_squares
+
+
+class RowScorer(Protocol):
+    def run(
+        self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
+    ) -> Sequence[tuple[Array, Array]]:
+        """For each kind of loss, every row's summed loss and its number of targets."""
 
 
 class Total(NamedTuple):
@@ -43,7 +50,7 @@ def rows_used(graph: Graph, dataset: Dataset, batches: int) -> int:
 
 
 def score(
-    scorer_for: Callable[[int], Scorer],
+    scorer_for: Callable[[int], RowScorer],
     dataset: Dataset,
     rows: Span,
     leaf_rows: int,

@@ -1,7 +1,7 @@
 """Walks the graph for one leaf: forward from the first node, and then backward from the last."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import reduce
 from types import MappingProxyType
 
@@ -58,9 +58,42 @@ RULES: Mapping[str, Rule] = MappingProxyType(
 )
 
 
-def read_weights(graph: Graph, masters: Mapping[str, Array]) -> dict[str, Array]:
-    """The weights that a `Leaf` takes, from the master weights."""
-    return {info.name: weight_as_read(info, masters[info.name]) for info in graph.parameters}
+class Interpreter:
+    """The passes of the reference trainer, on its master weights, for one leaf at a time."""
+
+    most_leaves = 1
+
+    def __init__(self, graph: Graph, masters: Mapping[str, Array], seed: int) -> None:
+        self._graph, self._masters, self._seed = graph, masters, seed
+        self.read_weights()
+
+    def read_weights(self) -> None:
+        """Call this after the master weights have changed."""
+        self._weights = {
+            info.name: weight_as_read(info, self._masters[info.name])
+            for info in self._graph.parameters
+        }
+
+    def leaf(
+        self, batch: Mapping[str, Array], step: int | None = None, first_row: int = 0
+    ) -> "Leaf":
+        return Leaf(self._graph, self._weights, batch, self._seed, step, first_row)
+
+    def gradients(
+        self, batch: Mapping[str, Array], step: int, first_row: int
+    ) -> tuple[np.float32, int, list[Array]]:
+        """The summed loss, the number of targets, and for each use a gradient of its own memory."""
+        leaf = self.leaf(batch, step, first_row)
+        return leaf.loss, leaf.targets, [gradient.copy() for gradient in leaf.backward()]
+
+    def scorer(self, rows: int) -> "Interpreter":
+        return self
+
+    def run(
+        self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
+    ) -> list[tuple[Array, Array]]:
+        """As a scorer of held-out rows. It has no weights to wait for."""
+        return [self.leaf(batch).by_row()]
 
 
 class Leaf:

@@ -96,14 +96,14 @@ def detach(c: Context, x: Array) -> Result:
 
 
 def activation(c: Context, x: Array, *up: Array) -> Result:
-    inputs = matrix(x), c.node.name, *map(matrix, up)
+    rows, kind, gated = matrix(x), c.node.name, [matrix(each) for each in up]
 
     def backward(dy: Array) -> list[Gradient]:
         dx, *dup = (empty(*x.shape) for _ in c.node.inputs)
-        kernels.activation_backward(matrix(dx), matrix(dy), *inputs, *map(matrix, dup))
+        kernels.activation_backward(matrix(dx), matrix(dy), rows, kind, *gated, *map(matrix, dup))
         return [dx, *dup]
 
-    return by_rows(kernels.activation, x.shape, *inputs), backward
+    return by_rows(kernels.activation, x.shape, rows, kind, *gated), backward
 
 
 def function(c: Context, x: Array) -> Result:

@@ -70,7 +70,7 @@ def columns(x: Array) -> Array:
 
 
 def weight_as_read(info: ParameterInfo, master: Array) -> Array:
-    """What every operation sees of a parameter: no padding, and rounded if the precision says so."""
+    """A parameter as operations see it: without padding, and rounded if the precision says so."""
     weight = master[: info.rows]
     return kernels.widened(kernels.rounded(weight)) if info.rounded else weight
 
