@@ -45,12 +45,14 @@ def train_reference(
     *,
     threads: int | None = None,
     until: int | None = None,
+    plain: bool = False,
     overrides: Overrides = (),
     on_step: OnStep | None = None,
     on_event: OnEvent | None = None,
 ) -> Outcome:
     """Start or resume `job` in this process alone. The arguments are as in `train`.
 
+    With `plain`, the passes are the plain interpreter's, which shares no lowering with `train`.
     A stop signal takes its usual effect once a checkpoint is saved, and a second Ctrl-C at once.
     """
     require_counts(threads=threads, until=until)
@@ -61,7 +63,7 @@ def train_reference(
     spec = job.spec
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
-    writer = _Writer(job, place, settings.checkpoint, settings.eval)
+    writer = _Writer(job, place, settings.checkpoint, settings.eval, plain)
     reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
     stop = _Stop()
     guard = Guard(deliver, stop.ask)
@@ -105,7 +107,7 @@ class _Writer:
     """One generation of one process, from the run's last whole checkpoint."""
 
     def __init__(
-        self, job: Job, place: store.Store, policy: Checkpoints, evaluation: Evaluation
+        self, job: Job, place: store.Store, policy: Checkpoints, evaluation: Evaluation, plain: bool
     ) -> None:
         self._job, self._evaluation = job, evaluation
         self._store, self._policy = place, policy
@@ -117,7 +119,7 @@ class _Writer:
                 f"The run in {self._store.url} has another spec than this job: "
                 f"{'; '.join(lines)}. Use another --run, or fork the run."
             )
-        self.reference = Reference(job)
+        self.reference = Reference(job, plain)
         self._damaged: dict[store.Checkpoint, str] = {}
         self._checkpoint = self._resume()
         self._logged = self._log.steps_after(self.reference.steps)
@@ -201,23 +203,13 @@ class _Writer:
     def _resume(self) -> store.Checkpoint | None:
         for checkpoint in reversed(self._log.state.checkpoints):
             try:
-                self._load(checkpoint)
+                self.reference.load(self._store, store.read_manifest(self._store, checkpoint))
                 return checkpoint
             except Damaged as error:
                 self._damaged[checkpoint] = str(error)
         if self._damaged:
             raise none_whole(self._damaged.values())
         return None
-
-    def _load(self, checkpoint: store.Checkpoint) -> None:
-        wanted = {block.id: arrays for block, arrays in self.reference.state()}
-        manifest = store.read_manifest(self._store, checkpoint)
-        if manifest.spec != self.reference.spec.hash:
-            raise Damaged(f"{self._store.path(checkpoint.folder)} belongs to another spec.")
-        store.read_blocks(self._store, manifest, wanted)
-        if self.reference.digest() != checkpoint.digest:
-            raise Damaged(f"{self._store.path(checkpoint.folder)} doesn't match its step digest.")
-        self.reference.steps = checkpoint.step
 
     def _append(self, entry: store.Entry) -> None:
         if not self._log.append(entry):

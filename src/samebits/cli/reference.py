@@ -15,6 +15,7 @@ from samebits.system.signals import last_job
 @options.run
 @options.threads
 @options.until
+@options.plain
 @options.overrides
 def command(config: Path, **arguments: Any) -> None:
     """Train in one process, with no sharding code."""

@@ -1,4 +1,4 @@
-"""A plain interpreter of the graph, which follows docs/operations.md line by line.
+"""A plain interpreter of the graph, which follows docs/canonical-order/operations.md line by line.
 
 It takes one leaf at a time on ordinary arrays, and shares no code with the runtime or with tensor
 parallelism, so a mistake there can't hide by being in both. `interpreter` walks the graph, `layers`

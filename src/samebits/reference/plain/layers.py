@@ -1,4 +1,4 @@
-"""The section "Layers" of docs/operations.md. Each function returns a value and its backward."""
+"""The layers of docs/canonical-order/operations.md. Each returns a value and its backward."""
 
 from typing import Any
 

@@ -1,4 +1,4 @@
-"""The table "The other operations" of docs/operations.md, in its order."""
+"""The table "The other operations" of docs/canonical-order/operations.md, in its order."""
 
 import numpy as np
 

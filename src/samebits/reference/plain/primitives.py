@@ -1,4 +1,4 @@
-"""The primitives of docs/arithmetic.md, as functions that return new arrays.
+"""The primitives of docs/canonical-order/arithmetic.md, as functions that return new arrays.
 
 They call the kernels, so that a real model's step takes seconds and not hours. With
 `layout.isa = "numpy"` those are the NumPy definitions. See journal/plain-interpreter.md.
@@ -72,7 +72,7 @@ def columns(x: Array) -> Array:
 def weight_as_read(info: ParameterInfo, master: Array) -> Array:
     """A parameter as operations see it: without padding, and rounded if the precision says so."""
     weight = master[: info.rows]
-    return kernels.widened(kernels.rounded(weight)) if info.rounded else weight
+    return kernels.widened(kernels.to_bf16(weight)) if info.rounded else weight
 
 
 def joint_product(pairs: Sequence[tuple[Array, Array]], precision: Precision, leaves: int) -> Array:
