@@ -22,3 +22,11 @@ Planning that model showed three things that we had wrong:
   10.8. `plan` therefore works the smaller cluster out in full, and doesn't scale the first answer.
 - **The store sets the cost of a preemption,** not the time-out. Saves are spaced by their own length,
   so the cost is 5.5 to 9 times the checkpoint's transfer time, plus 19 s.
+
+## Two resolutions
+
+`layout/costs.py` times a step twice, from the same `leaf_seconds` and `slowdown`. `rough_seconds`
+ranks every candidate layout, so it can't afford each one's buckets and shipped subtrees, and it adds
+the overheads that tell layouts apart. `CostModel.replica_seconds` times the one that was chosen, from
+a rate that includes those overheads. Ranking by the second would change which layouts are chosen, and
+has not been measured.
