@@ -20,8 +20,8 @@ def layouts(draw):
 
 @given(layouts(), st.integers(1, 200))
 def test_no_replica_has_more_than_the_batch_forces(layout, leaves):
-    shares = BatchAssignment(layout, leaves)
-    counts = [shares.leaves_of(replica) for replica in range(layout.replicas)]
+    assignment = BatchAssignment(layout, leaves)
+    counts = [assignment.leaves_of(replica) for replica in range(layout.replicas)]
     assert (sum(counts), max(counts)) == (leaves, -(-leaves // layout.replicas))
 
 
@@ -35,45 +35,45 @@ def test_passes_and_shipped_subtrees_rebuild_the_one_tree(layout, leaves, paces)
     def whole(span):
         return span.lo if span.size == 1 else add(*map(whole, span.halves()))
 
-    shares = BatchAssignment(layout, leaves, paces[: len(layout.ranks)])
+    assignment = BatchAssignment(layout, leaves, paces[: len(layout.ranks)])
     stacks = [{} for _ in range(layout.replicas)]
     for replica, stack in enumerate(stacks):
-        for each in shares.passes(replica):
-            assert each.leaves.size <= layout.micro_batch and each.level < shares.depth()
+        for each in assignment.micro_batches(replica):
+            assert each.leaves.size <= layout.micro_batch and each.level < assignment.depth()
             value = whole(each.leaves)
             for level in each.addends:
                 value = add(value, stack.pop(level))
             stack[each.level] = value
-    for column in range(layout.tp):
+    for tp_rank in range(layout.tp):
         shipped = {}
         for host in range(len(layout.ranks)):
-            parts = shares.parts_on(host, column)
-            for node in shares.shipped_by(host, column):
+            parts = assignment.parts_on(host, tp_rank)
+            for node in assignment.shipped_by(host, tp_rank):
                 inside = [part for part in parts if node.lo <= part.leaves.lo < node.hi]
                 values = {p.leaves: stacks[p.rank // layout.tp][p.level] for p in inside}
                 shipped[node] = tree.fold(node, values, add)
-        assert tree.fold(shares.root, shipped, add) == whole(Span(0, leaves))
+        assert tree.fold(assignment.root, shipped, add) == whole(Span(0, leaves))
 
 
 def test_a_batch_that_divides_evenly_ships_one_subtree_a_host():
-    shares = BatchAssignment(layout_of([16] * 64, tp=4), 192 * 4)
-    assert {len(shares.shipped_by(host, 0)) for host in range(64)} == {1}
+    assignment = BatchAssignment(layout_of([16] * 64, tp=4), 192 * 4)
+    assert {len(assignment.shipped_by(host, 0)) for host in range(64)} == {1}
 
 
 def test_an_awkward_count_ships_few_extra_subtrees():
-    shares = BatchAssignment(layout_of([1] * 63), 512)
-    assert sum(len(shares.shipped_by(host, 0)) for host in range(63)) <= 71
+    assignment = BatchAssignment(layout_of([1] * 63), 512)
+    assert sum(len(assignment.shipped_by(host, 0)) for host in range(63)) <= 71
 
 
 def test_a_host_at_half_speed_gets_half_the_work():
-    shares = BatchAssignment(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0])
-    assert shares.loads == [8, 4, 8]
+    assignment = BatchAssignment(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0])
+    assert assignment.loads == [8, 4, 8]
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_uneven_shares_ship_two_subtrees_a_host_and_end_nearly_together(seed):
+def test_uneven_assignments_ship_two_subtrees_a_host_and_end_nearly_together(seed):
     paces = [random.Random(seed + 10 * host).uniform(1.3, 3.2) for host in range(32)]
-    shares = BatchAssignment(layout_of([1] * 32), 512, paces)
-    assert max(len(shares.shipped_by(host, 0)) for host in range(32)) == 2
-    finish = max(load * pace for load, pace in zip(shares.loads, paces, strict=True))
+    assignment = BatchAssignment(layout_of([1] * 32), 512, paces)
+    assert max(len(assignment.shipped_by(host, 0)) for host in range(32)) == 2
+    finish = max(load * pace for load, pace in zip(assignment.loads, paces, strict=True))
     assert finish < 1.2 * 512 / sum(1 / pace for pace in paces)

@@ -19,56 +19,56 @@ from tests.training.harness import (
 EVEN = BatchAssignment(layout_of([1, 1, 1, 1]), 32)
 
 
-def loads_after(pacer, steps, paces, seconds_a_gradient=0):
+def loads_after(balancer, steps, paces, seconds_a_gradient=0):
     for _ in range(steps):
-        shares = pacer.shares
-        compute = {host: load * paces[host] for host, load in enumerate(shares.loads) if load}
-        link = seconds_a_gradient * max(len(shares.shipped_by(host, 0)) for host in range(4))
-        pacer.observe(compute, max(*compute.values(), link))
-    return pacer.shares.loads
+        assignment = balancer.assignment
+        compute = {host: load * paces[host] for host, load in enumerate(assignment.loads) if load}
+        link = seconds_a_gradient * max(len(assignment.shipped_by(host, 0)) for host in range(4))
+        balancer.observe(compute, max(*compute.values(), link))
+    return balancer.assignment.loads
 
 
 def warm_pacer(levels=8):
-    pacer = LoadBalancer(EVEN, levels)
-    assert loads_after(pacer, REST, [1, 1, 1, 1]) == [8] * 4
-    return pacer
+    balancer = LoadBalancer(EVEN, levels)
+    assert loads_after(balancer, REST, [1, 1, 1, 1]) == [8] * 4
+    return balancer
 
 
 def test_a_slow_host_gets_less_and_then_its_share_back():
-    pacer = warm_pacer()
-    assert loads_after(pacer, 3, [1, 1, 2, 1])[2] < 8
-    loads = loads_after(pacer, 2 * REST, [1, 1, 2, 1])
+    balancer = warm_pacer()
+    assert loads_after(balancer, 3, [1, 1, 2, 1])[2] < 8
+    loads = loads_after(balancer, 2 * REST, [1, 1, 2, 1])
     assert loads[2] <= 5 and max(loads) <= 10
-    assert loads_after(pacer, 3 * REST, [1, 1, 1.1, 1]) == [8] * 4
+    assert loads_after(balancer, 3 * REST, [1, 1, 1.1, 1]) == [8] * 4
 
 
-def test_shares_that_a_slow_link_makes_worse_are_undone_and_tried_again_later():
-    pacer, paces = warm_pacer(), [1, 1, 2, 1]
-    assert loads_after(pacer, 3, paces, seconds_a_gradient=10)[2] < 8
-    assert loads_after(pacer, REST, paces, seconds_a_gradient=10) == [8] * 4
+def test_assignments_that_a_slow_link_makes_worse_are_undone_and_tried_again_later():
+    balancer, paces = warm_pacer(), [1, 1, 2, 1]
+    assert loads_after(balancer, 3, paces, seconds_a_gradient=10)[2] < 8
+    assert loads_after(balancer, REST, paces, seconds_a_gradient=10) == [8] * 4
     for _ in range(RETRY - REST):
-        assert loads_after(pacer, 1, paces, seconds_a_gradient=10) == [8] * 4
-    loads_after(pacer, REST, paces)
+        assert loads_after(balancer, 1, paces, seconds_a_gradient=10) == [8] * 4
+    loads_after(balancer, REST, paces)
     for _ in range(RETRY):
-        assert loads_after(pacer, 1, paces)[2] < 8
+        assert loads_after(balancer, 1, paces)[2] < 8
 
 
 def test_late_steps_and_small_differences_change_nothing():
-    pacer, chance = warm_pacer(), random.Random(0)
+    balancer, chance = warm_pacer(), random.Random(0)
     for step in range(300):
         paces = [chance.uniform(0.93, 1.07) for _ in range(4)]
         paces[2] *= 9 if step % 3 == 0 else 1
-        assert loads_after(pacer, 1, paces) == [8] * 4
+        assert loads_after(balancer, 1, paces) == [8] * 4
 
 
 def test_a_host_left_with_no_work_is_tried_again():
-    pacer = warm_pacer()
-    assert loads_after(pacer, REST, [1, 1, 100, 1])[2] == 0
-    assert loads_after(pacer, RETRY + REST, [1, 1, 1, 1]) == [8] * 4
+    balancer = warm_pacer()
+    assert loads_after(balancer, REST, [1, 1, 100, 1])[2] == 0
+    assert loads_after(balancer, RETRY + REST, [1, 1, 1, 1]) == [8] * 4
 
 
 @pytest.mark.parametrize("spare", [0, 1])
-def test_shares_that_need_more_memory_than_was_planned_are_not_taken(spare):
+def test_assignments_that_need_more_memory_than_was_planned_are_not_taken(spare):
     """Second subtrees take a level to compute, and room on every host to receive."""
     assert loads_after(warm_pacer(EVEN.depth() + spare), 20, [1, 1, 3, 1]) == [8] * 4
 
@@ -105,13 +105,13 @@ def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
     ],
     ids=["TP 1", "TP 2 across hosts"],
 )
-def test_new_shares_at_every_step_change_no_bit(layout):
+def test_new_assignments_at_every_step_change_no_bit(layout):
     """Hosts go from no leaves to all of them and back."""
     job = job_of(*llama(), batch=23)
 
     def reshuffle(worker, step):
         paces = random.Random(step).choices([1, 2, 5, 100], k=len(layout.ranks))
-        worker._balancer.shares = BatchAssignment(layout, 23, paces)
+        worker._balancer.assignment = BatchAssignment(layout, 23, paces)
         worker._balancer.observe = lambda *_: None
 
     assert sharded(job, layout, range(1, 25), reshuffle) == reference(job, 24)

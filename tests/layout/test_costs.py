@@ -69,9 +69,9 @@ def test_only_the_groups_that_span_hosts_go_without_shared_memory():
     spec = job_of(*llama(seq=256, **SHAPE), batch=5).spec
     mixed = layout_of([4, 7, 1, 1, 7], tp=4)
     hosts = range(len(mixed.ranks))
-    sharing = [list(mixed.sharing_on(host)) for host in hosts]
+    sharing = [list(mixed.local_groups_on(host)) for host in hosts]
     assert sharing == [[0, 1, 2, 3], [4, 5, 6, 7], [], [], [16, 17, 18, 19]]
-    assert [host for host in hosts if mixed.all_share_on(host)] == [0]
+    assert [host for host in hosts if mixed.groups_fit_on(host)] == [0]
     groups = [list(HostMemory(spec, mixed, host).groups) for host in hosts]
     assert groups == [[0], [4], [], [], [16]]
 

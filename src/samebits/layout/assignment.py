@@ -54,7 +54,9 @@ class BatchAssignment:
         self.layout = layout
         self.root = Span(0, leaves)
         self.subtrees: list[list[Span]] = [[] for _ in range(layout.replicas)]
-        homes = [ranks for host in range(len(layout.ranks)) if (ranks := layout.column_on(host, 0))]
+        homes = [
+            ranks for host in range(len(layout.ranks)) if (ranks := layout.dp_group_on(host, 0))
+        ]
         sizes = [len(ranks) for ranks in homes]
         if paces is None:
             quotas = [-(-leaves * size // layout.replicas) for size in sizes]
@@ -80,7 +82,7 @@ class BatchAssignment:
         tp = self.layout.tp
         return [max((self.leaves_of(rank // tp) for rank in each), default=0) for each in hosts]
 
-    def passes(self, replica: int) -> list[MicroBatch]:
+    def micro_batches(self, replica: int) -> list[MicroBatch]:
         """The replica's micro-batches. Its nth subtree ends up at level n of the stack."""
         passes = []
         depth = 0
@@ -96,12 +98,12 @@ class BatchAssignment:
     def depth(self) -> int:
         """The most stack levels that any replica needs."""
         replicas = range(self.layout.replicas)
-        return 1 + max(each.level for replica in replicas for each in self.passes(replica))
+        return 1 + max(each.level for replica in replicas for each in self.micro_batches(replica))
 
     def parts_on(self, host: int, tp_rank: int) -> list[Part]:
         """What one data-parallel group's ranks on `host` compute, from left to right."""
         parts = []
-        for rank in self.layout.column_on(host, tp_rank):
+        for rank in self.layout.dp_group_on(host, tp_rank):
             nodes = self.subtrees[rank // self.layout.tp]
             for level, node in enumerate(nodes):
                 alone = node == nodes[-1] and node.size <= self.layout.micro_batch

@@ -26,7 +26,7 @@ class LoadBalancer:
     the first, but sends more gradients and hides less, so the wait is measured for each kind."""
 
     def __init__(self, even: BatchAssignment, levels: int) -> None:
-        self.shares = self._even = even
+        self.assignment = self._even = even
         self._levels = levels
         self._steps = self._searched = self._last_uneven = 0
         self._paces: list[float] = []  # each host's expected seconds for a leaf
@@ -39,14 +39,14 @@ class LoadBalancer:
         self._steps += 1
         if self._steps == 1 or len(self._seen) == 1:  # the first step also faults memory in
             return
-        self._measure({host: took / self.shares.loads[host] for host, took in compute.items()})
-        self._waits[self.shares is self._even].append(seconds - max(compute.values()))
-        if self.shares is not self._even:
+        self._measure({host: took / self.assignment.loads[host] for host, took in compute.items()})
+        self._waits[self.assignment is self._even].append(seconds - max(compute.values()))
+        if self.assignment is not self._even:
             self._last_uneven = self._steps
         elif self._steps - self._last_uneven >= RETRY:
             self._waits[False].clear()
         if self._steps - self._searched >= REST:
-            self.shares = self._choose()
+            self.assignment = self._choose()
 
     def _measure(self, paces: dict[int, float]) -> None:
         typical = median_low(paces.values())
@@ -62,8 +62,8 @@ class LoadBalancer:
         self._previous = paces
 
     def _choose(self) -> BatchAssignment:
-        pays = self._seconds(self.shares) < WORTH_KEEPING * self._seconds(self._even)
-        best = self.shares if pays else self._even
+        pays = self._seconds(self.assignment) < WORTH_KEEPING * self._seconds(self._even)
+        best = self.assignment if pays else self._even
         to_beat = WORTHWHILE * self._seconds(best)
         layout, leaves = self._even.layout, self._even.root.size
         rounds = (int((to_beat - self._wait(even=False)) / pace) for pace in self._paces)

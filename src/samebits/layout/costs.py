@@ -82,7 +82,7 @@ class CostModel:
 
     def memory(self, host: int) -> Memory:
         spec, layout, buckets = self.spec, self.layout, self._buckets
-        ranks, local = layout.ranks_on(host), layout.sharing_on(host)
+        ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
         owned = len(ranks) / layout.size
 
         def summed(info: ParameterInfo) -> bool:
@@ -94,7 +94,7 @@ class CostModel:
         )
         gradients = activations = 0
         for rank in ranks:
-            passes = self.assignment.passes(rank // layout.tp)
+            passes = self.assignment.micro_batches(rank // layout.tp)
             for place in set(map(buckets.place, passes)):
                 gradients += buckets.ring_size if place is None else buckets.dense_size
             if passes:
@@ -164,7 +164,7 @@ class CostModel:
         late = max(self.traffic(host, early=False) for host in self.hosts) * byte
         gradients = max(0, late - weights)
         for replica in range(layout.replicas):
-            if sizes := [each.leaves.size for each in self.assignment.passes(replica)]:
+            if sizes := [each.leaves.size for each in self.assignment.micro_batches(replica)]:
                 before = max(embeddings + weights / buckets, weights - sizes[0] * forward)
                 after = max(gradients / buckets, gradients - sizes[-1] * (leaf - forward))
                 yield before + sum(sizes) * leaf + after
@@ -216,7 +216,7 @@ def rough_seconds(
     elements = sum(dense_sizes(graph, tp))
     seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
     seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
-    seconds *= 1 if all(map(layout.all_share_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS
+    seconds *= 1 if all(map(layout.groups_fit_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS
     cores = [
         min(threads, max(1, host.cores // used))
         for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)

@@ -56,16 +56,16 @@ class Layout(msgspec.Struct, frozen=True):
         first = rank - rank % self.tp
         return range(first, first + self.tp)
 
-    def sharing_on(self, host: int) -> range:
+    def local_groups_on(self, host: int) -> range:
         """The ranks on `host` whose whole group is there, and so can share memory."""
         ranks = self.ranks_on(host)
         return range(ranks.start + -ranks.start % self.tp, ranks.stop - ranks.stop % self.tp)
 
-    def all_share_on(self, host: int) -> bool:
+    def groups_fit_on(self, host: int) -> bool:
         """Whether no group with a rank on `host` spans hosts."""
-        return self.sharing_on(host) == self.ranks_on(host)
+        return self.local_groups_on(host) == self.ranks_on(host)
 
-    def column_on(self, host: int, tp_rank: int) -> range:
+    def dp_group_on(self, host: int, tp_rank: int) -> range:
         """The ranks on `host` of the data-parallel group of `tp_rank`."""
         ranks = self.ranks_on(host)
         return ranks[(tp_rank - ranks.start) % self.tp :: self.tp]

@@ -29,7 +29,9 @@ class HostMemory(ZeroMemory):
         self.result_out = Barriers([1])
 
         rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
-        firsts = layout.sharing_on(host)[:: layout.tp]
+        firsts = layout.local_groups_on(host)[:: layout.tp]
         self.groups = {first: GroupMemory(layout.tp) for first in firsts if layout.tp > 1}
-        all_share = layout.all_share_on(host)
-        self.arena_bytes = activation_bytes(graph, rows, layout.tp, layout.recompute, all_share).own
+        groups_fit = layout.groups_fit_on(host)
+        self.arena_bytes = activation_bytes(
+            graph, rows, layout.tp, layout.recompute, groups_fit
+        ).own

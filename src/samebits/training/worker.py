@@ -125,8 +125,8 @@ class Worker:
             decision = self._decide(step, total)
 
         self._balancer.observe(total.compute, total.seconds)
-        if self._balancer.shares is not self.assignment:
-            self._adopt(self._balancer.shares)
+        if self._balancer.assignment is not self.assignment:
+            self._adopt(self._balancer.assignment)
         hosts = range(len(self.layout.ranks))
         record = StepRecord(
             step,
@@ -243,7 +243,7 @@ class Worker:
 
     def _adopt(self, assignment: BatchAssignment) -> None:
         self.assignment = assignment
-        self._micro_batches = assignment.passes(self.rank // self.layout.tp)
+        self._micro_batches = assignment.micro_batches(self.rank // self.layout.tp)
         self._memory.gradients[self.rank].will_use(self._micro_batches)
         plan = ReduceScatterPlan(
             self._spec.graph, assignment, self.rank, self._memory, self.optimizer

@@ -98,7 +98,7 @@ class ZeroMemory:
 
         self.gradients = {rank: GradientBuffers(self.buckets, self.levels) for rank in ranks}
         parties = {
-            tp_rank: [len(layout.column_on(host, tp_rank))] * len(self.buckets.buckets)
+            tp_rank: [len(layout.dp_group_on(host, tp_rank))] * len(self.buckets.buckets)
             for tp_rank in {rank % layout.tp for rank in ranks}
         }
         self.early_written = {tp_rank: Barriers(each) for tp_rank, each in parties.items()}

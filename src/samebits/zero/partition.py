@@ -109,7 +109,7 @@ class Partition:
     def needed_on(self, host: int, bucket: int, owner: int) -> list[Piece]:
         """The owner's pieces in that bucket whose weights some rank on `host` reads."""
         layout = self._layout
-        has_slice = bool(layout.column_on(host, owner % layout.tp))
+        has_slice = bool(layout.dp_group_on(host, owner % layout.tp))
         pieces = self.runs[bucket].get(owner, {}).values() if layout.ranks[host] else ()
         return [piece for piece in pieces if has_slice or not piece.info.split]
 
@@ -120,8 +120,8 @@ def relay_for(layout: Layout, owner: int, host: int) -> int:
     Between equal hosts it is the rank in the owner's position, so a rank has one peer a host.
     """
     tp_rank = owner % layout.tp
-    position = layout.column_on(layout.host_of(owner), tp_rank).index(owner)
-    ranks = layout.column_on(host, tp_rank) or layout.ranks_on(host)
+    position = layout.dp_group_on(layout.host_of(owner), tp_rank).index(owner)
+    ranks = layout.dp_group_on(host, tp_rank) or layout.ranks_on(host)
     return ranks[position % len(ranks)]
 
 

@@ -42,7 +42,7 @@ def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, mo
 @pytest.mark.parametrize(("hosts", "interval"), [(2, 20), (16, 12), (64, 6), (256, 6)])
 def test_many_hosts_save_more_often(hosts, interval):
     peers = tuple(m.Peer(str(host), "", (1,)) for host in range(hosts))
-    plan = m.Plan(1, peers, (1,) * hosts, {}, None, 9, Checkpoints(), Evaluation(), "")
+    plan = m.GenerationPlan(1, peers, (1,) * hosts, {}, None, 9, Checkpoints(), Evaluation(), "")
     tracker = CommitTracker(plan, {}, [], 0.0)
     tracker.on_saved([m.Written(1, 1, (), seconds=2.0)], 5.0)
     assert tracker.interval == interval

@@ -12,7 +12,7 @@ import msgspec
 from samebits.cluster.events import Event, Saved, Started
 from samebits.cluster.host.process import Broken, Launch, run_agent
 from samebits.cluster.host.secret import read_secret_file
-from samebits.cluster.protocol.messages import Committed, Failure, Notice, Outcome, Plan
+from samebits.cluster.protocol.messages import Committed, Failure, GenerationPlan, Notice, Outcome
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.job import Job
@@ -142,7 +142,7 @@ class _Launcher:
                 if _ends_the_job(message):  # the leader may be pruning still, and any may be paused
                     done = isinstance(message, Outcome)
                     self._loop.later(self._timeout if done else STRAGGLER_SECONDS, self._end)
-            case Plan() | Committed() | Notice():
+            case GenerationPlan() | Committed() | Notice():
                 self._news.add(message)
 
     def _closed(self, agent: Child) -> None:
@@ -176,9 +176,9 @@ class News:
         self._generation = 0
         self._notices: set[str] = set()
 
-    def add(self, news: Plan | Committed | Notice) -> None:
+    def add(self, news: GenerationPlan | Committed | Notice) -> None:
         match news:
-            case Plan() if news.generation > self._generation:
+            case GenerationPlan() if news.generation > self._generation:
                 self._generation, self.step, self.saved = news.generation, news.step, news.step
                 self._notices.clear()
                 hosts = tuple(peer.name for peer in news.hosts)

@@ -23,24 +23,9 @@ from samebits.cluster.host.facts import terms_of
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
 from samebits.cluster.host.store_client import StoreClient
+from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.colocation import host_shapes
-from samebits.cluster.protocol.messages import (
-    Committed,
-    Exit,
-    Failure,
-    KillRanks,
-    Notice,
-    Orders,
-    Outcome,
-    Peer,
-    Plan,
-    Send,
-    Show,
-    StartRanks,
-    Stepped,
-    Terminate,
-)
 from samebits.config import Settings
 from samebits.errors import SamebitsError
 from samebits.job import Job
@@ -76,7 +61,7 @@ class Launch(msgspec.Struct, frozen=True):
 class Broken(msgspec.Struct, frozen=True):
     """To the launcher: this agent failed in a way that the other agents won't hear of."""
 
-    failure: Failure
+    failure: m.Failure
 
 
 def run_agent(launch: Launch, index: int, sock: socket.socket) -> None:
@@ -86,7 +71,7 @@ def run_agent(launch: Launch, index: int, sock: socket.socket) -> None:
     try:
         result: object = Host(loop, launch, index, launcher.send).run()
     except Exception as error:
-        result = Broken(Failure.of(processes.portable(error, "An agent")))
+        result = Broken(m.Failure.of(processes.portable(error, "An agent")))
     launcher.send(result)
     launcher.flush()
 
@@ -97,9 +82,9 @@ class Host:
         self._timeout = launch.settings.cluster.timeout
         self._events: list[Any] = []
         self._agent: Agent | None = None
-        self._result: Outcome | Failure | None = None
+        self._result: m.Outcome | m.Failure | None = None
         self._secret = b""
-        self._plan: Plan | None = None
+        self._plan: m.GenerationPlan | None = None
         self._committed = self._saved = self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
@@ -116,7 +101,7 @@ class Host:
         # After the fork, so that this port is refused from the moment that the agent dies.
         self._listener = listen(launch.address)
 
-    def run(self) -> Outcome | Failure:
+    def run(self) -> m.Outcome | m.Failure:
         handlers = {
             signal.SIGTERM: self._terminate,
             signal.SIGINT: self._interrupt,
@@ -145,7 +130,7 @@ class Host:
         self._channel = ControlChannel(
             self._loop, self._listener, secret, 2 * self._timeout, self._events.append, self._tell
         )
-        me = Peer(
+        me = m.Peer(
             name=f"{socket.gethostname()}-{os.getpid()}-{os.urandom(2).hex()}",
             address=str(address_of(self._listener)),
             ports=tuple(address_of(port).port for port in self._ports),
@@ -180,7 +165,7 @@ class Host:
         self._tick()
 
     def _place(
-        self, hosts: Sequence[Peer], resizing: bool
+        self, hosts: Sequence[m.Peer], resizing: bool
     ) -> tuple[dict[str, Any], tuple[int, ...]]:
         spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
         layout = choose_layout(spec, host_shapes(hosts), wishes, resizing=resizing)
@@ -200,24 +185,24 @@ class Host:
 
     def _act(self, action: Any) -> None:
         match action:
-            case Send():
+            case m.Send():
                 self._channel.send(action.address, action.envelope)
-            case StartRanks():
+            case m.StartRanks():
                 self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
                 self._pipe.send(action)
-            case KillRanks():
+            case m.KillRanks():
                 self._stepping = False
                 self._pipe.send(action)
-            case Orders():
+            case m.Orders():
                 self._pipe.send(action)
-            case Show(news):
-                if isinstance(news, Plan):
+            case m.Show(news):
+                if isinstance(news, m.GenerationPlan):
                     self._committed = self._saved = news.step
-                elif isinstance(news, Committed):
+                elif isinstance(news, m.Committed):
                     self._committed = news.records[-1].step if news.records else self._committed
                     self._saved = news.saved or self._saved
                 self._tell(news)
-            case Exit(result):
+            case m.Exit(result):
                 self._result = result
             case request:
                 self._in_background(
@@ -237,7 +222,7 @@ class Host:
         if isinstance(report, Stopping):
             self._stepping = False
             return
-        if isinstance(report, Stepped):
+        if isinstance(report, m.Stepped):
             self._stepped, self._last_step = report.record.step, report.record.seconds
             self._slowest_step = max(self._slowest_step, self._last_step)
         self._events.append(report)
@@ -262,7 +247,7 @@ class Host:
     def _terminate(self) -> None:
         self._server.signal(signal.SIGCONT)
         self._pipe.send(forkserver.Wake())
-        self._events.append(Terminate())
+        self._events.append(m.Terminate())
         if self._agent is None:
             self._give_up()
 
@@ -275,12 +260,12 @@ class Host:
     def _lose_patience(self, waited: float) -> None:
         if self._stepping:
             self._tell(
-                Notice(f"The step didn't end in {waited:.0f} s, so there is no new checkpoint.")
+                m.Notice(f"The step didn't end in {waited:.0f} s, so there is no new checkpoint.")
             )
             self._give_up()
 
     def _give_up(self) -> None:
-        self._result = self._result or Outcome(self._committed, self._saved, "stopped")
+        self._result = self._result or m.Outcome(self._committed, self._saved, "stopped")
 
     def _say_farewell(self) -> None:
         if self._agent:

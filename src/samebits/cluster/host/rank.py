@@ -13,8 +13,8 @@ import msgspec
 from samebits.cluster.protocol.colocation import ranks_beside
 from samebits.cluster.protocol.messages import (
     Failure,
+    GenerationPlan,
     Orders,
-    Plan,
     Ready,
     Stepped,
     Trouble,
@@ -73,7 +73,7 @@ class RankContext(msgspec.Struct, frozen=True):
     store: Store
     cluster: Cluster
     secret: bytes
-    plan: Plan
+    plan: GenerationPlan
     layout: Layout
     host: int
     memory: HostMemory

@@ -23,7 +23,7 @@ class CommitTracker:
     """
 
     def __init__(
-        self, plan: m.Plan, logged: dict[int, str], costs: list[float], now: float
+        self, plan: m.GenerationPlan, logged: dict[int, str], costs: list[float], now: float
     ) -> None:
         self.plan = plan
         self.workers = plan.workers

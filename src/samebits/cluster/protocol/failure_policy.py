@@ -144,7 +144,9 @@ class FailurePolicy:
         needed = any(name in self.quarantine for name in told)
         return self._context.timeout if needed else self._context.beat
 
-    def judge(self, plan: m.Plan, troubles: dict[str, m.Trouble], state: RunState) -> Verdict:
+    def judge(
+        self, plan: m.GenerationPlan, troubles: dict[str, m.Trouble], state: RunState
+    ) -> Verdict:
         """`troubles` are by host. The one under "" is the leader's, and points at no host."""
         host, trouble = min(troubles.items(), key=lambda item: (item[1].order, item[1].step))
         way, failure = _way(trouble), trouble.failure
@@ -167,7 +169,7 @@ class FailurePolicy:
             return self._on_confirmed(case, plan, trouble, cause, state)
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
 
-    def _case(self, trouble: m.Trouble, plan: m.Plan, state: RunState) -> _Case:
+    def _case(self, trouble: m.Trouble, plan: m.GenerationPlan, state: RunState) -> _Case:
         self._cases = {
             key: case
             for key, case in self._cases.items()
@@ -180,7 +182,7 @@ class FailurePolicy:
         case.tries += 1
         return case
 
-    def _confirms(self, case: _Case, plan: m.Plan, names: list[str], rule: Rule) -> bool:
+    def _confirms(self, case: _Case, plan: m.GenerationPlan, names: list[str], rule: Rule) -> bool:
         """Hosts that have yet to make a checkpoint can't outvote those that have made one."""
         case.groups += case.witnesses.keys().isdisjoint(names)
         case.witnesses.update(names)
@@ -191,7 +193,7 @@ class FailurePolicy:
         return agreed and case.tries >= rule.tries
 
     def _on_confirmed(
-        self, case: _Case, plan: m.Plan, trouble: m.Trouble, cause: str, state: RunState
+        self, case: _Case, plan: m.GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
     ) -> Verdict:
         if trouble.kind != "damaged" or plan.checkpoint is None:
             return Verdict(end=_lasting(trouble, case.tries, state.step, cause))
@@ -201,7 +203,7 @@ class FailurePolicy:
         return Verdict(end=m.Failure.of(none_whole(self.damaged.values())))
 
     def _contain(
-        self, case: _Case, plan: m.Plan, troubles: dict[str, m.Trouble], cause: str
+        self, case: _Case, plan: m.GenerationPlan, troubles: dict[str, m.Trouble], cause: str
     ) -> Verdict:
         """For all that is known, the failure is these hosts' own."""
         first = next(iter(troubles.values()))
@@ -225,7 +227,7 @@ class FailurePolicy:
         return Verdict(cause + self.leave_out(sorted(out), text, self._cost(first)))
 
     def _judge_shared(
-        self, case: _Case, plan: m.Plan, trouble: m.Trouble, state: RunState
+        self, case: _Case, plan: m.GenerationPlan, trouble: m.Trouble, state: RunState
     ) -> Verdict:
         """A hang or a bad total shows on every host. Its source is found by leaving some out."""
         text, rule = summary(trouble.failure.text), RULES[_way(trouble)[0]]
@@ -256,7 +258,7 @@ class FailurePolicy:
     def spare_hosts(self, hosts: int) -> int:
         return max(0, hosts - self._context.setup.settings.cluster.min_hosts)
 
-    def _on_link(self, ends: Collection[str], plan: m.Plan, text: str) -> str:
+    def _on_link(self, ends: Collection[str], plan: m.GenerationPlan, text: str) -> str:
         """Leave out the host named most often, of those that the last such failure named too.
 
         Once is not enough, as a rank's death can reach the leader as a lost link first.
@@ -268,7 +270,7 @@ class FailurePolicy:
             return ""
         return self.leave_out([max(reversed(again), key=lambda name: counts[name])], text)
 
-    def _newcomers(self, plan: m.Plan) -> list[str]:
+    def _newcomers(self, plan: m.GenerationPlan) -> list[str]:
         """The hosts that have joined those that made the last checkpoint."""
         new = [name for name in plan.workers if name not in self._proven]
         return new if self._proven & self._membership.members.keys() else []

@@ -125,7 +125,7 @@ class Follower:
         self._proving = proof
         self._context.ask(WriteProof(proof), written)
 
-    def _begin(self, plan: m.Plan) -> None:
+    def _begin(self, plan: m.GenerationPlan) -> None:
         self.halt()
         self._running = self._context.generation = plan.generation
         self._reports, self._trouble, self._orders = 0, None, m.Orders(plan.step)

@@ -215,7 +215,7 @@ class Leader:
         self._policy.on_placed((pong.host for pong in pongs), hosts)
         until, settings = min(pong.until for pong in pongs if pong.host in hosts), setup.settings
         retention = retention_for(state, settings.checkpoint, until)
-        plan = m.Plan(
+        plan = m.GenerationPlan(
             number,
             hosts,
             ranks,

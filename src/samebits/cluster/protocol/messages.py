@@ -57,7 +57,7 @@ class Outcome(Struct, frozen=True):
 Result = Outcome | Failure
 
 
-class Plan(Struct, frozen=True):
+class GenerationPlan(Struct, frozen=True):
     """All that a generation's ranks need. They are numbered host by host, `ranks[i]` on host i."""
 
     generation: int
@@ -232,7 +232,7 @@ class Pong(Struct, frozen=True, tag=True):
 class Begin(Struct, frozen=True, tag=True):
     """`given` has the job's settings, which a host keeps for when it leads."""
 
-    plan: Plan
+    plan: GenerationPlan
     given: dict[str, Any] = {}
 
 
@@ -327,7 +327,7 @@ class Send(Struct, frozen=True):
 class StartRanks(Struct, frozen=True):
     """Start the ranks of `plan.hosts[host]`. None are running."""
 
-    plan: Plan
+    plan: GenerationPlan
     host: int
     orders: Orders
 
@@ -339,7 +339,7 @@ class KillRanks(Struct, frozen=True):
 class Show(Struct, frozen=True):
     """Tell the user. Every host is shown the same plans and commits."""
 
-    news: Plan | Committed | Notice
+    news: GenerationPlan | Committed | Notice
 
 
 class Exit(Struct, frozen=True):
