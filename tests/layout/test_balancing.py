@@ -93,7 +93,7 @@ def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
     assert gather(results) == reference(job, len(steps))
     ((first, *_, last),) = set(loads)
     assert first == 4 and last < 4
-    ((*_, slow),) = {parts[0].compute for parts, _ in results}
+    ((*_, slow),) = {parts[0].record.compute for parts, _ in results}
     assert slow >= 0.2 * first
 
 
