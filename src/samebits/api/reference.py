@@ -1,9 +1,9 @@
 """The reference trainer's steps and checkpoints, kept as an ordinary run."""
 
-import math
 import signal
 import socket
 import time
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from os import PathLike
 from typing import Literal
@@ -22,17 +22,17 @@ from samebits.api.training import (
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome
-from samebits.config import Checkpoints, Evaluation, Overrides
+from samebits.config import Checkpoints, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job, resolve
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
-from samebits.state import held_out
 from samebits.state.record import StepRecord
 from samebits.store.checkpoints import none_whole
 from samebits.store.lease import require_idle
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
+from samebits.training.loop import StepPart, take_steps
 
 _LOG_SECONDS = 0.25
 _SAVE_SECONDS = 300.0
@@ -63,18 +63,19 @@ def train_reference(
     spec = job.spec
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
-    writer = _Writer(job, place, settings.checkpoint, settings.eval, plain)
+    writer = _Writer(job, place, settings.checkpoint, plain)
     reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
     stop = _Stop()
     guard = Guard(deliver, stop.ask)
     if reference.steps < last:
         with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
             guard(writer.begin(last))
-            final = False
-            while not final:
-                final = stop.asked or reference.steps + 1 == last
-                for event in writer.step(final):
-                    guard(event)
+            steps = range(reference.steps + 1, last + 1)
+            parts = take_steps(
+                job, steps, lambda _: StepPart(reference.step()), reference.evaluate, settings.eval
+            )
+            for event in writer.keep(parts, lambda step: stop.asked or step == last):
+                guard(event)
             writer.end("finished" if reference.steps == spec.train.steps else "stopped")
     outcome = Outcome(reference.steps, reference.steps, "until")
     if reference.steps == spec.train.steps or reference.steps < last:
@@ -106,10 +107,7 @@ class _Stop:
 class _Writer:
     """One generation of one process, from the run's last whole checkpoint."""
 
-    def __init__(
-        self, job: Job, place: store.Store, policy: Checkpoints, evaluation: Evaluation, plain: bool
-    ) -> None:
-        self._job, self._evaluation = job, evaluation
+    def __init__(self, job: Job, place: store.Store, policy: Checkpoints, plain: bool) -> None:
         self._store, self._policy = place, policy
         store.probe(self._store)
         self._log = store.RunLog(self._store)
@@ -148,20 +146,29 @@ class _Writer:
             self._append(store.Retired(tuple(self._damaged), damage))
         return events.Started(self._generation, self.reference.steps, last, "one process", cause)
 
-    def step(self, final: bool) -> list[events.Event]:
-        """Take a step, and return what has been committed."""
+    def keep(
+        self, parts: Iterable[StepPart], is_final: Callable[[int], bool]
+    ) -> Iterator[events.Event]:
+        """Log and save steps up to a final one, and yield what has been committed."""
         try:
-            record, now = self.reference.step(), time.monotonic()
+            for part in parts:
+                final = is_final(part.record.step)
+                yield from self._keep(part.record, final)
+                if final:
+                    return
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
             self._append(store.Ended(self._generation, "failed", str(error), error.exit_code))
             raise
+
+    def _keep(self, record: StepRecord, final: bool) -> list[events.Event]:
+        now = time.monotonic()
         if record.digest != self._logged.get(record.step, record).digest:
             raise Diverged(
                 f"Step {record.step} has digest {record.digest[:16]} in the reference, but "
                 f"{self._logged[record.step].digest[:16]} in the log. See `samebits replay`."
             )
-        self._pending.append(self._evaluated(record))
+        self._pending.append(record)
         save = final or self._save_due(record.step, now)
         if not save and now - self._logged_at < _LOG_SECONDS:
             return []
@@ -173,13 +180,6 @@ class _Writer:
 
     def end(self, outcome: Literal["finished", "stopped"]) -> None:
         self._append(store.Ended(self._generation, outcome))
-
-    def _evaluated(self, record: StepRecord) -> StepRecord:
-        dataset, last = self._job.held_out, self._job.spec.train.steps
-        if dataset is None or not held_out.is_due(self._evaluation, record.step, last):
-            return record
-        loss = self.reference.evaluate(dataset, self._evaluation.batches)
-        return replace(record, eval_loss=loss if math.isfinite(loss) else None)
 
     def _commit(self) -> tuple[StepRecord, ...]:
         records, self._pending, self._logged_at = tuple(self._pending), [], time.monotonic()

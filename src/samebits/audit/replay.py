@@ -25,6 +25,7 @@ from samebits.store.log import committed
 from samebits.store.reading import was_retired
 from samebits.system import machine, processes
 from samebits.training.local import Start, run_steps
+from samebits.training.loop import StepPart, take_steps
 
 # Computes a job's steps up to the given one, from a start, and reports each.
 _Compute = Callable[[jobs.Job, int, Start, Callable[[StepRecord], None]], None]
@@ -247,8 +248,9 @@ def _plainly(
     reference = Reference(job, plain=True)
     if start:
         reference.load(open_store(start[0]), start[1])
-    while reference.steps < last:
-        on_step(reference.step())
+    steps = range(reference.steps + 1, last + 1)
+    for part in take_steps(job, steps, lambda _: StepPart(reference.step()), reference.evaluate):
+        on_step(part.record)
 
 
 def _digest(steps: dict[int, StepRecord], step: int) -> str | None:

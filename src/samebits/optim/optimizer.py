@@ -12,9 +12,6 @@ from samebits.errors import NonFinite
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import clipping, schedules
 from samebits.optim.adamw import AdamW
-from samebits.optim.clipping import UNITS as UNITS
-from samebits.optim.clipping import add_squares as add_squares
-from samebits.optim.clipping import squares as squares
 from samebits.optim.rule import Rates, Rule
 from samebits.optim.sgd import SGD
 from samebits.spec import Spec

@@ -10,7 +10,7 @@ from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.errors import Damaged, Diverged
 from samebits.job import Job
-from samebits.optim import optimizer
+from samebits.optim import clipping, optimizer
 from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
 from samebits.reference.plain.interpreter import Interpreter
@@ -60,8 +60,8 @@ class Reference:
     def step(self) -> StepRecord:
         started, step = time.perf_counter(), self.steps + 1
         loss, count, gradients = self.gradients(step)
-        squares = optimizer.add_squares(
-            optimizer.squares(gradient[block.start : block.stop])
+        squares = clipping.add_squares(
+            clipping.squares(gradient[block.start : block.stop])
             for name, gradient in gradients.items()
             for block in self.blocks[name]
         )
@@ -117,7 +117,7 @@ class Reference:
         ]
 
     def digest(self) -> str:
-        return digest.finish(digest.add(digest.block_lanes(*block) for block in self.state()))
+        return digest.finish(digest.add(digest.of_block(*block) for block in self.state()))
 
     def _scorer(self, rows: int) -> held_out.RowScorer:
         return self._passes.scorer(rows)

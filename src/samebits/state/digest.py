@@ -24,9 +24,6 @@ def of_block(block: Block, arrays: Iterable[NDArray[np.float32]]) -> Partial:
     return np.frombuffer(hasher.digest(2 * WORDS), "<u2")
 
 
-block_lanes = of_block
-
-
 def add(parts: Iterable[Partial]) -> Partial:
     """The sum of parts, word by word, with wrap-around."""
     total = np.zeros(WORDS, np.uint16)

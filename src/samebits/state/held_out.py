@@ -11,7 +11,7 @@ from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation
 from samebits.data import Dataset
 from samebits.graph.graph import Graph
-from samebits.optim.optimizer import UNITS, add_squares
+from samebits.optim.clipping import UNITS, add_squares
 
 
 class RowScorer(Protocol):
