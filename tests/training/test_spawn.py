@@ -102,7 +102,7 @@ def test_no_process_outlives_its_caller_even_if_stopped(tmp_path, threads, numbe
 def test_the_hosts_memory_may_take_more_files_than_the_soft_limit():
     script = """
 import resource
-from samebits.tensor_parallel.collectives import GroupMemory
+from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.training.spawn import run_ranks
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (32, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))

@@ -17,9 +17,9 @@ from samebits.job import Job
 from samebits.layout.assignment import BatchAssignment
 from samebits.layout.balancing import LoadBalancer
 from samebits.layout.layout import Layout
-from samebits.nn.scoring import Scorer
 from samebits.optim import optimizer
 from samebits.runtime.program import Arena, Program
+from samebits.runtime.scoring import Scorer
 from samebits.state import digest, held_out
 from samebits.state.non_finite import naming_bad_data
 from samebits.state.record import StepRecord
