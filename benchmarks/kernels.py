@@ -18,6 +18,7 @@ import numpy as np
 from benchmarks.peak import peak
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array, Call
+from samebits.arithmetic.precision import Format
 
 
 class Shape(NamedTuple):
@@ -47,7 +48,7 @@ class Case(NamedTuple):
 
 def values(*shape: int, bf16: bool = False) -> Array:
     x = np.random.default_rng(shape).standard_normal(shape, np.float32)
-    x = kernels.rounded(x) if bf16 else x
+    x = kernels.to_bf16(x) if bf16 else x
     memory = np.empty(x.nbytes + 64, np.uint8)
     aligned = memory[-memory.ctypes.data % 64 :][: x.nbytes].view(x.dtype).reshape(shape)
     aligned[...] = x
@@ -58,14 +59,14 @@ def product(m: int, n: int, k: int, form: str, leaves: int, bf16: bool) -> Case:
     a = values(m, k, bf16=bf16) if form[0] == "N" else values(k, m, bf16=bf16).T
     b = values(k, n, bf16=bf16) if form[1] == "N" else values(n, k, bf16=bf16).T
     out = values(m, n)
-    return Case(out, kernels.matmul.bind(out, a, b, leaves, bf16=bf16), 2 * m * n * k)
+    return Case(out, kernels.matmul.bind(out, a, b, leaves, operands=Format(bf16)), 2 * m * n * k)
 
 
 def attention(s: Shape, backward: bool, bf16: bool) -> Case:
     width = s.dim // s.heads
     q, dout, *_ = values(2, s.sequences, s.length, s.heads, width, bf16=bf16)
     k, v = values(2, s.sequences, s.length, s.kv_heads, width, bf16=bf16)
-    out, rest = values(3, *q.shape), (q, k, v, 0.125, s.heads // s.kv_heads, 0, bf16)
+    out, rest = values(3, *q.shape), (q, k, v, 0.125, s.heads // s.kv_heads, 0, Format(bf16))
     flops = 2 * q.size * s.length  # of the unmasked half, and not counting what is recomputed
     if backward:
         return Case(

@@ -3,6 +3,7 @@
 import numpy as np
 
 from samebits.arithmetic import floats, kernels, tree
+from samebits.arithmetic.precision import Format
 
 F32, BF16 = np.float32, np.uint16
 AWKWARD = [0.0, -0.0, 1e-45, -1e-39, 2.0**-56, -(2.0**-56) * 0.999, 1e-25, -1e-25, 88.5, -80.5, 1e4]
@@ -40,7 +41,7 @@ class Draw:
             )
         if (dtype or self.choice(F32, BF16)) is BF16:
             with np.errstate(all="ignore"):
-                x = floats.rounded(x)
+                x = floats.to_bf16(x)
         self.memory.append(x)
         return x[tuple(map(slice, shape))]
 
@@ -68,7 +69,7 @@ def matmul(d):
     out = d.array(m, n)
     addends = [d.choice(d.array(m, n), d.array(n), out) for _ in range(d.choice(0, 0, 1, 3))]
     a, b = [d.matrix(m, k) for k in depths], [d.matrix(k, n) for k in depths]
-    return out, a, b, leaves, addends, d.flag()
+    return out, a, b, leaves, addends, Format(d.flag())
 
 
 def add(d):
@@ -137,7 +138,11 @@ def _heads(d, spare):
     shared = batch, length + spare, (first + heads - 1) // group + 1, width
     q, k, v = d.array(batch, length, heads, width), d.array(*shared), d.array(*shared)
     seeds = d.choice(None, None, d.indices(-(2**31), 2**31, batch, heads).view(np.uint32))
-    return q, (q, k, v, d.choice(0.125, 3.0), group, first, d.flag(), d.flag() or d.flag()), seeds
+    return (
+        q,
+        (q, k, v, d.choice(0.125, 3.0), group, first, Format(d.flag()), d.flag() or d.flag()),
+        seeds,
+    )
 
 
 def attention(d):

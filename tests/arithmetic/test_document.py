@@ -14,7 +14,7 @@ F32, STREAM = np.float32, (1, "w", 2)
 def answers():
     x = F32([0.1])
     return {
-        "bf(0.1)": floats.widened(floats.rounded(x)),
+        "bf(0.1)": floats.widened(floats.to_bf16(x)),
         "rowsum(x, x), x[i] = f32(i) / 7 for i < 40": floats.lane_sum(
             *[np.arange(40, dtype=F32) / 7] * 2
         ),

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic import floats, kernels, oracle
+from samebits.arithmetic.precision import Format
 from tests.arithmetic.cases import CASES, F32, NON_FINITE, Draw, bits, run
 
 
@@ -42,7 +43,7 @@ def test_threads_change_no_bit(name):
             assert same, f"seed {seed} on {isa} with {threads} threads"
 
 
-@pytest.mark.parametrize("bf16", [False, True])
+@pytest.mark.parametrize("operands", Format)
 @pytest.mark.parametrize(
     ("m", "n", "leaves", "depths"),
     [
@@ -56,26 +57,26 @@ def test_threads_change_no_bit(name):
         (17, 1030, 3, [684]),  # more columns than keep their stacks
     ],
 )
-def test_products_that_cross_block_limits(m, n, leaves, depths, bf16):
+def test_products_that_cross_block_limits(m, n, leaves, depths, operands):
     def case(d):
         a, b = [d.matrix(m, leaves * k) for k in depths], [d.matrix(leaves * k, n) for k in depths]
-        return d.f32(m, n), a, b, leaves, [d.array(m, n)], bf16
+        return d.f32(m, n), a, b, leaves, [d.array(m, n)], operands
 
     check("matmul", 0, (1, 3), case=case)
 
 
-@pytest.mark.parametrize("bf16", [False, True])
+@pytest.mark.parametrize("operands", Format)
 @pytest.mark.parametrize(("m", "n", "k"), [(1100, 1100, 2200), (1300, 900, 300), (700, 90, 900)])
-def test_large_products_equal_the_oracle_at_sampled_outputs(m, n, k, bf16):
+def test_large_products_equal_the_oracle_at_sampled_outputs(m, n, k, operands):
     d = Draw(k)
     a, b = d.matrix(m, k), d.matrix(k, n)
     rows, columns = (np.r_[d.indices(0, size, 24), size - 1] for size in (m, n))
     expected = np.empty((25, 25), F32)
-    oracle.matmul(expected, a[rows], b[:, columns], 4, bf16=bf16)
+    oracle.matmul(expected, a[rows], b[:, columns], 4, operands=operands)
     for isa in set(kernels.instruction_sets()) - {"plain"}:
         kernels.configure(isa)
         out = np.full((m, n), np.nan, F32)
-        kernels.matmul(out, a, b, 4, bf16=bf16)
+        kernels.matmul(out, a, b, 4, operands=operands)
         assert bits(out[rows][:, columns]) == bits(expected)
         assert np.isfinite(out).all()
 
@@ -86,22 +87,24 @@ def test_every_bfloat16_boundary_rounds_like_the_oracle(isa):
     high = np.arange(1 << 16, dtype=np.uint32)[:, None] << 16
     x = (high | np.uint32([0, 1, 0x7FFF, 0x8000, 0x8001, 0xFFFF])).view(F32)
     with np.errstate(all="ignore"):
-        assert bits(kernels.rounded(x)) == bits(floats.rounded(x))
-        assert (np.isnan(kernels.widened(kernels.rounded(x))) == np.isnan(x)).all()
+        assert bits(kernels.to_bf16(x)) == bits(floats.to_bf16(x))
+        assert (np.isnan(kernels.widened(kernels.to_bf16(x))) == np.isnan(x)).all()
 
 
 @pytest.mark.parametrize("isa", kernels.instruction_sets())
-@pytest.mark.parametrize("bf16", [False, True])
-def test_decoding_with_a_cache_equals_training(isa, bf16):
+@pytest.mark.parametrize("operands", Format)
+def test_decoding_with_a_cache_equals_training(isa, operands):
     kernels.configure(isa)
     d = Draw(1)
     q, k, v = d.f32(2, 75, 4, 24), d.f32(2, 75, 2, 24), d.f32(2, 75, 2, 24)
     whole, step = np.empty(q.shape, F32), np.empty((2, 1, 4, 24), F32)
-    kernels.attention(whole, q, k, v, 0.2, group=2, bf16=bf16)
+    kernels.attention(whole, q, k, v, 0.2, group=2, operands=operands)
     for offsets in np.int32([(t, 74 - t) for t in range(75)]):
         later = np.arange(75)[:, None, None] > offsets[:, None, None, None]
         cache = [np.where(later, F32(np.nan), x) for x in (k, v)]
-        kernels.attention(step, q[[0, 1], offsets, None], *cache, 0.2, 2, 0, bf16, True, offsets)
+        kernels.attention(
+            step, q[[0, 1], offsets, None], *cache, 0.2, 2, 0, operands, True, offsets
+        )
         assert step.tobytes() == whole[[0, 1], offsets].tobytes()
 
 
@@ -112,10 +115,10 @@ def test_attention_passes_on_non_finite_values(isa, value, which):
     kernels.configure(isa)
     inputs = np.abs(np.random.default_rng(0).standard_normal((3, 2, 40, 1, 8), F32))
     inputs[which, 0, 21, 0, 5] = value
-    for bf16 in (False, True):
+    for operands in Format:
         out, dq, dk, dv = np.empty((4, 2, 40, 1, 8), F32)
-        kernels.attention(out, *inputs, 0.3, bf16=bf16)
-        kernels.attention_backward(dq, dk, dv, np.ones_like(out), *inputs, 0.3, bf16=bf16)
+        kernels.attention(out, *inputs, 0.3, operands=operands)
+        kernels.attention_backward(dq, dk, dv, np.ones_like(out), *inputs, 0.3, operands=operands)
         assert not np.isfinite(out[0, 21]).all()
         assert not np.isfinite(dq[0, 21]).all()
         assert np.isfinite([out[1], dq[1], dk[1], dv[1]]).all()
@@ -138,10 +141,10 @@ def test_a_bound_call_reads_its_arrays_each_time_and_keeps_them_alive():
         assert (out == value + 2).all()
 
 
-@pytest.mark.parametrize("bf16", [False, True])
-def test_a_decoding_step_with_many_heads_for_each_key(bf16):
+@pytest.mark.parametrize("operands", Format)
+def test_a_decoding_step_with_many_heads_for_each_key(operands):
     def case(d):
         q, k, v = d.array(2, 1, 75, 16), d.array(2, 300, 3, 16), d.array(2, 300, 3, 16)
-        return d.f32(*q.shape), q, k, v, 0.25, 37, 5, bf16, True, np.int32([299, 4])
+        return d.f32(*q.shape), q, k, v, 0.25, 37, 5, operands, True, np.int32([299, 4])
 
     check("attention", 0, (1, 4), case=case)

@@ -4,6 +4,7 @@ import sys
 import pytest
 
 from samebits.arithmetic import kernels, selftest
+from samebits.arithmetic.precision import Format
 from samebits.errors import Diverged
 from tests import needs
 
@@ -17,8 +18,8 @@ def test_the_oracle_and_every_instruction_set_give_the_known_answers(isa):
 def test_a_product_that_skips_the_tree_is_caught(monkeypatch):
     matmul = kernels.matmul
 
-    def one_chain(out, a, b, leaves=1, addends=(), bf16=False):
-        matmul(out, a, b, 1, addends, bf16)
+    def one_chain(out, a, b, leaves=1, addends=(), operands=Format.FP32):
+        matmul(out, a, b, 1, addends, operands)
 
     selftest.check()
     monkeypatch.setattr(kernels, "matmul", one_chain)

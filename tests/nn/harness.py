@@ -13,6 +13,7 @@ from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
 from samebits.config import Train
 from samebits.graph.nodes import Field
+from samebits.runtime.passes import ALL
 from samebits.runtime.program import Arena, Program, activation_bytes
 from samebits.tensor_parallel.group import MOST_AHEAD, Alone
 from samebits.zero.buckets import local_shape
@@ -140,7 +141,7 @@ def random_weights(graph, seed=0, scale=0.3):
 
 def working_copies(graph, weights):
     return {
-        info.name: kernels.rounded(weights[info.name]) if info.rounded else weights[info.name]
+        info.name: kernels.to_bf16(weights[info.name]) if info.rounded else weights[info.name]
         for info in graph.parameters
     }
 
@@ -173,15 +174,17 @@ class Result(NamedTuple):
         return self.loss.tobytes(), self.count, {k: v.tobytes() for k, v in self.gradients.items()}
 
 
-def run(graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_type=None):
+def run(
+    graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_type=None, passes=ALL
+):
     """The summed loss and its gradients, which must be the same in both kinds of group.
 
     `micro` counts leaves.
     """
     if group_type is None:
         arguments = graph, weights, batch, tp, micro, recompute, step
-        result = run(*arguments, SharingGroup)
-        assert tp == 1 or run(*arguments, ThreadGroup).bits() == result.bits()
+        result = run(*arguments, SharingGroup, passes)
+        assert tp == 1 or run(*arguments, ThreadGroup, passes).bits() == result.bits()
         return result
     root = Span(0, graph.leaves)
 
@@ -192,7 +195,9 @@ def run(graph, weights, batch, tp=1, micro=None, recompute=False, step=1, group_
             sizes = activation_bytes(graph, hi - lo, tp, recompute, group_type is SharingGroup)
             arena = Arena(sizes.own)
             arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
-            program = Program(graph, hi - lo, group, copies, 7, recompute, arena=arena)
+            program = Program(
+                graph, hi - lo, group, copies, 7, recompute, arena=arena, passes=passes
+            )
             sink = GradientAccumulator(graph, tp)
             loss, targets = program.run({k: v[lo:hi] for k, v in batch.items()}, step, lo, sink)
             assert sink.finished == len(graph.uses)

@@ -7,9 +7,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.runtime.builder import Builder
-from samebits.runtime.passes import pipeline
-from samebits.tensor_parallel import cross_entropy
+from samebits.runtime.passes import NONE
 from tests.nn import harness
 
 LENGTH, WIDTH, VOCAB = 3, 24, 11
@@ -86,7 +84,7 @@ class Random(nn.Module):
 
 
 @pytest.mark.parametrize("seed", range(80))
-def test_every_layout_equals_the_plainest_lowering(seed, monkeypatch):
+def test_every_layout_equals_the_plainest_lowering(seed):
     rng = random.Random(seed)
     leaf_rows, precision = rng.choice([1, 2]), rng.choice(["fp32", "bf16"])
     batch = harness.token_batch(8 * leaf_rows, LENGTH, VOCAB, seed)
@@ -96,11 +94,7 @@ def test_every_layout_equals_the_plainest_lowering(seed, monkeypatch):
         harness.run(graph, weights, batch, tp, rng.choice([1, 4, 8]), rng.random() < 0.5)
         for tp in graph.degrees
     ]
-    monkeypatch.setattr(pipeline, "_merged", list)
-    monkeypatch.setattr(pipeline, "_narrow", lambda _: None)
-    monkeypatch.setattr(cross_entropy, "_product_of", lambda *_: None)
-    monkeypatch.setattr(Builder, "remade", lambda _, x: x)
-    plain = harness.run(graph, weights, batch)
+    plain = harness.run(graph, weights, batch, passes=NONE)
     assert np.isfinite(plain.loss)
     assert [result.bits() for result in results] == [plain.bits()] * len(results)
 

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.runtime import penalties
 from samebits.runtime.builder import call
+from samebits.runtime.passes import penalties
 from samebits.runtime.program import activation_bytes
 from tests.nn import harness
 

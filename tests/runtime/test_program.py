@@ -8,9 +8,9 @@ from samebits.errors import Refused
 from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.runtime.passes import pipeline
+from samebits.runtime.passes import chunk_loss, divide
 from samebits.runtime.program import Program, activation_bytes
-from samebits.tensor_parallel import cross_entropy, linear, shared_work
+from samebits.tensor_parallel import barriers, linear
 from samebits.tensor_parallel.group import Alone
 from tests.nn import harness, peer
 from tests.nn.peer import torch
@@ -169,27 +169,14 @@ MODELS = {
 TOKENS = harness.token_batch(4, 32, 37)
 
 
-@pytest.mark.parametrize("tp", [1, 4])
-@pytest.mark.parametrize("name", MODELS)
-def test_fusing_and_narrowing_save_memory_and_change_no_bit(name, tp, monkeypatch):
-    graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
-    weights = harness.random_weights(graph)
-    planned, size = harness.run(graph, weights, TOKENS, tp), sum(activation_bytes(graph, 4, tp))
-    monkeypatch.setattr(pipeline, "_merged", list)
-    monkeypatch.setattr(pipeline, "_narrow", lambda _: None)
-    graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
-    assert harness.run(graph, weights, TOKENS, tp).bits() == planned.bits()
-    assert sum(activation_bytes(graph, 4, tp)) > size
-
-
 @pytest.mark.parametrize("recompute", [False, True])
 @pytest.mark.parametrize("way", ["partial sums", "rows", "blocks", "claimed blocks"])
 @pytest.mark.parametrize("name", MODELS)
 def test_every_way_to_share_a_product_gives_the_same_bits(name, way, recompute, monkeypatch):
     monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 0 if way == "partial sums" else 10**6)
-    monkeypatch.setattr(shared_work, "_TILE_COLUMNS", 3)
-    monkeypatch.setattr(shared_work, "_COLUMN_CUT_LINES", 10**6 if way == "rows" else -(10**6))
-    monkeypatch.setattr(shared_work, "_LEAST_BLOCK", 1 if way == "claimed blocks" else 10**6)
+    monkeypatch.setattr(divide, "_TILE_COLUMNS", 3)
+    monkeypatch.setattr(divide, "_COLUMN_CUT_LINES", 10**6 if way == "rows" else -(10**6))
+    monkeypatch.setattr(divide, "_LEAST_BLOCK", 1 if way == "claimed blocks" else 10**6)
     graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
     weights = harness.random_weights(graph)
     shared = harness.run(graph, weights, TOKENS, 4, 3, recompute)
@@ -197,7 +184,7 @@ def test_every_way_to_share_a_product_gives_the_same_bits(name, way, recompute, 
 
 
 def test_the_harness_finds_a_missing_wait(monkeypatch):
-    monkeypatch.setattr(shared_work._Touch, "clashes", lambda this, other: other.part is not None)
+    monkeypatch.setattr(barriers.Touch, "clashes", lambda this, other: other.part is not None)
     graph = harness.trace(MODELS["llama"](), TOKENS)
     with pytest.raises(AssertionError):
         harness.run(graph, harness.random_weights(graph), TOKENS, 4)
@@ -217,10 +204,10 @@ def test_logits_in_pieces_equal_whole_ones(tp, precision, monkeypatch):
         result = harness.run(graph, harness.random_weights(graph), TOKENS, tp)
         return result.bits(), sum(activation_bytes(graph, 4, tp))
 
-    monkeypatch.setattr(cross_entropy, "_PIECE_ROWS", 23)
-    monkeypatch.setattr(cross_entropy, "_PIECE_LOGITS", 0)
+    monkeypatch.setattr(chunk_loss, "_CHUNK_ROWS", 23)
+    monkeypatch.setattr(chunk_loss, "_CHUNK_LOGITS", 0)
     bits, size = outcome()
-    monkeypatch.setattr(cross_entropy, "_product_of", lambda *_: None)
+    monkeypatch.setattr(chunk_loss, "_product_of", lambda *_: None)
     whole_bits, whole_size = outcome()
     assert bits == whole_bits
     assert precision == "fp32" or size < 0.7 * whole_size

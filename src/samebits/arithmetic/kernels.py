@@ -18,6 +18,7 @@ from samebits.arithmetic import _native, oracle, tree
 from samebits.arithmetic.floats import BF16, F32, Array
 from samebits.arithmetic.machine import ORACLE, configure, instruction_set, instruction_sets
 from samebits.arithmetic.oracle import Arrays
+from samebits.arithmetic.precision import Format
 
 __all__ = ["BF16", "Array", "configure", "instruction_set", "instruction_sets"]
 
@@ -64,19 +65,19 @@ def matmul(
     b: Arrays,
     leaves: int = 1,
     addends: Sequence[Array] = (),
-    bf16: bool = False,
+    operands: Format = Format.FP32,
 ) -> Call:
     """out[M, N] = a[M, K] @ b[K, N] by the tree over `leaves` slices of K, plus the addends.
 
-    With lists for `a` and `b`, a leaf runs through its slice of each pair in turn. `bf16` rounds
-    float32 operands. `out` may be one of the addends.
+    With lists for `a` and `b`, a leaf runs through its slice of each pair in turn. Both are first
+    converted to `operands`. `out` may be one of the addends.
     """
     pairs = oracle.pairs(a, b)
     if len(addends) > len(pairs):
         x, y = pairs[0]
         pairs += [(x[..., :0], y[:0])] * (len(addends) - len(pairs))
     triples = (x for pair, addend in zip_longest(pairs, addends) for x in (*pair, addend))
-    return _bind("matmul", (out, *triples), (bf16, *tree.leaf_merges(leaves)))
+    return _bind("matmul", (out, *triples), (operands, *tree.leaf_merges(leaves)))
 
 
 @Kernel
@@ -169,7 +170,7 @@ def attention(
     scale: float,
     group: int = 1,
     first: int = 0,
-    bf16: bool = False,
+    operands: Format = Format.FP32,
     causal: bool = True,
     offsets: Array | None = None,
     dropout: float = 0.0,
@@ -182,7 +183,7 @@ def attention(
     """
     under, kept = oracle.dropout_rule(dropout)
     arrays = (out, q, k, v, seeds, offsets)
-    return _bind("attention", arrays, (group, first, bf16, causal, under), (scale, kept))
+    return _bind("attention", arrays, (group, first, operands, causal, under), (scale, kept))
 
 
 @Kernel
@@ -197,7 +198,7 @@ def attention_backward(
     scale: float,
     group: int = 1,
     first: int = 0,
-    bf16: bool = False,
+    operands: Format = Format.FP32,
     causal: bool = True,
     dropout: float = 0.0,
     seeds: Array | None = None,
@@ -205,7 +206,9 @@ def attention_backward(
     """dk and dv are [B, T, H, D], one for each query head, for the caller to add by the tree."""
     under, kept = oracle.dropout_rule(dropout)
     arrays = (dq, q, k, v, seeds, dk, dv, dout)
-    return _bind("attention_backward", arrays, (group, first, bf16, causal, under), (scale, kept))
+    return _bind(
+        "attention_backward", arrays, (group, first, operands, causal, under), (scale, kept)
+    )
 
 
 @Kernel

@@ -23,6 +23,7 @@ from samebits.arithmetic.floats import (
     to_bf16,
     widened,
 )
+from samebits.arithmetic.precision import Format
 
 Arrays = Array | Sequence[Array]
 
@@ -35,8 +36,8 @@ def _put(out: Array, value: Array) -> None:
     out[...] = to_bf16(value) if out.dtype == BF16 else value
 
 
-def _operand(x: Array, bf16: bool) -> Array:
-    return widened(to_bf16(x) if bf16 else x)
+def _operand(x: Array, operands: Format) -> Array:
+    return widened(to_bf16(x) if operands == Format.BF16 else x)
 
 
 def _stack_sum(values: Sequence[Array], merges: Sequence[int]) -> Array:
@@ -71,12 +72,15 @@ def matmul(
     b: Arrays,
     leaves: int = 1,
     addends: Sequence[Array] = (),
-    bf16: bool = False,
+    operands: Format = Format.FP32,
 ) -> None:
     """Leaf l is one chain through slice l of each pair in turn. Then the tree, addends and +0."""
     totals = np.zeros((leaves, *out.shape), F32)
     for x, y in pairs(a, b):
-        xs, ys = np.split(_operand(x, bf16), leaves, 1), np.split(_operand(y, bf16), leaves, 0)
+        xs, ys = (
+            np.split(_operand(x, operands), leaves, 1),
+            np.split(_operand(y, operands), leaves, 0),
+        )
         totals = chain(np.stack(xs), np.stack(ys), totals)
     add(out, [_tree_sum(totals), *addends])
 
@@ -203,9 +207,9 @@ def _kept(seeds: Array, queries: Array, keys: Array, rate: float) -> Array:
     return np.where(hashes < threshold, _ZERO, F32(scale))
 
 
-def _heads(x: Array, heads: Any, bf16: bool) -> Array:
+def _heads(x: Array, heads: Any, operands: Format) -> Array:
     """[T, H, D] as [H, T, D]."""
-    return _operand(x[:, heads], bf16).swapaxes(0, 1)
+    return _operand(x[:, heads], operands).swapaxes(0, 1)
 
 
 def _exponentials(q: Array, k: Array, seen: Array, scale: float) -> tuple[Array, Array]:
@@ -224,7 +228,7 @@ def attention(
     scale: float,
     group: int = 1,
     first: int = 0,
-    bf16: bool = False,
+    operands: Format = Format.FP32,
     causal: bool = True,
     offsets: Array | None = None,
     dropout: float = 0.0,
@@ -234,12 +238,12 @@ def attention(
     for b in range(len(q)):
         queries = np.arange(q.shape[1]) + (0 if offsets is None else offsets[b])
         keys = np.arange(queries[-1] + 1 if causal else k.shape[1])
-        ks, vs = (_heads(x[b, keys], (first + heads) // group, bf16) for x in (k, v))
+        ks, vs = (_heads(x[b, keys], (first + heads) // group, operands) for x in (k, v))
         seen = (keys <= queries[:, None]) | (not causal)
-        e, inverse = _exponentials(_heads(q[b], heads, bf16), ks, seen, scale)
+        e, inverse = _exponentials(_heads(q[b], heads, operands), ks, seen, scale)
         if seeds is not None:
             e = e * _kept(seeds[b], queries, keys, dropout)
-        _put(out[b].swapaxes(0, 1), chain(_operand(e, bf16), vs) * inverse + _ZERO)
+        _put(out[b].swapaxes(0, 1), chain(_operand(e, operands), vs) * inverse + _ZERO)
 
 
 @_quiet
@@ -254,7 +258,7 @@ def attention_backward(
     scale: float,
     group: int = 1,
     first: int = 0,
-    bf16: bool = False,
+    operands: Format = Format.FP32,
     causal: bool = True,
     dropout: float = 0.0,
     seeds: Array | None = None,
@@ -262,17 +266,17 @@ def attention_backward(
     heads, at = np.arange(q.shape[2]), np.arange(q.shape[1])
     seen = (at <= at[:, None]) | (not causal)
     for b in range(len(q)):
-        qs, douts = (_heads(x[b], heads, bf16) for x in (q, dout))
-        ks, vs = (_heads(x[b], (first + heads) // group, bf16) for x in (k, v))
+        qs, douts = (_heads(x[b], heads, operands) for x in (q, dout))
+        ks, vs = (_heads(x[b], (first + heads) // group, operands) for x in (k, v))
         e, inverse = _exponentials(qs, ks, seen, scale)
         kept = F32(1) if seeds is None else _kept(seeds[b], at, at, dropout)
         dp = np.where(seen, chain(douts, vs.mT), _ZERO) * kept
         mean = chain(e[..., None, :], dp[..., None])[..., 0] * inverse
         p = e * inverse
-        ds = _operand(p * (dp - mean) * F32(scale), bf16)
+        ds = _operand(p * (dp - mean) * F32(scale), operands)
         _put(dq[b].swapaxes(0, 1), chain(ds, ks) + _ZERO)
         _put(dk[b].swapaxes(0, 1), chain(ds.mT, qs) + _ZERO)
-        _put(dv[b].swapaxes(0, 1), chain(_operand(p * kept, bf16).mT, douts) + _ZERO)
+        _put(dv[b].swapaxes(0, 1), chain(_operand(p * kept, operands).mT, douts) + _ZERO)
 
 
 @_quiet

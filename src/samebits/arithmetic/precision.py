@@ -3,11 +3,9 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import Any, Literal
+from typing import Any
 
 import numpy as np
-
-PrecisionName = Literal["fp32", "bf16"]
 
 
 class Format(IntEnum):
@@ -30,7 +28,7 @@ class Precision:
     weights: Format  # the working copies of linear layers' and embeddings' matrices
 
 
-PRECISIONS: Mapping[PrecisionName, Precision] = {
+PRECISIONS: Mapping[str, Precision] = {
     "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32),
     "bf16": Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16),
 }

@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from samebits.arithmetic import elementary, kernels, random
 from samebits.arithmetic.floats import BF16, F32, Array
+from samebits.arithmetic.precision import Format
 from samebits.errors import Diverged
 
 # Made by the oracle, which the tests hold to them too.
@@ -27,19 +28,19 @@ def _values(*shape: int) -> Array:
 
 
 def _products() -> Iterator[Array]:
-    for bf16 in (False, True):
+    for operands in (Format.FP32, Format.BF16):
         a, b, out = _values(11, 111), _values(37, 111), _values(11, 37)
-        kernels.matmul(out, a, b.T, 3, [out], bf16)
+        kernels.matmul(out, a, b.T, 3, [out], operands)
         yield out
-        kernels.matmul(a, kernels.to_bf16(out.T).T, kernels.to_bf16(b), bf16=bf16)
+        kernels.matmul(a, kernels.to_bf16(out.T).T, kernels.to_bf16(b), operands=operands)
         yield a
 
 
 def _attention() -> Iterator[Array]:
-    for bf16 in (False, True):
+    for operands in (Format.FP32, Format.BF16):
         q, k, v, out, dq, dk, dv = arrays = _values(7, 1, 35, 1, 18)
-        kernels.attention(out, q, k, v, 0.1, bf16=bf16)
-        kernels.attention_backward(dq, dk, dv, out, q, k, v, 0.1, bf16=bf16)
+        kernels.attention(out, q, k, v, 0.1, operands=operands)
+        kernels.attention_backward(dq, dk, dv, out, q, k, v, 0.1, operands=operands)
         yield arrays
 
 

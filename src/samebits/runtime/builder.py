@@ -6,7 +6,8 @@ leaf by leaf until it reaches a parameter, and only there is the tree over the b
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -17,12 +18,15 @@ from numpy.typing import DTypeLike
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Precision
 from samebits.graph.nodes import Shape, Type, padded_size
 from samebits.runtime.gradients import GradientSink
+from samebits.runtime.passes import Passes
 from samebits.runtime.views import Buffer, View
 from samebits.tensor_parallel.group import Alone, Group, GroupRank
 
 Function = Callable[..., Any]
+Accesses = dict[Buffer, list[tuple[int, View]]]
 
 
 @dataclass(slots=True)
@@ -47,8 +51,8 @@ class Call:
     args: tuple[Any, ...]
     options: dict[str, Any]
     divisible: bool = False  # every member would make this same call, and may do only some rows
-    patient: bool = False  # nothing depends on it, so it may be put off until members would wait
-    movable: bool = False  # an addition, which the call that makes one of its terms may take over
+    weight_gradient: bool = False  # it hands one to the accumulator, and no call depends on it
+    fusable: bool = False  # an addition, which the call that makes one of its terms may take over
 
     def bind(self, *first: Any, **more: Any) -> Callable[[], object]:
         """Once its views are real arrays: the call, with these arguments too, ready to repeat."""
@@ -65,6 +69,29 @@ class Call:
                 pending += item
             elif type(item) is Call:
                 pending += [*item.args, *item.options.values()]
+
+    def mapped(self, change: Callable[[View], Any]) -> "Call":
+        """This call with `change(view)` in place of each of its views."""
+
+        def changed(item: Any) -> Any:
+            if type(item) is View:
+                return change(item)
+            if type(item) is list:
+                return [changed(each) for each in item]
+            return item.mapped(change) if type(item) is Call else item
+
+        options = {key: changed(value) for key, value in self.options.items()}
+        return replace(self, args=tuple(map(changed, self.args)), options=options)
+
+
+def accesses(calls: Sequence[Call]) -> Accesses:
+    """For each buffer in the arena, the calls that use it, in order, and how."""
+    found: Accesses = defaultdict(list)
+    for index, each in enumerate(calls):
+        for view in each.views():
+            if view.buffer.outside is None:
+                found[view.buffer.root].append((index, view))
+    return found
 
 
 def call(function: Function, *args: Any, **options: Any) -> Call:
@@ -89,7 +116,8 @@ class Builder:
         leaves: int,
         leaf_rows: int,
         grain: int,
-        bf16: bool,
+        precision: Precision,
+        passes: Passes,
         seat: GroupRank,
         training: bool,
         decoding: Decoding | None = None,
@@ -97,7 +125,8 @@ class Builder:
         self.leaves = leaves
         self.leaf_rows = leaf_rows
         self.grain = grain
-        self.bf16 = bf16
+        self.precision = precision
+        self.passes = passes
         self.tp_size, self.tp_rank = seat.tp_size, seat.tp_rank
         self.shares = seat.shares and seat.tp_size > 1
         self.common = False  # whether what is being lowered is the same on every member
@@ -107,8 +136,6 @@ class Builder:
         self.run = Run()
         self.calls: list[Call] = []
         self.weights: dict[str, View] = {}
-        self._cheap: dict[Buffer, Call] = {}
-        self._remade: dict[Buffer, Buffer] = {}
 
     def leaf_shape(self, kind: Type) -> Shape:
         """The shape of one leaf's part of a tensor, with its split axis whole."""
@@ -151,7 +178,7 @@ class Builder:
         self.calls.append(Call(function, args, options))
 
     def rowwise(self, function: Function, *args: Any, **options: Any) -> None:
-        """A call that treats each row alone. See `sharing` for how members may divide it."""
+        """A call that treats each row alone. See `passes.divide` for how members may divide it."""
         self.calls.append(Call(function, args, options, self.shares and self.common))
 
     @contextmanager
@@ -172,33 +199,6 @@ class Builder:
         before, self.calls, self.shares = (self.calls, self.shares), [], False
         yield self.calls
         self.calls, self.shares = before
-
-    def cheap_call(self, function: Function, out: View, *args: Any, **options: Any) -> None:
-        """A call whose inputs backward keeps anyway, and whose result isn't worth keeping too."""
-        self.rowwise(function, out, *args, **options)
-        if not self.calls[-1].divisible:  # or members would have to wait for each other again
-            self._cheap[out.buffer] = self.calls[-1]
-
-    def remade(self, x: View) -> View:
-        """`x` for the backward pass: computed again if a cheap call made it."""
-        if (maker := self._cheap.pop(x.buffer, None)) is not None:
-            out = self.new(maker.args[0].shape)
-            self.calls.append(replace(maker, args=(out.result, *maker.args[1:])))
-            self._remade[x.buffer] = out.buffer
-        return x._replace(buffer=self._remade.get(x.buffer, x.buffer))
-
-    def remake_too(self, x: View, dy: View) -> None:
-        """If `x` was remade after `dy` was made, the last call goes there and gives it as `out`."""
-        if x.buffer not in self._remade or self.calls[-1].divisible:
-            return
-        for at in reversed(range(len(self.calls) - 1)):
-            for view in self.calls[at].views():
-                if view.writes and view.buffer is dy.buffer:
-                    return
-                if view.writes and view.buffer is self._remade[x.buffer]:
-                    self.calls[at] = self.calls.pop()
-                    self.calls[at].options["out"] = view
-                    return
 
     def copy(self, x: View) -> View:
         out = self.new(x.shape, x.buffer.dtype)
@@ -224,7 +224,7 @@ class Builder:
         if x.packed and y.packed:
             self.rowwise(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
             # Members may finish a term's rows for each other, so the addend must be common too.
-            self.calls[-1].movable = self.common or self.tp_size == 1
+            self.calls[-1].fusable = self.common or self.tp_size == 1
         else:
             self.rowwise(np.add, x, y, out.written)
             self.rowwise(np.add, out, 0.0, out.written)

@@ -1,24 +1,24 @@
 """Turns a graph into one member's calls: the tape forward, and then the tape backward."""
 
-import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from itertools import groupby
 from typing import cast
 
 import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import PRECISIONS
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, learning_nodes, needed_nodes
 from samebits.graph.nodes import Field, Shape
-from samebits.runtime import penalties
-from samebits.runtime.builder import Builder, Call, Decoding, Run, call
+from samebits.runtime.builder import Builder, Call, Decoding, Function, Run, call
 from samebits.runtime.gradients import GradientSink
 from samebits.runtime.ops import LOWERINGS
-from samebits.runtime.passes.pipeline import needed_calls
+from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
+from samebits.runtime.passes.dead_calls import needed_calls
+from samebits.runtime.passes.recompute import blocks_of
 from samebits.runtime.site import (
     Backward,
     ColumnTerm,
@@ -43,6 +43,7 @@ class Lowering:
         seat: GroupRank,
         training: bool = False,
         decoding: Decoding | None = None,
+        passes: Passes = ALL,
     ) -> None:
         graph.check_degree(seat.tp_size)
         leaf_rows = 1 if decoding else graph.leaf_rows
@@ -53,13 +54,14 @@ class Lowering:
             leaves=rows // leaf_rows,
             leaf_rows=leaf_rows,
             grain=graph.grain,
-            bf16=graph.precision == "bf16",
+            precision=PRECISIONS[graph.precision],
+            passes=passes,
             seat=seat,
             training=training,
             decoding=decoding,
         )
         self._parameters = {info.name: info for info in graph.parameters}
-        self._penalties = penalties.find(graph)
+        self._penalties = penalties.find(graph) if passes.penalties else {}
         self._values: dict[int, View] = {}
         self._backwards: dict[int, Backward | None] = {}
 
@@ -109,29 +111,14 @@ class Lowering:
     def _operation(self, index: int, inputs: list[View]) -> View:
         b, node, kind = self.b, self.graph.nodes[index], self.graph.types[index]
         types = [self.graph.types[i] for i in node.inputs]
-        site = Site(index, node, kind, types, inputs, self._known_gradient(index))
+        site = Site(index, node, kind, types, inputs)
         with b.in_common(self._is_unsplit(index, *node.inputs)):
-            value, self._backwards[index] = LOWERINGS[node.op](b, site)
+            chunked = b.passes.chunk_loss and chunk_loss.lower(b, self.graph, site, self._values)
+            value, self._backwards[index] = chunked or LOWERINGS[node.op](b, site)
         return value
 
     def _is_unsplit(self, *indices: int) -> bool:
         return all(self.graph.types[index].split is None for index in indices)
-
-    def _known_gradient(self, index: int) -> View | None:
-        """If a node is the loss, but for the mask, its gradient needn't wait for backward."""
-        b, graph, kind = self.b, self.graph, self.graph.types[index]
-        if not (b.training and kind.learns):
-            return None
-        if index == graph.loss:
-            return b.packed(b.filled(b.shape(kind), 1.0))
-        last, mask = graph.nodes[graph.loss], graph.types[graph.mask]
-        known = (
-            (last.op, last.inputs[:2]) == ("where", (graph.mask, index))
-            and graph.mask < index
-            and (kind.shape, kind.batch) == (mask.shape, mask.batch)
-            and sum(node.inputs.count(index) for node in graph.nodes) == 1
-        )
-        return b.map(np.multiply, self._values[graph.mask], 1.0) if known else None
 
     def _weight(self, name: str) -> View:
         """The parameter as float32. Products read the working copy itself, from `b.weights`."""
@@ -148,7 +135,7 @@ class Lowering:
 
     def backward(self, recompute: bool) -> None:
         b, graph = self.b, self.graph
-        blocks = _blocks(graph) if recompute else {}
+        blocks = blocks_of(graph) if recompute else {}
         pending: dict[int, list[Gradient]] = defaultdict(list)
         pending[graph.loss].append(b.filled(b.shape(graph.types[graph.loss]), 1.0))
         seeds: dict[int, View] = {}  # each penalty's gradient
@@ -172,11 +159,7 @@ class Lowering:
 
     def _pass_back(self, index: int, pending: dict[int, list[Gradient]]) -> None:
         """Turns a node's pending gradients into its inputs'."""
-        node, gradients, backward = (
-            self.graph.nodes[index],
-            pending.pop(index),
-            self._backwards[index],
-        )
+        node, gradients = self.graph.nodes[index], pending.pop(index)
         results: Sequence[Gradient]
         match gradients:
             case [ProductTerm() as term] if node.op == "transpose" and len(set(node.ints)) == 2:
@@ -184,7 +167,7 @@ class Lowering:
             case _:
                 dy = self._sum(index, gradients)
                 with self.b.in_common(self._is_unsplit(index, *node.inputs)):
-                    results = cast(Backward, backward)(dy)
+                    results = cast(Backward, self._backwards[index])(dy)
         for source, gradient in zip(node.inputs, results, strict=True):
             if self.graph.types[source].learns:
                 pending[source].append(gradient)
@@ -224,16 +207,14 @@ class Lowering:
         *calls, _ = needed_calls([*calls, call(_report, b.run, gradient)])
         total = b.new(gradient.shape)
         b.call(penalties.tree_of_leaves, total.written, seeds, seed.written, calls, gradient)
-        b.calls.append(
-            Call(_deliver_dense, (b.run, use, _tree_of_rows(total), (-1,)), {}, patient=True)
-        )
+        self._hand_over(_deliver_dense, use, _tree_of_rows(total), (-1,))
 
     def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
         b, first, shape = self.b, gradients[0], self._values[index].shape[1:]
         if isinstance(first, ProductTerm):  # a use has one reader
-            first = DenseGradient(tree_of_products(b, first.left, first.right))
+            first = DenseGradient(tree_of_products(b, first.left, first.right, b.precision.matmul))
         if isinstance(first, SparseGradient):
-            b.calls.append(Call(_deliver_sparse, (b.run, use, first.call), {}, patient=True))
+            self._hand_over(_deliver_sparse, use, first.call)
             return
         if not isinstance(first, DenseGradient):
             gradient, shape = _tree_of_rows(b.packed(self._sum(index, gradients))), (-1,)
@@ -244,18 +225,10 @@ class Lowering:
             gradient, shape = _tree_of_rows(total.insert(0)), (-1,)
         else:
             gradient = first.call
-        b.calls.append(Call(_deliver_dense, (b.run, use, gradient, shape), {}, patient=True))
+        self._hand_over(_deliver_dense, use, gradient, shape)
 
-
-def _blocks(graph: Graph) -> dict[int, range]:
-    """For each node inside an item of a list of modules, the run of nodes that is that item."""
-
-    def item(index: int) -> str | None:
-        found = re.match(r"(\w+\.)*?\d+\b", graph.nodes[index].layer)
-        return found and found[0]
-
-    runs = (list(run) for name, run in groupby(range(len(graph.nodes)), item) if name)
-    return {index: range(run[0], run[-1] + 1) for run in runs for index in run}
+    def _hand_over(self, deliver: Function, *args: object) -> None:
+        self.b.calls.append(Call(deliver, (self.b.run, *args), {}, weight_gradient=True))
 
 
 def _load(out: Array, run: Run, name: str, field: Field) -> None:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,10 +10,11 @@ from samebits import pages, text
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.runtime.builder import Builder, Call
+from samebits.runtime.builder import Builder
 from samebits.runtime.gradients import GradientSink
 from samebits.runtime.lowering import Lowering
-from samebits.runtime.passes.pipeline import plan
+from samebits.runtime.passes import ALL, Passes
+from samebits.runtime.passes.pipeline import schedule
 from samebits.runtime.views import View
 from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
@@ -37,14 +38,14 @@ class Bound:
     def __init__(
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
     ) -> None:
-        calls, self._offsets, nbytes, shared_bytes = plan(b)
+        calls, self._offsets, nbytes, shared_bytes = schedule(b)
         # A smaller pass can outgrow the arena: each member keeps whole what is too small to share.
         self._memory = (arena if arena and len(arena.memory) >= nbytes else Arena(nbytes)).memory
         self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
         self._outside = outside
         self.run = b.run
         self.run.group = group
-        self.calls = [self._real(call).bind() for call in calls]
+        self.calls = [call.mapped(self._array).bind() for call in calls]
 
     def __call__(self) -> list[Array]:
         self.run.results = []
@@ -53,21 +54,14 @@ class Bound:
                 call()
         return self.run.results
 
-    def _real(self, item: Any) -> Any:
-        if type(item) is View:
-            buffer = item.buffer.root
-            if buffer.outside is None:
-                memory = self._shared if buffer.shared else self._memory
-                return item.on(memory[self._offsets[buffer] :][: buffer.nbytes])
-            if isinstance(buffer.outside, str):
-                return item.on(self._outside(buffer.outside, item))
-            return item.on(buffer.outside)
-        if type(item) is list:
-            return [self._real(each) for each in item]
-        if type(item) is Call:
-            options = {key: self._real(value) for key, value in item.options.items()}
-            return Call(item.function, tuple(map(self._real, item.args)), options)
-        return item
+    def _array(self, view: View) -> Array:
+        buffer = view.buffer.root
+        if buffer.outside is None:
+            memory = self._shared if buffer.shared else self._memory
+            return view.on(memory[self._offsets[buffer] :][: buffer.nbytes])
+        if isinstance(buffer.outside, str):
+            return view.on(self._outside(buffer.outside, view))
+        return view.on(buffer.outside)
 
 
 def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
@@ -81,8 +75,10 @@ def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
     return weight
 
 
-def _for_loss(graph: Graph, rows: int, seat: GroupRank, training: bool, recompute: bool) -> Builder:
-    lowering = Lowering(graph, rows, seat, training)
+def _for_loss(
+    graph: Graph, rows: int, seat: GroupRank, training: bool, recompute: bool, passes: Passes = ALL
+) -> Builder:
+    lowering = Lowering(graph, rows, seat, training, passes=passes)
     lowering.loss()
     if training:
         lowering.backward(recompute)
@@ -115,8 +111,9 @@ class Program:
         recompute: bool = False,
         training: bool = True,
         arena: Arena | None = None,
+        passes: Passes = ALL,
     ) -> None:
-        b = _for_loss(graph, rows, GroupRank.of(group), training, recompute)
+        b = _for_loss(graph, rows, GroupRank.of(group), training, recompute, passes)
         b.run.seed = seed
         self._bound = Bound(b, group, partial(working_copy, weights), arena)
 
@@ -160,6 +157,6 @@ def activation_bytes(
     key = rows, tp, shares, recompute
     if key not in graph.known_sizes:
         seats = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
-        plans = [plan(_for_loss(graph, rows, seat, True, recompute)) for seat in seats]
-        graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
+        ranks = [schedule(_for_loss(graph, rows, seat, True, recompute)) for seat in seats]
+        graph.known_sizes[key] = max(each.arena_bytes for each in ranks), ranks[0].shared_bytes
     return PassBytes(*graph.known_sizes[key])

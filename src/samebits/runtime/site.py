@@ -16,7 +16,6 @@ class Site(NamedTuple):
     type: Type
     types: list[Type]
     inputs: list[View]
-    gradient: View | None = None  # the result's, if it is already known to be this mask of 1 and 0
 
     @property
     def label(self) -> str:

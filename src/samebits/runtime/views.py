@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Format
 from samebits.graph.nodes import Shape
 
 
@@ -47,7 +48,7 @@ class View(NamedTuple):
     strides: Shape
     offset: int = 0
     writes: bool = False
-    rounds: bool = False
+    format: Format = Format.FP32  # in which the buffer may be stored, for all this call cares
 
     @classmethod
     def of(cls, buffer: Buffer, shape: Shape) -> "View":
@@ -71,17 +72,16 @@ class View(NamedTuple):
     @property
     def written(self) -> "View":
         """As an argument that the call writes."""
-        return View(self.buffer, self.shape, self.strides, self.offset, True, False)
+        return View(self.buffer, self.shape, self.strides, self.offset, True)
 
     @property
     def result(self) -> "View":
         """As an argument that the call writes, and can write as bfloat16."""
-        return View(self.buffer, self.shape, self.strides, self.offset, True, True)
+        return View(self.buffer, self.shape, self.strides, self.offset, True, Format.BF16)
 
-    @property
-    def operand(self) -> "View":
-        """As an argument that the call rounds to bfloat16 before using, in that precision."""
-        return View(self.buffer, self.shape, self.strides, self.offset, False, True)
+    def operand(self, format: Format) -> "View":
+        """As an argument that the call converts to `format` before using."""
+        return View(self.buffer, self.shape, self.strides, self.offset, False, format)
 
     @property
     def T(self) -> "View":

@@ -7,7 +7,7 @@ collectives     `all_reduce` and `all_gather`, which those put into a rank's pro
 group           the interface of a group, and the group of one
 shared_memory   a group inside one host
 tcp             a group that spans hosts
-shared_work     how ranks that share memory divide the calls that all of them would make
+barriers        where ranks that share memory wait for each other
 
 Each operation in graph/ops says on which axis its inputs and its result are split. Attention is
 split by heads, in runtime/ops/attention.py.

@@ -119,4 +119,4 @@ def _put(out: Array, part: Array) -> None:
 
 
 def _like(out: Array, part: Array) -> Array:
-    return part if part.dtype == out.dtype else kernels.rounded(part)
+    return part if part.dtype == out.dtype else kernels.to_bf16(part)

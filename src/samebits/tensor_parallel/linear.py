@@ -7,12 +7,13 @@ backward. A row-parallel layer has an all-reduce forward, and none backward.
 from collections.abc import Sequence
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.precision import Format
 from samebits.arithmetic.tree import Span
 from samebits.runtime.builder import Builder, Call, call
+from samebits.runtime.passes.divide import LEAST_ROWS, grid
 from samebits.runtime.site import ColumnTerm, DenseGradient, Gradient, Lowered, Site
 from samebits.runtime.views import View
 from samebits.tensor_parallel.collectives import all_reduce
-from samebits.tensor_parallel.shared_work import LEAST_ROWS, grid
 
 # What an element of a partial sum costs, written and read again, in bytes of operands read.
 _PARTIAL_SUM_BYTES = 16
@@ -28,7 +29,7 @@ def column_parallel(b: Builder, site: Site) -> Lowered:
         dx: Gradient = ColumnTerm(dy, weight)  # one `split_product` for all that read x
         if site.type.split is None:
             dx = _product(b, dy, weight).reshape(*site.inputs[0].shape)
-        return [dx, *_parameter_gradients(b, site, dy, b.remade(x), dy)]
+        return [dx, *_parameter_gradients(b, site, dy, x, dy)]
 
     return out.reshape(*b.shape(site.type)), backward
 
@@ -43,7 +44,7 @@ def row_parallel(b: Builder, site: Site) -> Lowered:
     def backward(dy: View) -> list[Gradient]:
         dy = b.rows(dy)
         dx = _product(b, dy, weight.T).reshape(*site.inputs[0].shape)
-        return [dx, *_parameter_gradients(b, site, b.remade(x), dy, dy)]
+        return [dx, *_parameter_gradients(b, site, x, dy, dy)]
 
     return out.reshape(*b.shape(site.type)), backward
 
@@ -53,14 +54,15 @@ def split_product(
 ) -> View:
     """The sum of products over split axes. Leaf g chains through slice g of each pair in turn."""
     shape, depth = (pairs[0][0].shape[0], pairs[0][1].shape[1]), sum(x.shape[1] for x, _ in pairs)
-    if b.shares and _pooling_pays(b, *shape, depth):
+    format = b.precision.linear
+    if b.shares and b.passes.pool_operands and _pooling_pays(b, *shape, depth):
         lefts = [b.shared((shape[0], x.shape[1] * b.tp_size)) for x, _ in pairs]
         for left, (x, _) in zip(lefts, pairs, strict=True):
-            b.call(kernels.convert, b.own(left, 1).result, x.operand)
+            b.call(kernels.convert, b.own(left, 1).result, x.operand(format))
         out, rights = b.new(shape), [whole_matrix(weight) for _, weight in pairs]
-        operands = ([x.operand for x in side] for side in (lefts, rights))
+        operands = ([x.operand(format) for x in side] for side in (lefts, rights))
         with b.in_common():
-            options = {"leaves": b.grain, "addends": list(addends), "bf16": b.bf16}
+            options = {"leaves": b.grain, "addends": list(addends), "operands": format}
             b.rowwise(kernels.matmul, out.result, *operands, **options)
         return out
 
@@ -68,9 +70,9 @@ def split_product(
         lefts, rights = [], []
         for left, right in pairs:
             width = right.shape[0] // b.share
-            lefts.append(left.cut(1, span.lo * width, span.hi * width).operand)
-            rights.append(right.cut(0, span.lo * width, span.hi * width).operand)
-        return call(kernels.matmul, lefts, rights, leaves=span.size, bf16=b.bf16)
+            lefts.append(left.cut(1, span.lo * width, span.hi * width).operand(format))
+            rights.append(right.cut(0, span.lo * width, span.hi * width).operand(format))
+        return call(kernels.matmul, lefts, rights, leaves=span.size, operands=format)
 
     return all_reduce(b, op, shape, part, addends)
 
@@ -81,9 +83,8 @@ def _pooling_pays(b: Builder, rows: int, columns: int, depth: int) -> bool:
     The other way is for each to share a partial sum of all of the result.
     """
     down, over = grid(b.tp_size, rows, columns)
-    operands = (
-        (2 * rows + b.tp_size * (rows / down + columns / over)) * depth * (2 if b.bf16 else 4)
-    )
+    lines = 2 * rows + b.tp_size * (rows / down + columns / over)
+    operands = lines * depth * b.precision.linear.dtype.itemsize
     return rows >= LEAST_ROWS * b.tp_size and operands < _PARTIAL_SUM_BYTES * rows * columns
 
 
@@ -93,20 +94,21 @@ def whole_matrix(weight: View) -> View:
 
 
 def _product(b: Builder, left: View, right: View, addends: Sequence[View] = ()) -> View:
-    out = b.new((left.shape[0], right.shape[1]))
-    operands = left.operand, right.operand
-    b.rowwise(kernels.matmul, out.result, *operands, addends=list(addends), bf16=b.bf16)
+    out, format = b.new((left.shape[0], right.shape[1])), b.precision.linear
+    operands = left.operand(format), right.operand(format)
+    b.rowwise(kernels.matmul, out.result, *operands, addends=list(addends), operands=format)
     return out
 
 
-def tree_of_products(b: Builder, left: View, right: View) -> Call:
+def tree_of_products(b: Builder, left: View, right: View, format: Format) -> Call:
     """The tree over the batch's leaves of `left.T @ right`."""
-    return call(kernels.matmul, left.T.operand, right.operand, leaves=b.leaves, bf16=b.bf16)
+    operands = left.T.operand(format), right.operand(format)
+    return call(kernels.matmul, *operands, leaves=b.leaves, operands=format)
 
 
 def _parameter_gradients(
     b: Builder, site: Site, left: View, right: View, dy: View
 ) -> list[Gradient]:
-    weight = tree_of_products(b, left, right)
+    weight = tree_of_products(b, left, right, b.precision.linear)
     bias = call(kernels.column_sums, dy, leaves=b.leaves)
     return [DenseGradient(each) for each in (weight, bias)[: len(site.inputs) - 1]]

@@ -71,7 +71,7 @@ class _Heads:
         self.used = range(self.first // self.group, -(-(self.first + self.held) // self.group))
         self.spans_ranks = kv_heads % tp_size != 0
         leaves, rows, self.length, _ = site.inputs[0].shape
-        self.sequences = leaves * rows
+        self.sequences, self.format = leaves * rows, b.precision.attention
         self.positions = b.positions(self.sequences, self.length)
 
     def lower(self) -> Lowered:
@@ -84,7 +84,7 @@ class _Heads:
         options: dict[str, object] = {
             "group": self.group,
             "first": self.first % self.group,
-            "bf16": b.bf16,
+            "operands": self.format,
             "causal": causal,
         }
         attend: Function = kernels.attention
@@ -99,7 +99,7 @@ class _Heads:
             where = site.type.shape[0] // site.type.batch, self.heads, self.first
             b.call(_dropout_seeds, seeds.written, b.run, site.node.name, *where)
             options |= {"dropout": rate, "seeds": seeds}
-        operands = q.operand, k.operand, v.operand
+        operands = q.operand(self.format), k.operand(self.format), v.operand(self.format)
         out = b.new(q.shape)
         b.call(attend, out.result, *operands, scale, **options)
 
@@ -107,7 +107,14 @@ class _Heads:
             dy = b.packed(dy).reshape(*q.shape)
             each = [b.new(q.shape) for _ in range(3)]
             results = (x.result for x in each)
-            b.call(kernels.attention_backward, *results, dy.operand, *operands, scale, **options)
+            b.call(
+                kernels.attention_backward,
+                *results,
+                dy.operand(self.format),
+                *operands,
+                scale,
+                **options,
+            )
             dq, dk, dv = (x.reshape(-1, self.held, self.dim) for x in each)
             dq = self._rotated(dq, inverse=True)
             dk = self._own_columns(self._rotated(self._shared(dk, "keys"), inverse=True))
@@ -172,12 +179,12 @@ class _Heads:
         return out
 
     def _cached(self, x: View, what: str, decoding: Decoding) -> View:
-        b, dtype = self.b, np.uint16 if self.b.bf16 else np.float32
+        b, dtype = self.b, self.format.dtype
         shape = (decoding.slots, decoding.capacity, *x.shape[2:])
         cache = b.outside(f"{what}/{self.site.number}", shape, dtype)
-        if b.bf16:
+        if x.buffer.dtype != dtype:
             x, exact = b.new(x.shape, dtype), x
-            b.call(kernels.convert, b.rows(x).written, b.rows(exact).operand)
+            b.call(kernels.convert, b.rows(x).written, b.rows(exact).operand(self.format))
         slots = b.outside(f"slots/{self.length}", self.positions.shape, np.int32)
         b.call(_remember, cache, x, slots, self.positions)
         return cache

@@ -131,13 +131,12 @@ def activation(b: Builder, site: Site) -> Lowered:
     shape, name = b.shape(site.type), site.node.name
     x, *up = (b.rows(x) for x in site.inputs)
     out = b.new(x.shape)
-    b.cheap_call(kernels.activation, out.result, x, name, *up)
+    b.rowwise(kernels.activation, out.result, x, name, *up)
 
     def backward(dy: View) -> list[Gradient]:
         dx, *dup = (b.new(x.shape) for _ in site.inputs)
         dy, gated = b.rows(dy), [*up, *(view.result for view in dup)]
         b.rowwise(kernels.activation_backward, dx.result, dy, x, name, *gated)
-        b.remake_too(out, dy)
         return [view.reshape(*shape) for view in (dx, *dup)]
 
     return out.reshape(*shape), backward

@@ -6,24 +6,27 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Format
 from samebits.runtime.builder import Builder
 from samebits.runtime.ops.elementwise import unbroadcast
 from samebits.runtime.site import Gradient, Lowered, ProductTerm, Site
 from samebits.runtime.views import View
 
 
-def _products(out: Array, left: Array, right: Array, bf16: bool) -> None:
+def _products(out: Array, left: Array, right: Array, format: Format) -> None:
     for index in np.ndindex(out.shape[:-2]):
-        kernels.matmul(out[index], left[index], right[index], bf16=bf16)
+        kernels.matmul(out[index], left[index], right[index], operands=format)
 
 
 def matmul(b: Builder, site: Site) -> Lowered:
     leading = b.shape(site.type)[:-2]
     x, y = (view.stretch((*leading, *view.shape[-2:])) for view in site.inputs)
 
+    format = b.precision.matmul
+
     def multiply(left: View, right: View) -> View:
         out = b.new((*left.shape[:-1], right.shape[-1]))
-        b.call(_products, out.result, left.operand, right.operand, b.bf16)
+        b.call(_products, out.result, left.operand(format), right.operand(format), format)
         return out
 
     def backward(dy: View) -> list[Gradient]:

@@ -69,7 +69,7 @@ def norm(b: Builder, site: Site) -> Lowered:
     gain = affine[0] if affine else b.fixed(np.ones(shape[-1], np.float32))
     (eps,), center = site.node.floats, site.node.name == "layer"
     out = b.new(x.shape)
-    b.cheap_call(kernels.norm, out.result, x, gain, eps, *affine[1:], center=center)
+    b.rowwise(kernels.norm, out.result, x, gain, eps, *affine[1:], center=center)
 
     def backward(dy: View) -> list[Gradient]:
         dy, dx, products = b.rows(dy), b.new(x.shape), b.new(x.shape)

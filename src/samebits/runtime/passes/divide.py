@@ -4,22 +4,20 @@ Such a call writes into the group's memory instead, and each member does some of
 the second axis from the end, of every argument that has one. A call with a one-axis result is
 divided by columns instead, and a product into blocks.
 
-A member *arrives* after touching shared memory, and *waits* for everyone's arrival only just before
-a call that clashes with that touch. Weight gradients are put off to fill the time between the two,
-and a large product's blocks go to whoever is free, so that a slow core holds the others up less.
+A large product's blocks go to whoever is free, so that a slow core holds the others up less.
 """
 
 import math
-from bisect import bisect_left, bisect_right
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from typing import Any, NamedTuple, cast
+from typing import Any, cast
 
 from samebits.arithmetic import kernels
 from samebits.runtime.builder import Builder, Call, Run, call
 from samebits.runtime.views import Buffer, View
-from samebits.tensor_parallel.group import MOST_AHEAD, Sharing
+from samebits.tensor_parallel import barriers
+from samebits.tensor_parallel.barriers import Touch
+from samebits.tensor_parallel.group import Sharing
 
 # With fewer rows for each member, as in decoding, waiting costs more than doing them all.
 LEAST_ROWS = 2
@@ -31,30 +29,6 @@ _MOST_BLOCKS = 4
 _LEAST_BLOCK = 1 << 16
 
 Grid = tuple[int, int]  # how many parts along the rows, and along the columns
-Lives = dict[Buffer, tuple[int, int]]  # the first and last moment at which each needs its place
-
-
-class _Touch(NamedTuple):
-    buffer: Buffer
-    writes: bool
-    part: object  # equal for views of which each member has the same piece; None if it has all
-
-    def clashes(self, other: "_Touch") -> bool:
-        if self.part is None and other.part is None:  # members write parts of their own choosing
-            return self.writes != other.writes
-        return (self.writes or other.writes) and self.part != other.part
-
-
-def begin(run: Run, label: str) -> None:
-    cast(Sharing, run.group).begin(label)
-
-
-def arrive(run: Run) -> None:
-    cast(Sharing, run.group).arrive()
-
-
-def wait(run: Run) -> None:
-    cast(Sharing, run.group).wait()
 
 
 def _claim(run: Run, blocks: Sequence[Call]) -> None:
@@ -71,55 +45,14 @@ def grid(parts: int, rows: int, columns: int) -> Grid:
     return parts // over, over
 
 
-def reordered(calls: Sequence[Call]) -> list[Call]:
-    """With each patient call put off until just after the next call that others will wait for."""
-    result: list[Call] = []
-    held: list[Call] = []
-    for each in calls:
-        if each.patient:
-            held.append(each)
-            continue
-        if each.divisible and any(x.buffer.shared and not x.writes for x in each.views()):
-            result += held
-            held = []
-        result.append(each)
-    return result + held
-
-
-def divided(b: Builder, calls: Sequence[Call]) -> tuple[list[Call], Lives]:
-    """This member's part of `calls`, and from when to when each shared buffer needs its place."""
+def own_parts(b: Builder, calls: Sequence[Call]) -> list[tuple[Call, list[Touch]]]:
+    """This member's part of each call, and the shared memory that it touches."""
     calls = [_flat(each) if each.divisible else each for each in calls]
     chosen = _chosen(b, calls)
     for each in chosen:
         for buffer in _written(each):
             buffer.shared = True
-    parts = [_part(b, each) if each in chosen else (each, _touches(each)) for each in calls]
-    return _synchronized(b.run, parts)
-
-
-def _synchronized(run: Run, parts: Sequence[tuple[Call, list[_Touch]]]) -> tuple[list[Call], Lives]:
-    """Adds arrivals and waits. Lives count arrivals, which are the same on every member."""
-    arrivals: list[int] = []  # after which call each comes
-    waits: list[int] = []  # and before which it is waited for
-    seen: dict[Buffer, list[tuple[int, _Touch]]] = defaultdict(list)
-    for index, (_, touches) in enumerate(parts):
-        clashes = (at for x in touches for at, earlier in seen[x.buffer] if x.clashes(earlier))
-        if (last := max(clashes, default=-1)) > (arrivals[-1] if arrivals else -1):
-            arrivals.append(max(last, waits[-MOST_AHEAD] - 1) if len(waits) >= MOST_AHEAD else last)
-            waits.append(index)
-        for touch in touches:
-            seen[touch.buffer].append((index, touch))
-
-    # The order within one gap between calls: (gap, number, 0 for an arrival or 1 for its wait).
-    marks = [(at + 1, n, 0, arrive) for n, at in enumerate(arrivals)]
-    marks += [(at, n, 1, wait) for n, at in enumerate(waits)]
-    steps = [(mark[:3], call(mark[3], run)) for mark in marks]
-    steps += [((at, len(waits), 0), mine) for at, (mine, _) in enumerate(parts)]
-    lives = {
-        buffer: (bisect_right(waits, each[0][0]), bisect_left(arrivals, each[-1][0]))
-        for buffer, each in seen.items()
-    }
-    return [each for _, each in sorted(steps, key=lambda step: step[0])], lives
+    return [_part(b, each) if each in chosen else barriers.whole(each) for each in calls]
 
 
 def _written(each: Call) -> Iterator[Buffer]:
@@ -159,11 +92,7 @@ def _flat(each: Call) -> Call:
     return replace(each, args=tuple(flat))
 
 
-def _touches(each: Call, part: object = None) -> list[_Touch]:
-    return [_Touch(x.buffer.root, x.writes, part) for x in each.views() if x.buffer.root.shared]
-
-
-def _part(b: Builder, each: Call) -> tuple[Call, list[_Touch]]:
+def _part(b: Builder, each: Call) -> tuple[Call, list[Touch]]:
     """This member's part of a call."""
     shape = _result(each).shape
     if each.function is not kernels.matmul:
@@ -172,10 +101,10 @@ def _part(b: Builder, each: Call) -> tuple[Call, list[_Touch]]:
     if count <= b.tp_size or type(each.args[1]) is not list:
         return _block(each, grid(b.tp_size, *shape), b.tp_rank)
     blocks = [_block(each, grid(count, *shape), index)[0] for index in range(count)]
-    return call(_claim, b.run, blocks), _touches(each, object())
+    return call(_claim, b.run, blocks), barriers.touches_of(each, object())
 
 
-def _block(each: Call, parts: Grid, index: int) -> tuple[Call, list[_Touch]]:
+def _block(each: Call, parts: Grid, index: int) -> tuple[Call, list[Touch]]:
     row, column = divmod(index, parts[1])
     product, touches = each.function is kernels.matmul, []
 
@@ -187,10 +116,10 @@ def _block(each: Call, parts: Grid, index: int) -> tuple[Call, list[_Touch]]:
         down, over = parts[0] if rows and len(item.shape) > 1 else 1, parts[1] if columns else 1
         if item.buffer.root.shared:
             part = (item.shape, item.strides, item.offset, parts) if (down, over) == parts else None
-            touches.append(_Touch(item.buffer.root, item.writes, part))
+            touches.append(Touch(item.buffer.root, item.writes, part))
         view = _piece(item, -2, row, down, 1) if down > 1 else item
         view = _piece(view, -1, column, over, _TILE_COLUMNS) if over > 1 else view
-        return view._replace(writes=item.writes, rounds=item.rounds)
+        return view._replace(writes=item.writes, format=item.format)
 
     args = (
         cut(arg, rows=not (product and at == 2), columns=not (product and at == 1))

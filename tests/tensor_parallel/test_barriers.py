@@ -9,8 +9,8 @@ import pytest
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
-from samebits.runtime.passes import pipeline
-from samebits.tensor_parallel import linear, shared_work
+from samebits.runtime.passes import allocate, divide, pipeline
+from samebits.tensor_parallel import barriers, linear
 from samebits.tensor_parallel.group import MOST_AHEAD, GroupRank
 from tests.nn import harness
 from tests.nn.test_random_models import LENGTH, VOCAB, Random
@@ -27,10 +27,10 @@ class Touch(NamedTuple):
 def touches(plan, memory):
     arrivals = waits = series = series_at = 0
     for call in plan.calls:
-        arrivals += call.function is shared_work.arrive
-        waits += call.function is shared_work.wait
+        arrivals += call.function is barriers.arrive
+        waits += call.function is barriers.wait
         assert 0 <= arrivals - waits <= MOST_AHEAD
-        if claims := call.function is shared_work._claim:
+        if claims := call.function is divide._claim:
             assert waits > series_at or not series
             series, series_at = series + 1, arrivals
         for view in call.views():
@@ -43,7 +43,9 @@ def touches(plan, memory):
 def races(model, tp, recompute=False):
     graph = harness.trace(model, harness.token_batch(8, LENGTH, VOCAB), precision="bf16", max_tp=4)
     seats = (GroupRank(tp, member, True) for member in range(tp))
-    plans = [pipeline.plan(program._for_loss(graph, 8, seat, True, recompute)) for seat in seats]
+    plans = [
+        pipeline.schedule(program._for_loss(graph, 8, seat, True, recompute)) for seat in seats
+    ]
     memory = np.zeros(plans[0].shared_bytes, np.uint8)
     members = [list(touches(plan, memory)) for plan in plans]
     assert all(members)
@@ -68,17 +70,17 @@ def model_of(seed):
 def test_a_wait_lies_between_a_write_and_any_other_members_touch(seed, monkeypatch):
     if seed % 2:  # products are pooled, cut both ways, and claimed
         monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 10**6)
-        monkeypatch.setattr(shared_work, "_TILE_COLUMNS", 3)
-        monkeypatch.setattr(shared_work, "_COLUMN_CUT_LINES", -(10**6))
-        monkeypatch.setattr(shared_work, "_LEAST_BLOCK", 1)
+        monkeypatch.setattr(divide, "_TILE_COLUMNS", 3)
+        monkeypatch.setattr(divide, "_COLUMN_CUT_LINES", -(10**6))
+        monkeypatch.setattr(divide, "_LEAST_BLOCK", 1)
     assert races(model_of(seed), 2 if seed % 3 else 4, recompute=seed % 4 > 1) == 0
 
 
 def test_a_place_that_is_reused_one_wait_too_early_is_found(monkeypatch):
-    places = pipeline._places
+    places = allocate.reusing
 
     def hasty(lives):
         return places({x: (first, max(first, last - 1)) for x, (first, last) in lives.items()})
 
-    monkeypatch.setattr(pipeline, "_places", hasty)
+    monkeypatch.setattr(allocate, "reusing", hasty)
     assert races(model_of(0), 2)

@@ -1,0 +1,71 @@
+"""Takes the output layer, the cross-entropy and its gradient together, some rows at a time.
+
+The logits then stay in cache, and in bf16 only one chunk of them exists in float32.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.precision import Format
+from samebits.graph.graph import Graph
+from samebits.runtime.builder import Builder, Call
+from samebits.runtime.site import Lowered, Site
+from samebits.runtime.views import View
+from samebits.tensor_parallel.cross_entropy import SoftmaxRows, checked_targets
+
+# With fewer rows in a chunk, packing the weight again for each one starts to cost time.
+_CHUNK_ROWS = 256
+_CHUNK_LOGITS = 1 << 21
+
+
+def lower(b: Builder, graph: Graph, site: Site, values: Mapping[int, View]) -> Lowered | None:
+    """None unless `site` is the loss of a linear layer's logits. That layer's call is left dead."""
+    if not (site.node.op == "cross_entropy" and b.training and site.type.learns):
+        return None
+    shape, product = site.inputs[0].shape, _product_of(b, b.rows(site.inputs[0]))
+    if product is None or (mask := _known_gradient(b, graph, site, values)) is None:
+        return None
+    logits, x, weight = product.args
+    count, width = logits.shape
+    targets, losses, mask = checked_targets(b, site), b.new((count,)), mask.reshape(-1)
+    dlogits, size = b.new(logits.shape), max(_CHUNK_ROWS, _CHUNK_LOGITS // width)
+    in_place = b.precision.linear is Format.FP32
+    for start in range(0, count, size):
+        rows = 0, start, min(start + size, count)
+        chunk = dlogits.cut(*rows) if in_place else b.new((rows[2] - start, width))
+        inputs = x.cut(*rows).operand(x.format)
+        b.call(kernels.matmul, chunk.written, inputs, weight, **product.options)
+        softmax = SoftmaxRows(b, site, chunk, targets.cut(*rows))
+        softmax.differentiate(dlogits.cut(*rows), losses.cut(*rows), mask.cut(*rows))
+    return losses.reshape(*shape[:-1]), lambda _: [dlogits.reshape(*shape), None]
+
+
+def _product_of(b: Builder, logits: View) -> Call | None:
+    """The call of the linear layer that made the logits, if one did."""
+    for call in reversed(b.calls):
+        if call.function is kernels.matmul and call.args[0].buffer is logits.buffer:
+            plain = isinstance(call.args[1], View) and call.args[0].shape == logits.shape
+            return call if plain and logits.whole else None
+    return None
+
+
+def _known_gradient(
+    b: Builder, graph: Graph, site: Site, values: Mapping[int, View]
+) -> View | None:
+    """If a node is the loss, but for the mask, its gradient needn't wait for backward."""
+    index, kind = site.number, site.type
+    if index == graph.loss:
+        return b.packed(b.filled(b.shape(kind), 1.0))
+    last, mask = graph.nodes[graph.loss], graph.types[graph.mask]
+    known = (
+        (last.op, last.inputs[:2]) == ("where", (graph.mask, index))
+        and graph.mask < index
+        and (kind.shape, kind.batch) == (mask.shape, mask.batch)
+        and sum(node.inputs.count(index) for node in graph.nodes) == 1
+    )
+    if not known:
+        return None
+    with b.in_common(False):  # each rank reads all of it at once
+        return b.map(np.multiply, values[graph.mask], 1.0)

@@ -1,0 +1,56 @@
+"""Computes values again in the backward pass, so that they needn't be kept until then."""
+
+import re
+from collections.abc import Sequence
+from dataclasses import replace
+from itertools import groupby
+
+from samebits.arithmetic import kernels
+from samebits.graph.graph import Graph
+from samebits.runtime.builder import Call
+from samebits.runtime.views import Buffer, View
+
+# Backward keeps these kernels' inputs anyway, and they cost little beside the product that follows.
+_CHEAP = (kernels.norm, kernels.activation)
+
+
+def cheap_results(calls: Sequence[Call]) -> list[Call]:
+    """Weight gradients read the results of norms and activations from a second call."""
+    # Repeating a call that ranks divide would make them wait for each other again.
+    makers = {x.args[0].buffer: x for x in calls if x.function in _CHEAP and not x.divisible}
+    recomputed: dict[Buffer, Buffer] = {}
+    activations: dict[tuple[object, ...], int] = {}  # by its inputs, where each is recomputed
+    result: list[Call] = []
+    for call in calls:
+        if call.weight_gradient:
+            for view in call.views():
+                if maker := makers.pop(view.buffer, None):
+                    out, *inputs = maker.args
+                    recomputed[out.buffer] = buffer = replace(out.buffer)
+                    if maker.function is kernels.activation:
+                        activations[tuple(inputs)] = len(result)
+                    result.append(replace(maker, args=(out._replace(buffer=buffer), *inputs)))
+            call = call.mapped(lambda x: x._replace(buffer=recomputed.get(x.buffer, x.buffer)))
+        elif call.function is kernels.activation_backward and not call.divisible:
+            at = activations.pop(call.args[2:5], None)
+            if at is not None and not _writes(result[at:], call.args[1]):
+                # Its gradient is ready by then, and this kernel gives the forward result too.
+                result[at] = replace(call, options={"out": result[at].args[0]})
+                continue
+        result.append(call)
+    return result
+
+
+def _writes(calls: Sequence[Call], x: View) -> bool:
+    return any(view.writes and view.buffer is x.buffer for call in calls for view in call.views())
+
+
+def blocks_of(graph: Graph) -> dict[int, range]:
+    """What `layout.recompute` repeats: for each node in an item of a module list, that item's."""
+
+    def item(index: int) -> str | None:
+        found = re.match(r"(\w+\.)*?\d+\b", graph.nodes[index].layer)
+        return found and found[0]
+
+    runs = (list(run) for name, run in groupby(range(len(graph.nodes)), item) if name)
+    return {index: range(run[0], run[-1] + 1) for run in runs for index in run}

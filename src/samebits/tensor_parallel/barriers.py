@@ -1,0 +1,76 @@
+"""Puts barriers between the calls of ranks that share memory.
+
+A barrier has two halves. A rank *arrives* after touching shared memory, and *waits* for everyone's
+arrival only just before a call that clashes with that touch.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple, cast
+
+from samebits.runtime.builder import Call, Run, call
+from samebits.runtime.views import Buffer
+from samebits.tensor_parallel.group import MOST_AHEAD, Sharing
+
+Lives = dict[Buffer, tuple[int, int]]  # the first and last moment at which each needs its place
+
+
+class Touch(NamedTuple):
+    buffer: Buffer
+    writes: bool
+    part: object  # equal for views of which each member has the same piece; None if it has all
+
+    def clashes(self, other: "Touch") -> bool:
+        if self.part is None and other.part is None:  # members write parts of their own choosing
+            return self.writes != other.writes
+        return (self.writes or other.writes) and self.part != other.part
+
+
+def begin(run: Run, label: str) -> None:
+    cast(Sharing, run.group).begin(label)
+
+
+def arrive(run: Run) -> None:
+    cast(Sharing, run.group).arrive()
+
+
+def wait(run: Run) -> None:
+    cast(Sharing, run.group).wait()
+
+
+def touches_of(each: Call, part: object = None) -> list[Touch]:
+    return [Touch(x.buffer.root, x.writes, part) for x in each.views() if x.buffer.root.shared]
+
+
+def whole(each: Call) -> tuple[Call, list[Touch]]:
+    """A call that isn't divided, as `synchronized` takes it."""
+    return each, touches_of(each)
+
+
+def synchronized(run: Run, parts: Sequence[tuple[Call, list[Touch]]]) -> tuple[list[Call], Lives]:
+    """Adds arrivals and waits. Lives count arrivals, which are the same on every member."""
+    arrivals: list[int] = []  # after which call each comes
+    waits: list[int] = []  # and before which it is waited for
+    seen: dict[Buffer, list[tuple[int, Touch]]] = defaultdict(list)
+    for index, (_, touches) in enumerate(parts):
+        clashes = (at for x in touches for at, earlier in seen[x.buffer] if x.clashes(earlier))
+        if (last := max(clashes, default=-1)) > (arrivals[-1] if arrivals else -1):
+            arrivals.append(max(last, waits[-MOST_AHEAD] - 1) if len(waits) >= MOST_AHEAD else last)
+            waits.append(index)
+        for touch in touches:
+            seen[touch.buffer].append((index, touch))
+
+    # The order within one gap between calls: (gap, number, 0 for an arrival or 1 for its wait).
+    marks = [(at + 1, n, 0, arrive) for n, at in enumerate(arrivals)]
+    marks += [(at, n, 1, wait) for n, at in enumerate(waits)]
+    steps = [(mark[:3], call(mark[3], run)) for mark in marks]
+    steps += [((at, len(waits), 0), mine) for at, (mine, _) in enumerate(parts)]
+    lives = {
+        buffer: (bisect_right(waits, each[0][0]), bisect_left(arrivals, each[-1][0]))
+        for buffer, each in seen.items()
+    }
+    # Ranks that disagreed on any of this would read each other's numbers wrongly.
+    label = f"plan {hash((len(waits), *((x.nbytes, life) for x, life in lives.items()))):x}"
+    in_order = (each for _, each in sorted(steps, key=lambda step: step[0]))
+    return [call(begin, run, label), *in_order], lives
