@@ -26,7 +26,7 @@ Seed = Annotated[int, Meta(ge=0, lt=2**63 - 1)]
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Decay = Annotated[float, Meta(ge=0, lt=1)]
-Precision = Literal["fp32", "bf16"]
+PrecisionName = Literal["fp32", "bf16"]  # the keys of arithmetic.precision.PRECISIONS
 
 MAX_CONFIG_MIB = 1
 
@@ -39,7 +39,7 @@ class Train(Section, frozen=True):
     steps: Count
     batch: Count
     seed: Seed = 0
-    precision: Precision = "fp32"
+    precision: PrecisionName = "fp32"
     max_tp: Annotated[int, Meta(ge=1, le=256)] = 16
     leaf_rows: Count = 1
     non_finite: Literal["stop", "skip"] = "stop"

@@ -118,7 +118,8 @@ def _written(value: Any, table: str) -> Any:
         if key not in always and default is not msgspec.NODEFAULT:
             rest = {name: item for name, item in keys.items() if name != key}
             keys = rest if _implied(value, key, default, rest) else keys
-    return {key: _written(item, f"{table}.{key}".lstrip(".")) for key, item in keys.items()}
+    stored = dict(zip(value.__struct_fields__, value.__struct_encode_fields__, strict=True))
+    return {stored[key]: _written(item, f"{table}.{key}".lstrip(".")) for key, item in keys.items()}
 
 
 def _implied(struct: msgspec.Struct, key: str, default: object, rest: Table) -> bool:

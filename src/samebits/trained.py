@@ -11,7 +11,7 @@ import msgspec
 
 from samebits import job as jobs
 from samebits import models, nn
-from samebits.config import Precision, Table, Train, convert
+from samebits.config import PrecisionName, Table, Train, convert
 from samebits.data import Memo, token_fields, tokenizer_of
 from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
@@ -98,7 +98,7 @@ class Trained:
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else models.from_table(self.table, Path())[0]
 
-    def graph_for(self, fields: Mapping[str, Field], precision: Precision | None) -> Graph:
+    def graph_for(self, fields: Mapping[str, Field], precision: PrecisionName | None) -> Graph:
         """The graph for such rows. Only a built-in model can be traced again for other ones."""
         train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
         train, needs = convert(train, Train), self.graph.fields

@@ -34,7 +34,7 @@ def training_logits(run, tokens):
     for info in trained.graph.parameters:
         rows = np.zeros(info.shape, np.float32)
         rows[: info.rows] = trained.weights.read(info.name, 0, info.rows)
-        weights[info.name] = kernels.to_bf16(rows) if info.rounded else rows
+        weights[info.name] = kernels.to_bf16(rows) if info.downcast else rows
     row = np.zeros((1, trained.seq), np.int32)
     row[0, : len(tokens)] = tokens
     batch = {"inputs": row, "targets": row, "mask": row >= 0}

@@ -141,7 +141,7 @@ def random_weights(graph, seed=0, scale=0.3):
 
 def working_copies(graph, weights):
     return {
-        info.name: kernels.to_bf16(weights[info.name]) if info.rounded else weights[info.name]
+        info.name: kernels.to_bf16(weights[info.name]) if info.downcast else weights[info.name]
         for info in graph.parameters
     }
 

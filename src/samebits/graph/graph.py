@@ -7,7 +7,8 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from samebits.config import Count, Precision
+from samebits.arithmetic.precision import PRECISIONS, Format
+from samebits.config import Count, PrecisionName
 from samebits.errors import Refused
 from samebits.graph import ops
 from samebits.graph.nodes import (
@@ -33,7 +34,7 @@ class Graph(Data, frozen=True, dict=True):
 
     batch: Count
     leaf_rows: Count
-    precision: Precision
+    precision: PrecisionName
     max_tp: Annotated[int, Meta(ge=1, le=256)]
     grain: Count
     fields: dict[str, Field]
@@ -219,7 +220,7 @@ def stored_parameters(
     types: Sequence[Type],
     loss: int,
     grain: int,
-    precision: Precision,
+    precision: PrecisionName,
 ) -> tuple[ParameterInfo, ...]:
     """The parameters that the nodes read, with what follows from the tape as a whole."""
     by_name = {info.name: info for info in declared}
@@ -230,10 +231,11 @@ def stored_parameters(
         info = by_name[name]
         require(name and math.isfinite(info.init.value), f"Bad parameter {name!r}.")
         shape = (padded_size(info.rows, grain if info.padded else 1), *info.shape[1:])
-        rounded, trainable = precision == "bf16" and name in matrices, name in learning
+        downcast = name in matrices and PRECISIONS[precision].weights is Format.BF16
+        trainable = name in learning
         stored.append(
             ParameterInfo(
-                name, shape, info.rows, info.split, rounded, trainable, info.init, info.padded
+                name, shape, info.rows, info.split, downcast, trainable, info.init, info.padded
             )
         )
     return tuple(stored)

@@ -48,10 +48,14 @@ class ParameterInfo(Data, frozen=True):
     shape: _StoredShape
     rows: Count
     split: bool
-    rounded: bool
+    downcast: bool = msgspec.field(name="rounded")  # its working copy is bfloat16
     trainable: bool
     init: Init
     padded: bool = False
+
+    @property
+    def rounded(self) -> bool:
+        return self.downcast
 
     @property
     def real_shape(self) -> Shape:
@@ -64,8 +68,8 @@ class ParameterInfo(Data, frozen=True):
 
     @property
     def copy_dtype(self) -> np.dtype[Any]:
-        """The type of its working copy: bfloat16 if it is `rounded`."""
-        return np.dtype(np.uint16 if self.rounded else np.float32)
+        """The type of its working copy."""
+        return np.dtype(np.uint16 if self.downcast else np.float32)
 
     @property
     def copy_bytes(self) -> int:

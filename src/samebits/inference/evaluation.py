@@ -13,7 +13,7 @@ import msgspec
 from samebits import data as datasets
 from samebits.arithmetic import elementary
 from samebits.arithmetic.tree import Span
-from samebits.config import Precision
+from samebits.config import PrecisionName
 from samebits.data.documents import is_text
 from samebits.data.formats import Paths, find
 from samebits.data.prepare import prepare
@@ -52,7 +52,7 @@ def evaluate(
     rows: int | None = None,
     step: int | None = None,
     tokenizer: str | os.PathLike[str] | None = None,
-    precision: Precision | None = None,
+    precision: PrecisionName | None = None,
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,

@@ -12,7 +12,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.config import Precision, convert
+from samebits.arithmetic.precision import PRECISIONS
+from samebits.config import PrecisionName, convert
 from samebits.data.chunks import fingerprint_of
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
@@ -82,7 +83,7 @@ def generate(
     stop: str | Sequence[int | str] | None = None,
     step: int | None = None,
     tokenizer: str | os.PathLike[str] | None = None,
-    precision: Precision | None = None,
+    precision: PrecisionName | None = None,
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
@@ -243,5 +244,5 @@ def _length(prompt: int, max_tokens: int | None, limit: int) -> int:
 def _check_memory(graph: Graph, positions: int) -> None:
     keys = [graph.types[node.inputs[1]] for node in graph.nodes if node.op == "attention"]
     values = 2 * positions * sum(key.shape[-1] for key in keys)
-    size = values * (4 if graph.precision == "fp32" else 2)
+    size = values * PRECISIONS[graph.precision].attention.dtype.itemsize
     shared.require_memory(size, "The cache for so many prompts and tokens")

@@ -127,7 +127,7 @@ class Lowering:
             whole = b.outside(f"weight/{name}", info.shape, info.copy_dtype)
             b.weights[name] = b.own(whole, 0) if info.split else whole
             b.call(_announce, b.run, name)
-        if not info.rounded:
+        if not info.downcast:
             return b.weights[name]
         widened = b.new(b.weights[name].shape)
         b.call(kernels.convert, widened.written, b.weights[name])
