@@ -130,6 +130,3 @@ def activate(x: Array, kind: str) -> tuple[Array, Array]:
             y = np.copysign(np.where(a < 0.625, near, 1 - 2 / (exp(a + a) + 1)), x)
             return y, fma(-y, y, 1.0)
     raise ValueError(f"unknown activation {kind!r}")
-
-
-rounded = to_bf16

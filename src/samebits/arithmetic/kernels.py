@@ -285,6 +285,3 @@ def to_bf16(x: Array) -> Array:
 def widened(x: Array) -> Array:
     """A new array of `x` in float32."""
     return _converted(x, F32)
-
-
-rounded = to_bf16

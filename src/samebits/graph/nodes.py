@@ -54,10 +54,6 @@ class ParameterInfo(Data, frozen=True):
     padded: bool = False
 
     @property
-    def rounded(self) -> bool:
-        return self.downcast
-
-    @property
     def real_shape(self) -> Shape:
         """The shape without its padding."""
         return (self.rows, *self.shape[1:])

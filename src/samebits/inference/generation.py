@@ -242,7 +242,5 @@ def _length(prompt: int, max_tokens: int | None, limit: int) -> int:
 
 
 def _check_memory(graph: Graph, positions: int) -> None:
-    keys = [graph.types[node.inputs[1]] for node in graph.nodes if node.op == "attention"]
-    values = 2 * positions * sum(key.shape[-1] for key in keys)
-    size = values * PRECISIONS[graph.precision].attention.dtype.itemsize
+    size = positions * graph.cached * PRECISIONS[graph.precision].attention.dtype.itemsize
     shared.require_memory(size, "The cache for so many prompts and tokens")

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
+from samebits.arithmetic.precision import PRECISIONS
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.assignment import BatchAssignment, leaves_in
@@ -89,7 +90,7 @@ class CostModel:
             return info.trainable and info.name not in buckets.in_place
 
         state = sum(
-            _size(info) * (optimizer.slots(spec, info) - (not info.rounded) + summed(info))
+            _size(info) * (optimizer.slots(spec, info) - (not info.downcast) + summed(info))
             for info in spec.graph.parameters
         )
         gradients = activations = 0
@@ -210,7 +211,7 @@ def rough_seconds(
     graph, tp = spec.graph, layout.tp
     passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
     seconds = leaves_in(busiest) * leaf_seconds(graph, layout, CORE_FLOPS)
-    seconds /= 2 if graph.precision == "bf16" else 1
+    seconds *= PRECISIONS[graph.precision].linear.dtype.itemsize / 4
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
     seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / math.sqrt(width)
     elements = sum(dense_sizes(graph, tp))

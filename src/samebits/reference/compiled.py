@@ -20,7 +20,9 @@ class Compiled:
         self._graph, self._masters, self._seed = graph, masters, seed
         self._programs: dict[int, Program] = {}
         self._working = {
-            info.name: np.zeros(info.shape, info.copy_dtype) if info.rounded else masters[info.name]
+            info.name: np.zeros(info.shape, info.copy_dtype)
+            if info.downcast
+            else masters[info.name]
             for info in graph.parameters
         }
         leaf_bytes = activation_bytes(graph, graph.leaf_rows, 1).own

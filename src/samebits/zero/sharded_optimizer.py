@@ -32,7 +32,7 @@ class _Stretch(NamedTuple):
 
     def renew(self) -> None:
         self.checksum.renew()
-        for slot in range(not self.checksum.stretch.info.rounded, len(self.arrays)):
+        for slot in range(not self.checksum.stretch.info.downcast, len(self.arrays)):
             self.private[slot] = xxh3_64_intdigest(self.arrays[slot].data)
 
     def check(self, rank: int) -> None:
@@ -61,7 +61,7 @@ class ShardedOptimizer:
         shapes = []
         for piece in pieces:
             info = piece.info
-            count = optimizer.slots(spec, info) - (not info.rounded)
+            count = optimizer.slots(spec, info) - (not info.downcast)
             if (use := memory.buckets.in_place.get(info.name)) is not None:
                 whole = memory.gradients[rank].dense(use, 0)
                 self.gradients[info.name] = whole[piece.local_rows(layout.tp)]
@@ -73,7 +73,7 @@ class ShardedOptimizer:
             name, arrays = piece.info.name, list(space)
             if piece.info.trainable and name not in self.gradients:
                 self.gradients[name] = arrays.pop()
-            if not piece.info.rounded:
+            if not piece.info.downcast:
                 arrays.insert(0, memory.weights[name][piece.rows])
             held[name] = piece, arrays
 
@@ -116,7 +116,7 @@ class ShardedOptimizer:
 
     def _settle(self) -> digest.Partial:
         for each in self._stretches():
-            if each.checksum.stretch.info.rounded:
+            if each.checksum.stretch.info.downcast:
                 kernels.convert(each.checksum.values, each.arrays[0])
             each.renew()
         digests = [self.update(bucket, None) for bucket in range(len(self._buckets))]
@@ -134,7 +134,7 @@ class ShardedOptimizer:
             each.check(self._rank)
             if decision:
                 info = each.checksum.stretch.info
-                copy = each.checksum.values if info.rounded else None
+                copy = each.checksum.values if info.downcast else None
                 optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
                 each.renew()
             digests += [digest.of_block(*block) for block in each.blocks]

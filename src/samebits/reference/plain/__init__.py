@@ -5,6 +5,6 @@ parallelism, so a mistake there can't hide by being in both. `interpreter` walks
 and `operations` have each node's forward and backward pass, and `primitives` calls the kernels.
 
 To add an operation, write one function like its neighbours and list it in `interpreter.RULES`.
-To add a precision, say in `primitives` how it rounds weights and the operands of products.
+A precision is a value in `arithmetic.precision`, which `primitives` hands to the kernels.
 An optimizer rule needs nothing here: the reference trainer applies it to whole arrays.
 """

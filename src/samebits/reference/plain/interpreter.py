@@ -8,6 +8,7 @@ from types import MappingProxyType
 import numpy as np
 
 from samebits.arithmetic.floats import F32, Array
+from samebits.arithmetic.precision import PRECISIONS
 from samebits.graph.graph import Graph
 from samebits.reference.plain import layers, operations
 from samebits.reference.plain.primitives import (
@@ -173,13 +174,15 @@ class Leaf:
             shape = (kind.shape[0] // graph.leaves, *kind.shape[1:])
             start = kind.size // graph.batch * first_row
         types = [graph.types[source] for source in node.inputs]
-        return Context(node, shape, start, types, graph.grain, graph.precision, seed, step)
+        return Context(
+            node, shape, start, types, graph.grain, PRECISIONS[graph.precision], seed, step
+        )
 
     def _add_readers(self, index: int, terms: Sequence[Array | ColumnTerm]) -> Array:
         """`terms` has the last reader's first. Column-parallel layers go ahead of them all."""
         others = [term for term in terms if not isinstance(term, ColumnTerm)]
         if layers := [term for term in reversed(terms) if isinstance(term, ColumnTerm)]:
-            joint = joint_product(layers, self.graph.precision, self.graph.grain)
+            joint = joint_product(layers, PRECISIONS[self.graph.precision].linear, self.graph.grain)
             others.insert(0, joint.reshape(self.values[index].shape))
         return np.asarray(reduce(plus, others))
 

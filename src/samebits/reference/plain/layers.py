@@ -22,28 +22,28 @@ from samebits.reference.plain.rule import ColumnTerm, Context, Gradient, Result,
 
 
 def linear(c: Context, x: Array, weight: Array, bias: Array | None = None) -> Result:
-    y = product(matrix(x), weight.T, c.precision).reshape(c.shape)
+    y = product(matrix(x), weight.T, c.precision.linear).reshape(c.shape)
 
     def backward(dy: Array) -> list[Gradient]:
         dy = matrix(dy)
         dx: Gradient
         if c.input_types[1].split is None:
-            dx = product(dy, weight, c.precision).reshape(x.shape)
+            dx = product(dy, weight, c.precision.linear).reshape(x.shape)
         else:
             dx = ColumnTerm(pad(dy, 1, c.grain), pad(weight, 0, c.grain))
-        dweight = product(dy.T, matrix(x), c.precision)
+        dweight = product(dy.T, matrix(x), c.precision.linear)
         return [dx, dweight] if bias is None else [dx, dweight, columns(dy)]
 
     return y if bias is None else plus(y, bias), backward
 
 
 def row_linear(c: Context, x: Array, weight: Array, bias: Array | None = None) -> Result:
-    y = product(matrix(x), weight, c.precision, c.grain).reshape(c.shape)
+    y = product(matrix(x), weight, c.precision.linear, c.grain).reshape(c.shape)
 
     def backward(dy: Array) -> list[Gradient]:
         dy = matrix(dy)
-        dx = product(dy, weight.T, c.precision).reshape(x.shape)
-        dweight = product(matrix(x).T, dy, c.precision)
+        dx = product(dy, weight.T, c.precision.linear).reshape(x.shape)
+        dweight = product(matrix(x).T, dy, c.precision.linear)
         return [dx, dweight] if bias is None else [dx, dweight, columns(dy)]
 
     return y if bias is None else plus(y, bias), backward
@@ -106,13 +106,17 @@ def attention(c: Context, q: Array, k: Array, v: Array, frequencies: Array | Non
     values = by_head(v).repeat(group, 2)
 
     def backward(dy: Array) -> list[Gradient]:
-        dq, dk, dv = attend_backward(by_head(dy), queries, keys, values, c.precision, **settings)
+        dq, dk, dv = attend_backward(
+            by_head(dy), queries, keys, values, c.precision.attention, **settings
+        )
         dq = _rotary(dq, frequencies, inverse=True).reshape(q.shape)
         dk = _rotary(add_sharers(dk), frequencies, inverse=True).reshape(k.shape)
         dv = add_sharers(dv).reshape(v.shape)
         return [dq, dk, dv] if frequencies is None else [dq, dk, dv, None]
 
-    return attend(queries, keys, values, c.precision, **settings).reshape(q.shape), backward
+    return attend(queries, keys, values, c.precision.attention, **settings).reshape(
+        q.shape
+    ), backward
 
 
 def cross_entropy(c: Context, logits: Array, targets: Array) -> Result:

@@ -153,7 +153,7 @@ def matmul(c: Context, a: Array, b: Array) -> Result:
         left, right = (np.broadcast_to(x, (*leading, *x.shape[-2:])) for x in (left, right))
         out = empty(*leading, left.shape[-2], right.shape[-1])
         for at in np.ndindex(leading):
-            out[at] = product(matrix(left[at]), matrix(right[at]), c.precision)
+            out[at] = product(matrix(left[at]), matrix(right[at]), c.precision.matmul)
         return out
 
     return products(a, b), lambda dy: [products(dy, b.mT), products(a.mT, dy)]

@@ -12,7 +12,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import F32, Array
-from samebits.config import Precision
+from samebits.arithmetic.precision import Format
 from samebits.graph.nodes import ParameterInfo, Shape
 
 
@@ -72,34 +72,34 @@ def columns(x: Array) -> Array:
 def weight_as_read(info: ParameterInfo, master: Array) -> Array:
     """A parameter as operations see it: without padding, and rounded if the precision says so."""
     weight = master[: info.rows]
-    return kernels.widened(kernels.to_bf16(weight)) if info.rounded else weight
+    return kernels.widened(kernels.to_bf16(weight)) if info.downcast else weight
 
 
-def joint_product(pairs: Sequence[tuple[Array, Array]], precision: Precision, leaves: int) -> Array:
+def joint_product(pairs: Sequence[tuple[Array, Array]], operands: Format, leaves: int) -> Array:
     """Leaf g is one chain through slice g of each pair in turn, and the tree adds the leaves."""
     lefts, rights = [a for a, _ in pairs], [b for _, b in pairs]
     out = empty(lefts[0].shape[0], rights[0].shape[1])
-    kernels.matmul(out, lefts, rights, leaves, bf16=precision == "bf16")
+    kernels.matmul(out, lefts, rights, leaves, operands=operands)
     return out
 
 
-def product(a: Array, b: Array, precision: Precision, leaves: int = 1) -> Array:
-    return joint_product([(a, b)], precision, leaves)
+def product(a: Array, b: Array, operands: Format, leaves: int = 1) -> Array:
+    return joint_product([(a, b)], operands, leaves)
 
 
-def attend(q: Array, k: Array, v: Array, precision: Precision, **settings: Any) -> Array:
+def attend(q: Array, k: Array, v: Array, operands: Format, **settings: Any) -> Array:
     """Every array is [sequences, length, heads, features]: each query head has its own keys."""
     out = empty(*q.shape)
-    kernels.attention(out, q, k, v, bf16=precision == "bf16", **settings)
+    kernels.attention(out, q, k, v, operands=operands, **settings)
     return out
 
 
 def attend_backward(
-    dout: Array, q: Array, k: Array, v: Array, precision: Precision, **settings: Any
+    dout: Array, q: Array, k: Array, v: Array, operands: Format, **settings: Any
 ) -> tuple[Array, Array, Array]:
     dq, dk, dv = empty(*q.shape), empty(*k.shape), empty(*v.shape)
     dout = np.ascontiguousarray(dout)
-    kernels.attention_backward(dq, dk, dv, dout, q, k, v, bf16=precision == "bf16", **settings)
+    kernels.attention_backward(dq, dk, dv, dout, q, k, v, operands=operands, **settings)
     return dq, dk, dv
 
 

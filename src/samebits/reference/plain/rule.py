@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic.floats import Array
-from samebits.config import Precision
+from samebits.arithmetic.precision import Precision
 from samebits.errors import Refused
 from samebits.graph.nodes import Node, Shape, Type
 
