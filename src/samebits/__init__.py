@@ -11,6 +11,7 @@ __version__ = "0.1.0"
 _HOMES = {
     "api.reference": ["train_reference"],
     "api.template": ["init"],
+    "api.tracking": ["TensorBoard"],
     "api.training": ["join", "train"],
     "audit.branch": ["fork", "prune", "rewind", "skip_damaged"],
     "audit.diff": ["diff"],
@@ -24,13 +25,12 @@ _HOMES = {
     "data": ["Arrays", "Tokens", "hold_out"],
     "data.prepare": ["prepare"],
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
-    "exporting": ["export"],
     "inference": ["evaluate", "generate", "predict"],
+    "inference.exporting": ["export"],
     "job": ["Job"],
-    "models": ["pretrained"],
     "layout.plan": ["plan"],
+    "models": ["pretrained"],
     "state.record": ["StepRecord"],
-    "tracking": ["TensorBoard"],
 }
 __all__ = sorted(name for names in _HOMES.values() for name in names)
 

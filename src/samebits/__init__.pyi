@@ -5,6 +5,7 @@ from samebits import models as models
 from samebits import nn as nn
 from samebits.api.reference import train_reference as train_reference
 from samebits.api.template import init as init
+from samebits.api.tracking import TensorBoard as TensorBoard
 from samebits.api.training import join as join
 from samebits.api.training import train as train
 from samebits.audit.branch import fork as fork
@@ -33,14 +34,13 @@ from samebits.errors import NonFinite as NonFinite
 from samebits.errors import Refused as Refused
 from samebits.errors import SamebitsError as SamebitsError
 from samebits.errors import Unavailable as Unavailable
-from samebits.exporting import export as export
 from samebits.inference import evaluate as evaluate
 from samebits.inference import generate as generate
 from samebits.inference import predict as predict
+from samebits.inference.exporting import export as export
 from samebits.job import Job as Job
 from samebits.layout.plan import plan as plan
 from samebits.models import pretrained as pretrained
 from samebits.state.record import StepRecord as StepRecord
-from samebits.tracking import TensorBoard as TensorBoard
 
 __version__: str

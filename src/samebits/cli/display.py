@@ -26,7 +26,7 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None
         with ExitStack() as stack:
             display, on_step = _Display(output, stack), None
             if tensorboard is not None:
-                from samebits.tracking import TensorBoard
+                from samebits.api.tracking import TensorBoard
 
                 on_step = stack.enter_context(TensorBoard(tensorboard, warn=display.say))
             try:

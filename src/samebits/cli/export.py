@@ -7,7 +7,7 @@ import click
 
 from samebits.cli import model_options
 from samebits.cli.bar import progress
-from samebits.exporting import export
+from samebits.inference.exporting import export
 
 
 @click.command()
