@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph
-from samebits.nn.scoring import Scorer
+from samebits.runtime.gradients import Writer
 from samebits.runtime.program import Program, activation_bytes
-from samebits.tensor_parallel.group import Alone, Writer
+from samebits.runtime.scoring import Scorer
+from samebits.tensor_parallel.group import Alone
 
 
 class Compiled:

@@ -16,9 +16,6 @@ from samebits.graph.nodes import Shape
 from samebits.runtime.builder import Builder, Call, Run, call
 from samebits.runtime.views import View
 from samebits.tensor_parallel.group import Exchanging, finishing_merges, subtrees_by_rank
-from samebits.tensor_parallel.shared_memory import GroupMemory as GroupMemory
-from samebits.tensor_parallel.shared_memory import SharedGroup as SharedGroup
-from samebits.tensor_parallel.tcp import MeshGroup as MeshGroup
 
 
 def all_reduce(

@@ -6,13 +6,9 @@ from itertools import pairwise
 from typing import NamedTuple, Protocol, runtime_checkable
 
 from samebits.arithmetic import tree
-from samebits.arithmetic.floats import Array as Array
+from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
-from samebits.runtime.gradients import GradientSink as GradientSink
-from samebits.runtime.gradients import Sparse as Sparse
-from samebits.runtime.gradients import Writer as Writer
-from samebits.runtime.gradients import add_sparse as add_sparse
 
 Fill = Callable[[Span, Array], None]
 

@@ -1,3 +1,0 @@
-"""The scorer is in runtime/scoring.py."""
-
-from samebits.runtime.scoring import Scorer as Scorer
