@@ -4,6 +4,7 @@ import numpy as np
 
 from tests import needs
 from tests.nn import harness
+from tests.reference import plain
 
 torch = needs.module("torch")
 
@@ -37,6 +38,7 @@ def check(graph, batch, mean_loss, tolerance=2e-5, weights=None):
             error = np.abs(gradient[: info.rows] / ours.count - expected).max()
             assert error <= tolerance * max(np.abs(expected).max(), floor), info.name
             assert gradient[info.rows :].tobytes() == bytes(gradient[info.rows :].nbytes)
+    assert plain.run(graph, weights, batch).bits() == ours.bits()
     for tp in graph.degrees:
         for micro in (None, 1):
             other = harness.run(graph, weights, batch, tp, micro, recompute=tp % 2 == 0)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from samebits import Job, Refused, Train, nn
-from samebits.arithmetic import kernels, tree
+from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
 from samebits.graph.ops import OPS
 from samebits.reference.plain.interpreter import RULES, Interpreter
@@ -16,6 +16,7 @@ from tests.frozen.test_arithmetic1 import line, stored_lines, stored_spec
 from tests.jobs import small_job
 from tests.nn import harness
 from tests.nn.test_random_models import LENGTH, VOCAB, Random
+from tests.reference import plain
 
 
 def test_every_operation_has_a_rule():
@@ -45,26 +46,15 @@ def test_random_models_equal_it_in_a_random_layout(seed):
     batch = harness.token_batch(rng.randint(1, 7) * leaf_rows, LENGTH, VOCAB, seed)
     graph = harness.trace(Random(seed), batch, leaf_rows=leaf_rows, precision=precision, max_tp=4)
     weights = harness.random_weights(graph, scale=0.1)
-    interpreter, leaves = Interpreter(graph, weights, seed=7), {}
-    for at in range(graph.leaves):
-        rows = {name: x[at * leaf_rows :][:leaf_rows] for name, x in batch.items()}
-        loss, count, uses = interpreter.gradients(rows, 1, at * leaf_rows)
-        leaves[Span(at, at + 1)] = [loss, count, *uses]
-    root = Span(0, graph.leaves)
-    loss, count, *uses = tree.fold(root, leaves, lambda a, b: list(map(np.add, a, b)))
-    gradients = {}
-    for use, gradient in zip(graph.uses, uses, strict=True):
-        gradients[use.parameter] = gradients.get(use.parameter, 0) + gradient
-    assert np.isfinite(loss)
-    lowered = harness.run(graph, weights, batch, rng.choice(graph.degrees))
-    assert harness.Result(loss, count, gradients).bits() == lowered.bits()
+    expected = plain.run(graph, weights, batch)
+    assert np.isfinite(expected.loss)
+    assert harness.run(graph, weights, batch, rng.choice(graph.degrees)).bits() == expected.bits()
 
 
 @pytest.mark.parametrize("name", ["gpt2-bf16", "llama-fp32", "numbers-fp32"])
 def test_the_held_out_loss_is_the_same(name):
     job = JOBS[name]()
-    plain, usual = (Reference(job, plain).evaluate(job.data, 2) for plain in (True, False))
-    assert plain == usual
+    assert Reference(job, plain=True).evaluate(job.data, 2) == Reference(job).evaluate(job.data, 2)
 
 
 @pytest.mark.parametrize("name", JOBS)
@@ -119,5 +109,5 @@ def test_it_refuses_the_numbers_that_the_runtime_refuses(compute, message):
 
 def test_a_llama_with_a_padded_vocabulary_and_a_separate_head():
     job = small_job(model__tied=False, model__vocab=257, train__precision="bf16")
-    plain, usual = Reference(job, plain=True), Reference(job)
-    assert [plain.step().digest for _ in range(3)] == [usual.step().digest for _ in range(3)]
+    ours, usual = Reference(job, plain=True), Reference(job)
+    assert [ours.step().digest for _ in range(3)] == [usual.step().digest for _ in range(3)]
