@@ -33,6 +33,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 ## Models and tracing
 
 - [From a user's model to kernel calls](tracing-and-lowering.md)
+- [A reference that shares no lowering](plain-interpreter.md)
 - [PyTorch's value, or a refusal](pytorch-idioms.md)
 - [Keeping stored runs through new keys and new traces](editions.md)
 - [Gradients without a copy for each slice or leaf](gradients-without-copies.md)
