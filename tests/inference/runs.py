@@ -5,9 +5,9 @@ import numpy as np
 import samebits
 from samebits import nn
 from samebits.arithmetic import kernels
+from samebits.inference.trained import Trained
 from samebits.runtime.program import Predictor
 from samebits.tensor_parallel.group import Alone
-from samebits.trained import Trained
 
 SEQ = 24
 _MODELS = {

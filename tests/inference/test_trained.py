@@ -1,7 +1,7 @@
 import pytest
 
 import samebits
-from samebits.trained import Trained
+from samebits.inference.trained import Trained
 from tests.inference.runs import config
 
 

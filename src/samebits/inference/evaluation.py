@@ -20,9 +20,9 @@ from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
+from samebits.inference.trained import Trained
 from samebits.runtime.scoring import Scorer
 from samebits.state import held_out
-from samebits.trained import Trained
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
 

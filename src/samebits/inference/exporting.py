@@ -13,12 +13,12 @@ from samebits.config import Table
 from samebits.data import hub
 from samebits.data.tokenizer import BYTES, Named, find_tokenizer
 from samebits.errors import Refused, SamebitsError
+from samebits.inference.trained import Trained
 from samebits.models import LanguageModel
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import folder, gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS, Place
 from samebits.models.hf.load import WEIGHTS, published_shape
-from samebits.trained import Trained
 from samebits.userfiles import expanded, written
 
 

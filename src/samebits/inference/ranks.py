@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 from samebits.arithmetic import kernels, selftest
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
+from samebits.inference.trained import Rows, Trained
 from samebits.runtime.program import Arena
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import machine, processes, shared
 from samebits.tensor_parallel.group import Alone, Group
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
-from samebits.trained import Rows, Trained
 from samebits.training.spawn import RankMesh, run_ranks
 
 Result = TypeVar("Result")

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from samebits import pages, text
+from samebits import text
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
@@ -16,6 +16,7 @@ from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.pipeline import schedule
 from samebits.runtime.views import View
+from samebits.system import pages
 from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 

@@ -9,11 +9,11 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from xxhash import xxh3_128
 
-from samebits import pages
 from samebits.errors import Damaged
 from samebits.store.entries import Number, checkpoint_folder
 from samebits.store.files import Buffer, Store, as_bytes, in_threads
 from samebits.store.hashed import FORMAT
+from samebits.system import pages
 
 SHARD_BYTES = 16 << 20
 _READ_BYTES = 8 << 20

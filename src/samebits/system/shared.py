@@ -15,11 +15,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from samebits import pages, text
+from samebits import text
 from samebits.arithmetic import wait
 from samebits.errors import Refused
-from samebits.pages import HUGE_PAGE
-from samebits.system import machine, processes
+from samebits.system import machine, pages, processes
+from samebits.system.pages import HUGE_PAGE
 
 SPINS = 20_000  # about 0.4 ms: longer than ranks in step differ by, shorter than a time slice
 _LINE = 16  # words in a cache line

@@ -2,8 +2,8 @@ import mmap
 
 import pytest
 
-from samebits import pages
-from samebits.pages import HUGE_PAGE
+from samebits.system import pages
+from samebits.system.pages import HUGE_PAGE
 
 
 @pytest.mark.parametrize("flags", [mmap.MAP_PRIVATE, mmap.MAP_SHARED])
