@@ -33,7 +33,7 @@ def test_todays_writer_makes_the_frozen_checkpoint_byte_for_byte(tmp_path):
         assert (tmp_path / folder / name).read_bytes() == (FROZEN / folder / name).read_bytes()
 
 
-def sealed(path):
+def hashed(path):
     data = path.read_bytes()
     document = json.loads(data)
     assert data.startswith(b'{"hash":"%s",' % blake3(data[75:]).hexdigest().encode())
@@ -42,10 +42,10 @@ def sealed(path):
 
 
 def test_a_reader_written_from_the_document_alone_gets_the_same_bytes():
-    checkpoint = sealed(max(FROZEN.glob("log/*/*.json")))["state"]["checkpoints"][-1]
+    checkpoint = hashed(max(FROZEN.glob("log/*/*.json")))["state"]["checkpoints"][-1]
     step, generation = checkpoint["step"], checkpoint["generation"]
     folder = FROZEN / f"checkpoints/step-{step:09}-gen-{generation:06}"
-    manifest = sealed(folder / "manifest.json")
+    manifest = hashed(folder / "manifest.json")
     assert manifest["hash"] == checkpoint["manifest"]
     (shard,) = manifest["shards"]
     data = (folder / f"rank-{shard['rank']:05}-{shard['part']:03}.shard").read_bytes()

@@ -129,7 +129,7 @@ def test_an_entry_is_plain_json_with_the_documented_hash(local):
     assert json.loads(data)["previous"] == json.loads(path_of(local, 0).read_bytes())["hash"]
 
 
-def reseal(store, index, **changes):
+def rehash(store, index, **changes):
     record = msgspec.structs.replace(records.read_record(store, index), hash="", **changes)
     path_of(store, index).write_bytes(encode_hashed(record)[0])
 
@@ -139,8 +139,8 @@ def reseal(store, index, **changes):
     [
         (lambda store: path_of(store, 3).unlink(), r"entry 3 .* is missing"),
         (lambda store: shutil.copy(path_of(store, 4), path_of(store, 3)), r"entry 3 .* number 4"),
-        (lambda store: reseal(store, 3, time=0.0), r"entry 4 .* one of the two was replaced"),
-        (lambda store: reseal(store, 5, entry=Steps(1, (record_of(9),))), r"entry 5 .* rules"),
+        (lambda store: rehash(store, 3, time=0.0), r"entry 4 .* one of the two was replaced"),
+        (lambda store: rehash(store, 5, entry=Steps(1, (record_of(9),))), r"entry 5 .* rules"),
     ],
 )
 def test_a_gap_or_an_edit_is_not_taken_for_the_end(local, harm, message):

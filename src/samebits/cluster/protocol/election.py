@@ -86,7 +86,8 @@ class Election:
         if holder != self._member.leader:
             return
         self._member.unfollow()
-        self._vacated, self._cause, self._look_at = holder, resign.cause, self._context.now
+        self._vacated, self._cause = holder, resign.cause
+        self._look_at = self._context.now
         if resign.hold:
             self._hold_until = self._context.now + resign.hold
             self._yielded_in = self._context.generation

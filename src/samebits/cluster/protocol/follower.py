@@ -1,4 +1,4 @@
-"""The part of every agent that follows a leader and minds this host's ranks."""
+"""The part of every agent that follows a leader and runs this host's ranks."""
 
 from msgspec.structs import replace
 
@@ -128,7 +128,8 @@ class Follower:
     def _begin(self, plan: m.GenerationPlan) -> None:
         self.halt()
         self._running = self._context.generation = plan.generation
-        self._reports, self._trouble, self._orders = 0, None, m.Orders(plan.step)
+        self._reports, self._trouble = 0, None
+        self._orders = m.Orders(plan.step)
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(m.Show(plan))
         host = plan.hosts.index(self._context.setup.me)

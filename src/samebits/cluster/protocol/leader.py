@@ -248,7 +248,9 @@ class Leader:
         tracker = CommitTracker(plan, logged, self._save_costs, self._context.now)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.sweep_later()
-        self._yielded, self._log_at, self._waiting_for = False, 0.0, ""
+        self._yielded = False
+        self._log_at = 0.0
+        self._waiting_for = ""
         self.membership.absent.clear()
         for host in plan.hosts:
             self._context.send(host.name, host.address, begin)
