@@ -33,6 +33,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 ## Models and tracing
 
 - [From a user's model to kernel calls](tracing-and-lowering.md)
+- [Speed tricks as passes, and a precision as a value](passes-and-precision.md)
 - [A reference that shares no lowering](plain-interpreter.md)
 - [PyTorch's value, or a refusal](pytorch-idioms.md)
 - [Keeping stored runs through new keys and new traces](editions.md)

@@ -66,7 +66,8 @@ def measure(core, paths, model, isa, precision, seconds):
     graph = nn.trace(Llama(shape), fields, config.Train(1, rows, precision=precision))
     grads = {p.name: rng.standard_normal(p.shape, np.float32) / 50 for p in graph.parameters}
     weights = {
-        p.name: (kernels.rounded if p.rounded else np.copy)(grads[p.name]) for p in graph.parameters
+        p.name: (kernels.to_bf16 if p.downcast else np.copy)(grads[p.name])
+        for p in graph.parameters
     }
     sink = SimpleNamespace(
         dense=lambda use, writer: writer(grads[graph.uses[use].parameter], ())(), sparse=slice

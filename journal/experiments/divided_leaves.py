@@ -11,14 +11,14 @@ import time
 from functools import partial
 
 import numpy as np
+from samebits.parallel.collectives import GroupMemory, SharedGroup
+from samebits.parallel.local import run_ranks
 
 from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.config import Train
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.nn import lowering
-from samebits.parallel.collectives import GroupMemory, SharedGroup
-from samebits.parallel.local import run_ranks
 from samebits.transport import shared
 
 RANKS, BATCH, LENGTH, ROUNDS = 16, 64, 256, 7
@@ -54,7 +54,7 @@ def work(graph, tp, rows, divide, host, rank, memory, mesh):
         size = info.shape[0] // (tp if info.split else 1)
         start = group.index * size if info.split else 0
         weight = nn.initial_rows(info, 0, start, start + size)
-        weights[info.name] = kernels.rounded(weight) if info.rounded else weight
+        weights[info.name] = kernels.to_bf16(weight) if info.downcast else weight
     program, sink = nn.Program(graph, rows, group, weights), Sink(graph, weights)
     tokens = np.random.default_rng(0).integers(0, 4096, (rows, LENGTH), np.int32)
     seconds = []

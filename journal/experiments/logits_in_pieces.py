@@ -8,6 +8,7 @@ import time
 import numpy as np
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.precision import Format
 
 SHAPES = {"S": (256, 256, 4096, 8), "M": (512, 768, 32000, 4), "GPT-2": (1024, 768, 50268, 12)}
 
@@ -18,7 +19,7 @@ def head(x, weight, targets, grain, logits, dlogits):
     losses, ones = np.empty(piece, np.float32), np.ones(piece, np.float32)
     for start in range(0, len(x), piece):
         rows = slice(start, start + piece)
-        kernels.matmul(logits, x[rows], weight.T, bf16=True)
+        kernels.matmul(logits, x[rows], weight.T, operands=Format.BF16)
         kernels.cross_entropy_leaves(stats, logits, targets[rows], 0, len(weight))
         kernels.cross_entropy(losses, factors, stats, ones)
         kernels.cross_entropy_backward(dlogits[rows], logits, factors, targets[rows], ones, 0)
@@ -27,8 +28,8 @@ def head(x, weight, targets, grain, logits, dlogits):
 def main():
     rng = np.random.default_rng(0)
     for name, (tokens, dim, vocab, grain) in SHAPES.items():
-        x = kernels.rounded(rng.standard_normal((tokens, dim), np.float32))
-        weight = kernels.rounded(rng.standard_normal((vocab, dim), np.float32) * 0.02)
+        x = kernels.to_bf16(rng.standard_normal((tokens, dim), np.float32))
+        weight = kernels.to_bf16(rng.standard_normal((vocab, dim), np.float32) * 0.02)
         targets, results = rng.integers(0, vocab, tokens, np.int32), set()
         for piece in (tokens, tokens // 2, tokens // 4, tokens // 16):
             logits = np.zeros((piece, vocab), np.float32)
