@@ -101,7 +101,7 @@ class Node(Data, frozen=True, omit_defaults=True):
     layer: str = ""
 
     def label(self, index: int) -> str:
-        """Names the node in collectives, so that members that disagree can say where."""
+        """Names the node in collectives, so that ranks that disagree can say where."""
         return f"{self.layer}:{self.op}#{index}"
 
 

@@ -1,4 +1,4 @@
-"""Collects the kernel calls that one member of a TP group makes for one micro-batch.
+"""Collects the kernel calls that one rank of a TP group makes for one micro-batch.
 
 Every value here has one axis more than its tensor: a first axis over the micro-batch's leaves.
 A parameter or constant is repeated along it with stride 0. So the gradient of anything is kept
@@ -50,7 +50,7 @@ class Call:
     function: Function
     args: tuple[Any, ...]
     options: dict[str, Any]
-    divisible: bool = False  # every member would make this same call, and may do only some rows
+    divisible: bool = False  # every rank would make this same call, and may do only some rows
     weight_gradient: bool = False  # it hands one to the accumulator, and no call depends on it
     fusable: bool = False  # an addition, which the call that makes one of its terms may take over
 
@@ -118,7 +118,7 @@ class Builder:
         grain: int,
         precision: Precision,
         passes: Passes,
-        seat: GroupRank,
+        rank: GroupRank,
         training: bool,
         decoding: Decoding | None = None,
     ) -> None:
@@ -127,9 +127,9 @@ class Builder:
         self.grain = grain
         self.precision = precision
         self.passes = passes
-        self.tp_size, self.tp_rank = seat.tp_size, seat.tp_rank
-        self.shares = seat.shares and seat.tp_size > 1
-        self.common = False  # whether what is being lowered is the same on every member
+        self.tp_size, self.tp_rank = rank.tp_size, rank.tp_rank
+        self.shares = rank.shares and rank.tp_size > 1
+        self.common = False  # whether what is being lowered is the same on every rank
         self.training = training
         self.decoding = decoding
         self.share = grain // self.tp_size
@@ -146,7 +146,7 @@ class Builder:
         return (kind.shape[0] // kind.batch * self.leaf_rows, *kind.shape[1:])
 
     def shape(self, kind: Type) -> Shape:
-        """The shape of this member's value of a tensor."""
+        """The shape of this rank's value of a tensor."""
         shape = list(self.leaf_shape(kind))
         if kind.split is not None:
             shape[kind.split] = padded_size(shape[kind.split], self.grain) // self.tp_size
@@ -156,7 +156,7 @@ class Builder:
         return self.outside(None, shape, dtype)
 
     def shared(self, shape: Shape, dtype: DTypeLike = np.float32) -> View:
-        """A value of which each member writes its own part, and may then read all."""
+        """A value of which each rank writes its own part, and may then read all."""
         out = self.new(shape, dtype)
         out.buffer.shared = True
         return out
@@ -178,7 +178,7 @@ class Builder:
         self.calls.append(Call(function, args, options))
 
     def rowwise(self, function: Function, *args: Any, **options: Any) -> None:
-        """A call that treats each row alone. See `passes.divide` for how members may divide it."""
+        """A call that treats each row alone. See `passes.divide` for how ranks may divide it."""
         self.calls.append(Call(function, args, options, self.shares and self.common))
 
     @contextmanager
@@ -195,7 +195,7 @@ class Builder:
 
     @contextmanager
     def aside(self) -> Iterator[list[Call]]:
-        """Collects calls for another call to make. Each member does all of their work."""
+        """Collects calls for another call to make. Each rank does all of their work."""
         before, self.calls, self.shares = (self.calls, self.shares), [], False
         yield self.calls
         self.calls, self.shares = before
@@ -223,7 +223,7 @@ class Builder:
         out = self.new(x.shape)
         if x.packed and y.packed:
             self.rowwise(kernels.add, self.rows(out).result, [self.rows(x), self.rows(y)])
-            # Members may finish a term's rows for each other, so the addend must be common too.
+            # Ranks may finish a term's rows for each other, so the addend must be common too.
             self.calls[-1].fusable = self.common or self.tp_size == 1
         else:
             self.rowwise(np.add, x, y, out.written)
@@ -231,7 +231,7 @@ class Builder:
         return out
 
     def own(self, x: View, axis: int) -> View:
-        """This member's slice of `axis`."""
+        """This rank's slice of `axis`."""
         size = x.shape[axis] // self.tp_size
         return x.cut(axis, self.tp_rank * size, (self.tp_rank + 1) * size)
 

@@ -116,11 +116,11 @@ def position_limit(graph: Graph) -> int | None:
     return min((graph.types[table].shape[0] for table in tables), default=None)
 
 
-def _lower(graph: Graph, path: Sequence[int], seat: GroupRank, decoding: Decoding) -> Builder:
+def _lower(graph: Graph, path: Sequence[int], rank: GroupRank, decoding: Decoding) -> Builder:
     """A program of one token reports its logits. A longer one only fills the cache."""
     tokens, *nodes = path
     rows = decoding.slots if decoding.tokens == 1 else 1
-    lowering = Lowering(graph, rows, seat, decoding=decoding)
+    lowering = Lowering(graph, rows, rank, decoding=decoding)
     b = lowering.b
     lowering.give(tokens, b.outside(f"tokens/{decoding.tokens}", (rows, 1, decoding.tokens), "i4"))
     lowering.forward(nodes)

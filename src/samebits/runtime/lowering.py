@@ -1,4 +1,4 @@
-"""Turns a graph into one member's calls: the tape forward, and then the tape backward."""
+"""Turns a graph into one rank's calls: the tape forward, and then the tape backward."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -40,12 +40,12 @@ class Lowering:
         self,
         graph: Graph,
         rows: int,
-        seat: GroupRank,
+        rank: GroupRank,
         training: bool = False,
         decoding: Decoding | None = None,
         passes: Passes = ALL,
     ) -> None:
-        graph.check_degree(seat.tp_size)
+        graph.check_degree(rank.tp_size)
         leaf_rows = 1 if decoding else graph.leaf_rows
         if rows <= 0 or rows % leaf_rows:
             raise Refused(f"{rows} rows are not whole leaves of train.leaf_rows = {leaf_rows}.")
@@ -56,7 +56,7 @@ class Lowering:
             grain=graph.grain,
             precision=PRECISIONS[graph.precision],
             passes=passes,
-            seat=seat,
+            rank=rank,
             training=training,
             decoding=decoding,
         )

@@ -40,7 +40,7 @@ class Bound:
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
     ) -> None:
         calls, self._offsets, nbytes, shared_bytes = schedule(b)
-        # A smaller pass can outgrow the arena: each member keeps whole what is too small to share.
+        # A smaller pass can outgrow the arena: each rank keeps whole what is too small to share.
         self._memory = (arena if arena and len(arena.memory) >= nbytes else Arena(nbytes)).memory
         self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
         self._outside = outside
@@ -77,26 +77,26 @@ def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
 
 
 def _for_loss(
-    graph: Graph, rows: int, seat: GroupRank, training: bool, recompute: bool, passes: Passes = ALL
+    graph: Graph, rows: int, rank: GroupRank, training: bool, recompute: bool, passes: Passes = ALL
 ) -> Builder:
-    lowering = Lowering(graph, rows, seat, training, passes=passes)
+    lowering = Lowering(graph, rows, rank, training, passes=passes)
     lowering.loss()
     if training:
         lowering.backward(recompute)
     return lowering.b
 
 
-def _for_output(graph: Graph, rows: int, seat: GroupRank) -> Builder:
+def _for_output(graph: Graph, rows: int, rank: GroupRank) -> Builder:
     if graph.output is None:
         raise Refused("The model's loss is not cross_entropy or mse_loss, so it predicts nothing.")
-    lowering = Lowering(graph, rows, seat)
+    lowering = Lowering(graph, rows, rank)
     lowering.forward(needed_nodes(graph.nodes, [graph.output]))
     lowering.report(graph.output)
     return lowering.b
 
 
 class Program:
-    """One member's forward and backward pass for micro-batches of `rows` rows.
+    """One rank's forward and backward pass for micro-batches of `rows` rows.
 
     `weights` are the whole working copies, which must stay where they are. Without
     `training` there is no dropout and no backward pass.
@@ -148,7 +148,7 @@ class Predictor:
 
 
 class PassBytes(NamedTuple):
-    own: int  # the arena that any member's training program needs
+    own: int  # the arena that any rank's training program needs
     shared: int  # once for the group
 
 
@@ -157,7 +157,7 @@ def activation_bytes(
 ) -> PassBytes:
     key = rows, tp, shares, recompute
     if key not in graph.known_sizes:
-        seats = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
-        ranks = [schedule(_for_loss(graph, rows, seat, True, recompute)) for seat in seats]
-        graph.known_sizes[key] = max(each.arena_bytes for each in ranks), ranks[0].shared_bytes
+        ranks = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
+        plans = [schedule(_for_loss(graph, rows, rank, True, recompute)) for rank in ranks]
+        graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
     return PassBytes(*graph.known_sizes[key])

@@ -20,7 +20,7 @@ class Buffer:
     dtype: np.dtype[Any]
     outside: Array | str | None = None
     same_as: "Buffer | None" = None
-    shared: bool = False  # held once for the whole group, each member writing a part
+    shared: bool = False  # held once for the whole group, each rank writing a part
 
     @property
     def root(self) -> "Buffer":

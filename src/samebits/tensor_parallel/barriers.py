@@ -19,10 +19,10 @@ Lives = dict[Buffer, tuple[int, int]]  # the first and last moment at which each
 class Touch(NamedTuple):
     buffer: Buffer
     writes: bool
-    part: object  # equal for views of which each member has the same piece; None if it has all
+    part: object  # equal for views of which each rank has the same piece; None if it has all
 
     def clashes(self, other: "Touch") -> bool:
-        if self.part is None and other.part is None:  # members write parts of their own choosing
+        if self.part is None and other.part is None:  # ranks write parts of their own choosing
             return self.writes != other.writes
         return (self.writes or other.writes) and self.part != other.part
 
@@ -49,7 +49,7 @@ def whole(each: Call) -> tuple[Call, list[Touch]]:
 
 
 def synchronized(run: Run, parts: Sequence[tuple[Call, list[Touch]]]) -> tuple[list[Call], Lives]:
-    """Adds arrivals and waits. Lives count arrivals, which are the same on every member."""
+    """Adds arrivals and waits. Lives count arrivals, which are the same on every rank."""
     arrivals: list[int] = []  # after which call each comes
     waits: list[int] = []  # and before which it is waited for
     seen: dict[Buffer, list[tuple[int, Touch]]] = defaultdict(list)

@@ -1,6 +1,6 @@
-"""How members that share memory divide the calls that all of them would make.
+"""How ranks that share memory divide the calls that all of them would make.
 
-Such a call writes into the group's memory instead, and each member does some of its rows. Rows are
+Such a call writes into the group's memory instead, and each rank does some of its rows. Rows are
 the second axis from the end, of every argument that has one. A call with a one-axis result is
 divided by columns instead, and a product into blocks.
 
@@ -19,12 +19,12 @@ from samebits.tensor_parallel import barriers
 from samebits.tensor_parallel.barriers import Touch
 from samebits.tensor_parallel.group import Sharing
 
-# With fewer rows for each member, as in decoding, waiting costs more than doing them all.
+# With fewer rows for each rank, as in decoding, waiting costs more than doing them all.
 LEAST_ROWS = 2
 # What it costs to divide a product's columns too, in lines packed: the next call has to wait.
 _COLUMN_CUT_LINES = 256
 _TILE_COLUMNS = 32
-# A product is cut into up to this many blocks a member, while each has this many outputs.
+# A product is cut into up to this many blocks a rank, while each has this many outputs.
 _MOST_BLOCKS = 4
 _LEAST_BLOCK = 1 << 16
 
@@ -46,7 +46,7 @@ def grid(parts: int, rows: int, columns: int) -> Grid:
 
 
 def own_parts(b: Builder, calls: Sequence[Call]) -> list[tuple[Call, list[Touch]]]:
-    """This member's part of each call, and the shared memory that it touches."""
+    """This rank's part of each call, and the shared memory that it touches."""
     calls = [_flat(each) if each.divisible else each for each in calls]
     chosen = _chosen(b, calls)
     for each in chosen:
@@ -64,7 +64,7 @@ def _result(each: Call) -> View:
 
 
 def _chosen(b: Builder, calls: Sequence[Call]) -> set[Call]:
-    """The calls to divide. Members can't share a buffer that some call writes whole."""
+    """The calls to divide. Ranks can't share a buffer that some call writes whole."""
     chosen = {
         each
         for each in calls
@@ -93,7 +93,7 @@ def _flat(each: Call) -> Call:
 
 
 def _part(b: Builder, each: Call) -> tuple[Call, list[Touch]]:
-    """This member's part of a call."""
+    """This rank's part of a call."""
     shape = _result(each).shape
     if each.function is not kernels.matmul:
         return _block(each, (b.tp_size, 1) if len(shape) > 1 else (1, b.tp_size), b.tp_rank)

@@ -43,7 +43,7 @@ def _sources(graph: Graph, root: int) -> set[int]:
         node, kind = graph.nodes[index := waiting.pop()], graph.types[index]
         inputs = {i for i in node.inputs if graph.types[i].learns}
         alone = node.op == "parameter" or OPS[node.op].backward_alone
-        # The gradient of a whole tensor that is broadcast over a split one is a sum over members.
+        # The gradient of a whole tensor that is broadcast over a split one is a sum over ranks.
         summed = kind.split is not None and any(graph.types[i].split is None for i in inputs)
         if kind.batch or summed or not alone:
             return set()
