@@ -21,7 +21,10 @@ from samebits.tensor_parallel.group import Exchanging, finishing_merges, subtree
 def all_reduce(
     b: Builder, op: str, shape: Shape, part: Callable[[Span], Call], addends: Sequence[View] = ()
 ) -> View:
-    """The tree over the grain's leaves, and then each addend, on every rank.
+    """Sum the ranks' partial results in the tree's order, and then add each addend, such as a bias.
+
+    The tree has `b.grain` leaves, and each rank holds an equal run of them. A run may not be one
+    subtree, so a rank gives a partial result for each subtree in it. `op` names it in errors.
 
     `part(span)` is a call, less its first argument, that writes the value of one subtree. The
     span counts from this rank's first leaf.
@@ -35,6 +38,8 @@ def all_reduce(
         target = out.result if whole.function is kernels.matmul else out.written
         b.call(whole.function, target, *whole.args, **whole.options, **more)
     elif b.shares:
+        # Each rank writes its subtrees to shared memory, and then finishes the tree for some rows.
+        # Later passes divide those rows (runtime/passes/divide.py) and put in the barriers.
         values = b.shared((sum(map(len, subtrees)), *shape))
         for at, each in enumerate(parts, sum(map(len, subtrees[: b.tp_rank]))):
             b.call(each.function, values.at(0, at).written, *each.args, **each.options)
@@ -42,7 +47,7 @@ def all_reduce(
         merges = finishing_merges(b.grain, b.tp_size, len(addends))
         with b.in_common():
             b.rowwise(kernels.add, out.result, terms, merges)
-    else:
+    else:  # `MeshGroup.all_reduce`, in tcp.py
         b.call(exchange_sums, out.written, b.run, op, b.grain, tuple(spans), parts, **more)
     return out
 
@@ -100,6 +105,7 @@ def exchange_sums(
     parts: Sequence[Call],
     addends: Sequence[Array] = (),
 ) -> None:
+    """The run-time half of `all_reduce`, for a group that spans hosts."""
     cast(Exchanging, run.group).all_reduce(op, leaves, out, partial(_fill, spans, parts), addends)
 
 

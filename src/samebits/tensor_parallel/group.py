@@ -12,8 +12,8 @@ from samebits.errors import Refused
 
 Fill = Callable[[Span, Array], None]
 
-MOST_AHEAD = 4
-LABEL_BYTES = 256
+MOST_AHEAD = 4  # barriers that a rank may have arrived at, and not yet waited for
+LABEL_BYTES = 256  # a label says what a rank is about to do, so that a mismatch is refused
 
 
 class Group(Protocol):

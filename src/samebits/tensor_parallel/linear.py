@@ -2,6 +2,9 @@
 
 A column-parallel layer has no collective forward, and an all-reduce of its input's gradient
 backward. A row-parallel layer has an all-reduce forward, and none backward.
+
+These functions run once, at lowering: they append calls to the `Builder`, and each step replays
+those. A row-parallel weight is stored as (inputs, outputs), so that every split is on axis 0.
 """
 
 from collections.abc import Sequence
@@ -52,19 +55,15 @@ def row_parallel(b: Builder, site: Site) -> Lowered:
 def split_product(
     b: Builder, op: str, pairs: Sequence[tuple[View, View]], addends: Sequence[View] = ()
 ) -> View:
-    """The sum of products over split axes. Leaf g chains through slice g of each pair in turn."""
+    """The sum of `left @ right` over `pairs`, whose inner axes are split, and then each addend.
+
+    This is the all-reduce of a row-parallel layer's output, and of a column-parallel layer's input
+    gradient. Leaf g of the tree accumulates slice g of the inner axis, for each pair in turn.
+    """
     shape, depth = (pairs[0][0].shape[0], pairs[0][1].shape[1]), sum(x.shape[1] for x, _ in pairs)
     format = b.precision.linear
     if b.shares and b.passes.pool_operands and _pooling_pays(b, *shape, depth):
-        lefts = [b.shared((shape[0], x.shape[1] * b.tp_size)) for x, _ in pairs]
-        for left, (x, _) in zip(lefts, pairs, strict=True):
-            b.call(kernels.convert, b.own(left, 1).result, x.operand(format))
-        out, rights = b.new(shape), [whole_matrix(weight) for _, weight in pairs]
-        operands = ([x.operand(format) for x in side] for side in (lefts, rights))
-        with b.in_common():
-            options = {"leaves": b.grain, "addends": list(addends), "operands": format}
-            b.rowwise(kernels.matmul, out.result, *operands, **options)
-        return out
+        return _pooled_product(b, shape, pairs, addends)
 
     def part(span: Span) -> Call:
         lefts, rights = [], []
@@ -77,11 +76,27 @@ def split_product(
     return all_reduce(b, op, shape, part, addends)
 
 
-def _pooling_pays(b: Builder, rows: int, columns: int, depth: int) -> bool:
-    """Whether to share the operands, and each take the whole tree for a block of the result.
+def _pooled_product(
+    b: Builder, shape: tuple[int, int], pairs: Sequence[tuple[View, View]], addends: Sequence[View]
+) -> View:
+    """The same bits with no partial sums, for ranks that share memory.
 
-    The other way is for each to share a partial sum of all of the result.
+    They all-gather the left operands, and each takes the whole tree for a block of the result.
     """
+    format = b.precision.linear
+    lefts = [b.shared((shape[0], x.shape[1] * b.tp_size)) for x, _ in pairs]
+    for left, (x, _) in zip(lefts, pairs, strict=True):
+        b.call(kernels.convert, b.own(left, 1).result, x.operand(format))
+    out, rights = b.new(shape), [whole_matrix(weight) for _, weight in pairs]
+    operands = ([x.operand(format) for x in side] for side in (lefts, rights))
+    with b.in_common():
+        options = {"leaves": b.grain, "addends": list(addends), "operands": format}
+        b.rowwise(kernels.matmul, out.result, *operands, **options)
+    return out
+
+
+def _pooling_pays(b: Builder, rows: int, columns: int, depth: int) -> bool:
+    """Whether `_pooled_product` moves fewer bytes than an all-reduce of partial sums."""
     down, over = grid(b.tp_size, rows, columns)
     lines = 2 * rows + b.tp_size * (rows / down + columns / over)
     operands = lines * depth * b.precision.linear.dtype.itemsize
