@@ -3,6 +3,9 @@
 An owner adds its own host's subtrees of the batch from shared memory. On every other host, a relay
 rank adds that host's and sends one gradient for each whole subtree. Those that are finished before
 the last micro-batches go early, in messages of their own, so the link has the whole step for them.
+
+Start at `ReduceScatter.run`. A node is a subtree of the batch, a use is one place where the graph
+reads a parameter (a tied weight has several), and a piece is one owner's rows of a parameter.
 """
 
 import math
@@ -45,21 +48,23 @@ class ReduceScatterPlan:
         self.optimizer = optimizer
         tp_rank = rank % layout.tp
         self.parts = assignment.parts_on(memory.host, tp_rank)
-        self.leaving = {
+        # Each subtree that this host sends, with the local parts that are added to make it.
+        self.outgoing = {
             node: [part for part in self.parts if node.lo <= part.leaves.lo < node.hi]
             for node in assignment.shipped_by(memory.host, tp_rank)
         }
         relayed = memory.relayed[rank] if self.parts else []
+        # The owners on other hosts for which this rank is the relay.
         self.owners = [owner for owner in relayed if owner % layout.tp == tp_rank]
-        self.arriving: dict[int, list[Span]] = {}
+        self.incoming: dict[int, list[Span]] = {}  # by the relay that sends them
         self.early = set(assignment.shipped_early(memory.host, tp_rank))
         for host in range(len(layout.ranks) if optimizer.gradients else 0):
             if host != memory.host and (nodes := assignment.shipped_by(host, tp_rank)):
-                self.arriving[relay_for(layout, rank, host)] = nodes
+                self.incoming[relay_for(layout, rank, host)] = nodes
                 self.early.update(assignment.shipped_early(host, tp_rank))
 
-    def by_time(self, nodes: Iterable[Span]) -> dict[bool, list[Span]]:
-        """The nodes of the early message and of the other, for each that has any."""
+    def by_message(self, nodes: Iterable[Span]) -> dict[bool, list[Span]]:
+        """The nodes of the early message (True) and of the late one (False), if it has any."""
         groups: dict[bool, list[Span]] = {}
         for node in nodes:
             groups.setdefault(node in self.early, []).append(node)
@@ -86,12 +91,12 @@ class DenseBucket:
                 for owner in plan.owners
                 if (pieces := plan.pieces(uses, owner))
             ]
-            for early, nodes in plan.by_time(plan.leaving).items()
+            for early, nodes in plan.by_message(plan.outgoing).items()
         }
         self.inboxes: dict[Source, list[Array] | None] = {}
-        self._finishes: list[Call] = []
+        self._owner_sums: list[Call] = []
         if pieces := plan.pieces(uses, plan.rank):
-            self._plan_finish(pieces)
+            self._plan_owner_sums(pieces)
 
     def _local(self, part: Part, use: int, piece: Piece) -> Array:
         memory = self._plan.memory
@@ -104,7 +109,7 @@ class DenseBucket:
         calls, buffers = [], []
         for use, piece in pieces:
             for node in nodes:
-                parts = self._plan.leaving[node]
+                parts = self._plan.outgoing[node]
                 values = [self._local(part, use, piece) for part in parts]
                 if len(parts) > 1:
                     merges = tree.merges(node, [part.leaves for part in parts])
@@ -114,13 +119,14 @@ class DenseBucket:
                 buffers.append(values[0])
         return calls, buffers
 
-    def _plan_finish(self, pieces: list[tuple[int, Piece]]) -> None:
+    def _plan_owner_sums(self, pieces: list[tuple[int, Piece]]) -> None:
+        """The reduction itself: local and received subtrees, added in the tree's order."""
         plan = self._plan
         size = sum(math.prod(piece.shape) for _, piece in pieces)
         sources = {
             (relay, early): group
-            for relay, nodes in plan.arriving.items()
-            for early, group in plan.by_time(nodes).items()
+            for relay, nodes in plan.incoming.items()
+            for early, group in plan.by_message(nodes).items()
         }
         unread = {
             source: np.empty(len(nodes) * size, np.float32) for source, nodes in sources.items()
@@ -137,7 +143,7 @@ class DenseBucket:
             if not plan.is_first(use):
                 terms, merges = [*terms, out], (*merges, 1)
             if len(terms) > 1 or not np.may_share_memory(terms[0], out):
-                self._finishes.append(kernels.add.bind(out, terms, merges))
+                self._owner_sums.append(kernels.add.bind(out, terms, merges))
 
     def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
         for owner, calls, buffers in self._sends.get(early, ()):
@@ -146,7 +152,7 @@ class DenseBucket:
             yield owner, buffers
 
     def finish(self, arrived: dict[Source, Transfer]) -> None:
-        for call in self._finishes:
+        for call in self._owner_sums:
             call()
 
 
@@ -164,7 +170,7 @@ class SparseBucket:
         self._sent = [piece for owner in plan.owners for _, piece in plan.pieces(uses, owner)]
         self._own = [piece for _, piece in plan.pieces(uses, plan.rank)]
         self.inboxes: dict[Source, list[Array] | None] = {
-            (relay, False): None for relay in plan.arriving if self._own
+            (relay, False): None for relay in plan.incoming if self._own
         }
 
     def _local(self, parts: list[Part], piece: Piece) -> dict[Span, Sparse]:
@@ -178,7 +184,7 @@ class SparseBucket:
         for piece in () if early else self._sent:
             sums = [
                 tree.fold(node, self._local(parts, piece), _add_sparse)
-                for node, parts in self._plan.leaving.items()
+                for node, parts in self._plan.outgoing.items()
             ]
             buffers = [np.array([len(rows) for rows, _ in sums], np.int32)]
             for rows, values in sums:
@@ -191,7 +197,7 @@ class SparseBucket:
             out = plan.optimizer.gradients[piece.info.name]
             sums = self._local(plan.parts, piece)
             for (relay, _), transfer in arrived.items():
-                nodes = plan.arriving[relay]
+                nodes = plan.incoming[relay]
                 counts, rest = np.split(np.frombuffer(transfer.data, np.int32), [len(nodes)])
                 for node, count in zip(nodes, counts.tolist(), strict=True):
                     rows, values, rest = np.split(rest, [count, count * (1 + out[0].size)])
@@ -214,7 +220,7 @@ class ReduceScatter:
     def __init__(self, plan: ReduceScatterPlan, mesh: Mesh) -> None:
         self._mesh = mesh
         self._optimizer = plan.optimizer
-        self._has_early = bool(plan.owners and plan.early & plan.leaving.keys())
+        self._has_early = bool(plan.owners and plan.early & plan.outgoing.keys())
         self._early = plan.memory.early_written[plan.rank % plan.tp]
         self._written = plan.memory.gradients_written[plan.rank % plan.tp]
         self._read = plan.memory.gradients_read[plan.rank % plan.tp]
@@ -223,8 +229,12 @@ class ReduceScatter:
             for bucket in plan.memory.buckets.buckets
         ]
 
-    def run(self, step: int, steps: int) -> int | None:
-        """Finish this rank's gradients for `step`, its nth, and return their sum of squares."""
+    def run(self, step: int, steps_run: int) -> int | None:
+        """Sum this rank's shard of the gradients, into `ShardedOptimizer.gradients`.
+
+        `steps_run` counts this process's steps, with this one, as the barriers do. Returns the
+        shard's exact sum of squares for the gradient norm, or None if that is not finite.
+        """
         arriving = [
             {
                 (relay, early): self._mesh.receive(relay, step, _operation(index, early), inbox)
@@ -233,11 +243,11 @@ class ReduceScatter:
             for index, bucket in enumerate(self._buckets)
         ]
         for index in range(len(self._buckets) if self._has_early else 0):
-            self._early.wait(index, steps)
+            self._early.wait(index, steps_run)
             self._send(index, step, early=True)
         squares: list[int | None] = []
         for index in range(len(self._buckets)):
-            self._written.wait(index, steps)
+            self._written.wait(index, steps_run)
             self._send(index, step, early=False)
             # Waiting here for another host would hold up the next bucket's sends.
             all_sent = index == len(self._buckets) - 1
@@ -261,4 +271,4 @@ class ReduceScatter:
 
 
 def _operation(bucket: int, early: bool) -> str:
-    return f"{'early ' * early}gradients {bucket}"
+    return f"early gradients {bucket}" if early else f"gradients {bucket}"

@@ -1,4 +1,9 @@
-"""The sharded update. A rank holds its own blocks' master weights, moments and gradients."""
+"""The sharded update. A rank holds its own blocks' master weights, moments and gradients.
+
+Start at `ShardedOptimizer.update`. The arithmetic is in optim/, and most of the rest is checksums
+that catch memory which changed between steps. The working copy is the host's one copy of the
+weights, which forward and backward read.
+"""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -19,28 +24,34 @@ from samebits.state.blocks import Block
 from samebits.store import Manifest, Store, read_blocks
 from samebits.zero.all_gather import Checksum, WeightShard
 from samebits.zero.memory import ZeroMemory
+from samebits.zero.partition import Piece
 
 
 class _Stretch(NamedTuple):
     """A few blocks that are checked, updated and digested while they are in cache."""
 
-    checksum: Checksum
-    arrays: list[Array]
+    checksum: Checksum  # of these rows of the working copy
+    arrays: list[Array]  # the master weights, then the moments
     gradient: Array
     blocks: list[tuple[Block, list[Array]]]
-    private: dict[int, int]  # by place in `arrays`, the checksums of all but the working copy
+    state_checksums: dict[int, int]  # by index in `arrays`, for all but the working copy
 
-    def renew(self) -> None:
+    @property
+    def piece(self) -> Piece:
+        return self.checksum.stretch
+
+    def renew_checksums(self) -> None:
         self.checksum.renew()
-        for slot in range(not self.checksum.stretch.info.downcast, len(self.arrays)):
-            self.private[slot] = xxh3_64_intdigest(self.arrays[slot].data)
+        first = 0 if self.piece.info.downcast else 1  # else the masters are the working copy
+        for slot in range(first, len(self.arrays)):
+            self.state_checksums[slot] = xxh3_64_intdigest(self.arrays[slot].data)
 
     def check(self, rank: int) -> None:
-        """Raises unless every byte is as `renew` saw it."""
+        """Raises unless every byte is as `renew_checksums` saw it."""
         self.checksum.check()
-        for slot, checksum in self.private.items():
+        for slot, checksum in self.state_checksums.items():
             if xxh3_64_intdigest(self.arrays[slot].data) != checksum:
-                piece, what = self.checksum.stretch, "moments" if slot else "master weights"
+                piece, what = self.piece, "moments" if slot else "master weights"
                 raise Diverged(
                     f"Rank {rank}'s {what} of {piece.info.name} changed in memory after they were "
                     f"written, somewhere in rows {piece.rows.start} to {piece.rows.stop - 1}. No "
@@ -50,7 +61,10 @@ class _Stretch(NamedTuple):
 
 
 class ShardedOptimizer:
-    """Where the working copy is float32, its rows are the master weights, held just once."""
+    """One rank's shard of the optimizer's state, as in ZeRO.
+
+    Where the working copy is float32, its rows are the master weights, held just once.
+    """
 
     def __init__(
         self, spec: Spec, layout: Layout, rank: int, memory: ZeroMemory, shards: list[WeightShard]
@@ -61,12 +75,14 @@ class ShardedOptimizer:
         shapes = []
         for piece in pieces:
             info = piece.info
-            count = optimizer.slots(spec, info) - (not info.downcast)
+            count = optimizer.slots(spec, info)  # how many arrays to allocate for this piece
+            if not info.downcast:
+                count -= 1  # the master weights are in the working copy
             if (use := memory.buckets.in_place.get(info.name)) is not None:
                 whole = memory.gradients[rank].dense(use, 0)
                 self.gradients[info.name] = whole[piece.local_rows(layout.tp)]
             elif info.trainable:
-                count += 1
+                count += 1  # the summed gradient
             shapes.append((count, *piece.shape))
         held = {}
         for piece, space in zip(pieces, _carve(shapes), strict=True):
@@ -90,7 +106,7 @@ class ShardedOptimizer:
         self._buckets = [[stretch(checksum) for checksum in shard.checksums] for shard in shards]
         self._gradient_blocks = [
             [
-                each.gradient[each.checksum.stretch.within(block.start, block.stop)]
+                each.gradient[each.piece.within(block.start, block.stop)]
                 for each in stretches
                 for block, _ in each.blocks
             ]
@@ -106,19 +122,20 @@ class ShardedOptimizer:
 
     def initialize(self, job: Job) -> digest.Partial:
         for each in self._stretches():
-            piece = each.checksum.stretch
+            piece = each.piece
             each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
-        return self._settle()
+        return self._finish_loading()
 
     def load(self, store: Store, manifest: Manifest) -> digest.Partial:
         read_blocks(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
-        return self._settle()
+        return self._finish_loading()
 
-    def _settle(self) -> digest.Partial:
+    def _finish_loading(self) -> digest.Partial:
+        """Write the working copy and the checksums from new master weights, and digest them."""
         for each in self._stretches():
-            if each.checksum.stretch.info.downcast:
+            if each.piece.info.downcast:
                 kernels.convert(each.checksum.values, each.arrays[0])
-            each.renew()
+            each.renew_checksums()
         digests = [self.update(bucket, None) for bucket in range(len(self._buckets))]
         self.frozen_digest = digests[-1]
         return digest.add(digests)
@@ -128,15 +145,18 @@ class ShardedOptimizer:
         return clipping.add_squares(map(clipping.squares, self._gradient_blocks[bucket]))
 
     def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Partial:
-        """Apply the step to one bucket's blocks, and return their digest. None only checks them."""
+        """Apply the optimizer's rule to this rank's blocks of one bucket, and return their digest.
+
+        With no `decision`, the blocks are only checked and digested.
+        """
         digests = []
         for each in self._buckets[bucket]:
             each.check(self._rank)
             if decision:
-                info = each.checksum.stretch.info
+                info = each.piece.info
                 copy = each.checksum.values if info.downcast else None
                 optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
-                each.renew()
+                each.renew_checksums()
             digests += [digest.of_block(*block) for block in each.blocks]
         return digest.add(digests)
 
