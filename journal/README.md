@@ -81,6 +81,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A fork's place in the data, and data without targets](rows-and-targets.md)
 - [Output that can't stop training](output-and-tensorboard.md)
 - [First use](first-use.md)
+- [Finding the design from the README: a model's reading](finding-the-design.md)
 
 ## Measurements
 
