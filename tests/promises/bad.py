@@ -52,6 +52,7 @@ class Proxy(socketserver.ThreadingTCPServer):
                 if reading.is_set() and illness(self._file) == "misreads":
                     data[-1] ^= not data.endswith(b"\r\n\r\n")
                 host.sendall(data)
+        with suppress(OSError):  # after a reset too, or the host would wait for its answer
             host.shutdown(socket.SHUT_RDWR)
 
 
