@@ -194,7 +194,7 @@ def test_an_error_that_would_repeat_ends_every_host_after_the_steps_before_it(se
     world = training(seed=seed)
     world.excuses.add(type(error))
     sabotage_at(world, 20, "error", error)
-    world.finish(4 * tries)
+    world.finish(2 * tries)
     assert errors(world.hosts) == {(type(error), str(error))}
     assert world.promises.step == 19
     assert world.promises.entries[-1] == Ended(tries, "failed", str(error), error.exit_code)
