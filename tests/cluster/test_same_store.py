@@ -72,6 +72,7 @@ def test_a_backup_that_is_restored_under_live_hosts_keeps_a_whole_log(run, tmp_p
     run.arm("batch")
     run.caught("batch")
     run.wait(lambda: run.state.latest.step == run.state.step // 5 * 5, "the writes to end")
+    run.wait(lambda: len(os.listdir(Path(run.url, "checkpoints"))) == 2, "the deletions to end")
     Path(run.url).rename(tmp_path / "replaced")
     backup.rename(run.url)
     run.release("batch")

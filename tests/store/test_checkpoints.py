@@ -9,6 +9,7 @@ from samebits.errors import Damaged, Refused
 from samebits.store import (
     RunLog,
     Saved,
+    open_store,
     read_blocks,
     read_manifest,
     shards,
@@ -167,6 +168,19 @@ def test_a_writer_that_wakes_commits_nothing_and_deletes_nothing(store):
     assert [(c.step, c.generation) for c in state.checkpoints] == [(10, 1), (20, 2), (30, 2)]
     for checkpoint in state.checkpoints:
         load(store, checkpoint)
+
+
+def test_a_late_sweep_deletes_nothing_from_a_folder_that_was_restored(tmp_path):
+    run = tmp_path / "run"
+    writer = Writer(open_store(run)).save(1)
+    shutil.copytree(run, tmp_path / "backup")
+    writer.save(2, 3)
+    assert len(writer.store.list("checkpoints")) == 2  # The first has gone.
+    shutil.rmtree(run)
+    (tmp_path / "backup").rename(run)
+    files = sorted(run.rglob("*"))
+    sweep(writer.store, writer.log.state)
+    assert sorted(run.rglob("*")) == files
 
 
 def test_a_sweep_leaves_what_it_does_not_know(local):

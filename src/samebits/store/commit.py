@@ -22,6 +22,7 @@ from samebits.store.entries import (
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import encode_hashed
 from samebits.store.log import RunLog
+from samebits.store.records import entry_name
 from samebits.store.retention import is_garbage, to_retire
 from samebits.store.shards import Shard
 
@@ -105,4 +106,6 @@ def sweep(store: Store, state: RunState) -> None:
         for found in map(FOLDER_NAME.fullmatch, store.list("checkpoints"))
         if found and is_garbage(state, int(found[1]), int(found[2]))
     ]
-    store.each(store.delete, garbage)
+    # A folder that was restored since has a shorter log, which may keep what `state` has retired.
+    if garbage and store.size(entry_name(state.entries - 1)) is not None:
+        store.each(store.delete, garbage)
