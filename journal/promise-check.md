@@ -430,6 +430,56 @@ every exit with code 0 or 75 had its last line.
 So SIGTERM no longer waits for a silent bucket. Ctrl-C still does while a host reads its stored hashes, even if pressed again,
 as it did before either commit.
 
+## Bad hosts, copies, strangers and live readers
+
+`troubles.py` adds the faults that are one host's or one user's own. `replay`, `export`, `eval` and `fork` run all the
+while, on a job that saves every third step and keeps three.
+
+| Round | What happens | What must hold |
+|---|---|---|
+| `bad` | A host's ranks crash, raise, hang or misread shards, or it gets ESTALE or 403, or freezes again and again | `status` names it, and no other unless it hangs. No sound host ends, and no sound checkpoint is called damaged. |
+| `copy` | The live run is copied, and someone runs `join` and then `train` on the copy | `join` is refused. The copy trains to the reference's bits, and both runs verify. |
+| `strangers` | Joiners have another setting, or another rule for shards | Each is refused alone, with the field, and no step is redone. |
+| `forgetful` | The job stops at `--until`, and goes on without `keep_every` | That checkpoint stays, and so does all that `keep_every` keeps. |
+
+Two things in the older storm changed with the product. Hosts of one job must now agree on the layout, so it is drawn
+when none is running, and a run meets fewer layouts than it did. A checkpoint that is retired as damaged must keep its files.
+
+Every run, on a machine with a load of 30 to 150 on 32 cores. The time-out was 4 s, but 8 s for seeds 3, 410 and 412.
+
+| Seed | Store | Rounds | Source | Faults | Generations | Steps | Result |
+|--:|---|---|---|--:|--:|--:|---|
+| 401 | tmpfs | troubles | `8f23de4` | 16 | 16 | 1,627 | passed |
+| 402 | MinIO | troubles | `8f23de4` | 1 | 2 | 6,018 | **failed**: the host that was to hang never did |
+| 4 | MinIO | the short test | `d956774` | | | | **failed**: a stranger trained |
+| 3 | tmpfs | older | `d956774` | 20 | 17 | 1,981 | passed |
+| 402 | MinIO | all six illnesses | `d55e37d` | 16 | 20 | 1,724 | passed |
+| 403 | tmpfs | all six illnesses | `d55e37d` | 16 | 20 | 287 | passed |
+| 404 | MinIO | troubles | `d55e37d` | 16 | 10 | 1,357 | passed |
+| 405 | tmpfs | troubles | `6af4bec` | 38 | 37 | 4,524 | passed |
+| 406 | MinIO | troubles | `6af4bec` | 30 | 29 | 1,802 | passed |
+| 407 | ext4 | older | `6af4bec` | 45 | 34 | 795 | passed |
+| 2, 3, 4 | both | the short tests | `6af4bec` | | | | passed |
+| 408 | MinIO | older | `4b873a1` | 47 | 33 | 1,121 | passed |
+| 409 | tmpfs | troubles | `4b873a1` | 47 | 41 | 4,114 | passed |
+| 410 | tmpfs | older, wide | `4b873a1` | 31 | 21 | 329 | passed |
+| 411 | MinIO | troubles | `8a22bdf` | 15 | 16 | 694 | passed |
+| 412 | tmpfs | older, crowd | with the sweep's fix | 39 | 15 | 318 | passed |
+| 413 | MinIO | troubles | with the sweep's fix | 12 | 11 | 250 | passed |
+| 414 | tmpfs | `forgetful`, `copy` | `b7f91ac`, as a control | 7 | 10 | 269 | **failed**, as it should, with 9 complaints |
+
+The first two failures were the check's own. On a bucket the job is handed to a new interpreter, which lacked the planted
+illness. Now `sitecustomize` plants it in each. The short test's record wasn't kept, so for that run this cause is inferred.
+In the control, kept checkpoints were deleted, `replay` reported a difference, and the copy ended every sound host with code 3.
+
+Four bad hosts or strangers on MinIO stalled for about 60 s. The check's proxy didn't pass a reset on, which would
+explain it. The nine since that was mended didn't stall.
+
+**One fault was found in samebits,** from a restore test that failed once under load. A leader that sweeps just after its
+folder has been restored goes by its own, newer log, and deletes the backup's checkpoints. That run's files were gone, but
+a direct test gives the same loss every time. A sweep now first looks for the last entry that it knows. A restore between
+that look and the deletion can still lose a checkpoint, so a job must still be stopped first.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
@@ -468,9 +518,9 @@ each failed the test meant for it.
 | The reference | That it follows the documented order. It is samebits' own, and only digests are compared. |
 | Scale | More than 11 hosts or 4 ranks a host, over 2 threads a rank, other CPUs, and users' own models |
 | Manifests | Their content is left to `verify`. No mixed set of shards is planted. |
-| Refusals | Mismatched shard ownership. A refusal is seen on each host, not on each rank. |
-| Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, one host that alone loses the store, a slow store, stuck ranks, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
+| Refusals | Another release, or other held-out data. A refusal is seen on each host, not on each rank. |
+| Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, a slow store, several bad hosts at once, that a quarantine doubles, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
 | Timing | "At once", and when saves are due. Only progress within 120 s is required, and not that a slow host gets less work. |
-| Commands | `fork`, `diff`, `report`, `rewind --skip-damaged`, and the secret. `replay` runs once, on the last steps. |
+| Commands | `generate`, `prune`, `diff`, `report`, `rewind --skip-damaged`, and the secret. Of `export` and `eval`, only the exit code is judged. |
 | Retention | That retired files go before the job's end, and a leader that dies after the last save |
 | The send window | Its size and fairness, links with delay or loss, and slow links together with MinIO or many hosts |
