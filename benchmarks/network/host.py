@@ -9,17 +9,12 @@ import click
 
 import samebits
 from benchmarks import options
+from benchmarks.network.target import sent_by
 from samebits.cluster.events import Event, Started
 from samebits.job import load
 from samebits.layout.costs import checkpoint_bytes
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
-
-
-def sent_by(interface: str) -> int:
-    """The kernel's count of bytes, with TCP's headers and acknowledgements."""
-    rows = (line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines())
-    return next(int(row.split()[8]) for name, _, row in rows if name.strip() == interface)
 
 
 def sent_once(spec: Spec, hosts: int, to_bucket: bool) -> float:

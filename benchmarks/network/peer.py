@@ -32,6 +32,8 @@ def train(workload: Workload, setup: Setup, steps: int) -> None:
         began = time.perf_counter()
         loss = trainer.step(*batch)
         seconds.append(time.perf_counter() - began)
+        if rank == 0:
+            print(f"step {len(seconds)}: {seconds[-1]:.1f} s, loss {loss:.3f}", flush=True)
     if rank == 0:
         timed = seconds[WARM_UP:]
         rate = workload.tokens * len(timed) / sum(timed)
@@ -71,7 +73,7 @@ def main(
     address, _, port = meet.rpartition(":")
     with tempfile.TemporaryDirectory() as scratch:
         environment = setup.environment(Path(scratch)) | {
-            "GLOO_SOCKET_IFNAME": interface,
+            "GLOO_SOCKET_IFNAME": ",".join([interface] * setup.sockets),
             "MASTER_ADDR": address,
             "MASTER_PORT": port,
             "WORLD_SIZE": str(hosts * ranks),

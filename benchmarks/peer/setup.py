@@ -27,6 +27,10 @@ class Setup(config.Section, frozen=True, omit_defaults=True):
     allocator: Literal["stock", "glibc", "tcmalloc"] = "glibc"
     blas: Literal["stock", "intel", "onednn"] = "intel"
     bucket_mb: int = 25
+    replicate: int = 1  # with fsdp2: copies of the sharded state, which makes it HSDP
+    collectives: Literal["stock", "all_to_all"] = "stock"  # with fsdp2
+    prefetch: int = 0  # with fsdp2: blocks whose weights are gathered ahead of forward
+    sockets: int = 1  # between two ranks on different hosts, each with a thread of Gloo's
 
     @classmethod
     def parse(cls, text: str) -> "Setup":

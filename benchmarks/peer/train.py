@@ -54,11 +54,31 @@ def split_tensors(model: nn.Module, mesh: distributed.DeviceMesh) -> None:
     parallelize_module(model, mesh, styles)
 
 
+def shard(model: nn.Module, setup: Setup, mesh: distributed.DeviceMesh, bf16: bool) -> None:
+    from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+
+    from benchmarks.peer import collectives
+
+    kind = torch.bfloat16 if bf16 else None  # gradients travel in bf16 too: the faster choice
+    policy = MixedPrecisionPolicy(kind, kind)
+    blocks = list(model.blocks)
+    for piece in (*blocks, model):
+        fully_shard(piece, mesh=mesh, mp_policy=policy, reshard_after_forward=False)
+        if setup.collectives == "all_to_all":
+            piece.set_custom_all_gather(collectives.AllGather())
+            piece.set_custom_reduce_scatter(collectives.ReduceScatter())
+    if setup.prefetch:
+        model._set_unshard_async_op(True)
+        for index, piece in enumerate((model, *blocks)):
+            piece.set_modules_to_forward_prefetch(blocks[index : index + setup.prefetch])
+
+
 def distribute(model: nn.Module, setup: Setup, bf16: bool) -> nn.Module:
     ranks = distributed.get_world_size()
     if setup.strategy == "fsdp2":
+        shape = setup.replicate, ranks // setup.tp // setup.replicate, setup.tp
         mesh = distributed.init_device_mesh(
-            "cpu", (ranks // setup.tp, setup.tp), mesh_dim_names=("replicas", "tp")
+            "cpu", shape, mesh_dim_names=("replicate", "shard", "tp")
         )
     pieces = [*model.blocks, model.head]
     if setup.tp > 1:
@@ -69,12 +89,9 @@ def distribute(model: nn.Module, setup: Setup, bf16: bool) -> nn.Module:
     for piece in {"none": [], "blocks": pieces, "model": [model]}[setup.compile]:
         piece.compile(dynamic=False)
     if setup.strategy == "fsdp2":
-        from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
-
-        kind = torch.bfloat16 if bf16 else None  # gradients travel in bf16 too: the faster choice
-        policy = MixedPrecisionPolicy(kind, kind)
-        for piece in (*model.blocks, model):
-            fully_shard(piece, mesh=mesh["replicas"], mp_policy=policy, reshard_after_forward=False)
+        shard(
+            model, setup, mesh["replicate", "shard"] if setup.replicate > 1 else mesh["shard"], bf16
+        )
         return model
     if ranks == 1:
         return model
