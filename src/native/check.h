@@ -80,7 +80,7 @@ static const char *check_values(int kernel, const Job *job) {
         NEED(is_schedule(n + 1, job->ints - 1), "the merges are not a schedule");
         for (int i = 1; i < job->arrays; i += 3)
             NEED(job->array[i].size[1] % (job->ints - 1) == 0, "the leaves don't divide K");
-    } else if (kernel == KERNEL_add) {
+    } else if (kernel == KERNEL_add || kernel == KERNEL_add_bf16) {
         NEED(job->ints == job->arrays - 1 && is_schedule(n, job->ints), "that is not a schedule");
     } else if (kernel == KERNEL_rotary) {
         NEED(SIZE('D') == 2 * SIZE('E'), "the tables must be half as wide as a head");

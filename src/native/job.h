@@ -33,6 +33,7 @@ typedef struct {
 #define KERNELS(X)                                                                                 \
     X(matmul, "!x:MN * ~x:Mk ~x:kN ?x:MN", 2, 0, "MN")                                             \
     X(add, "!x:RC * x:RC", 1, 0, "RC")                                                             \
+    X(add_bf16, "!x:RC * x:RC", 1, 0, "RC")                                                        \
     X(convert, "!x:RC x:RC", 0, 0, "RC")                                                           \
     X(row_sums, "!~f:R x:RC ?x:RC", 0, 0, "R")                                                     \
     X(scatter_add, "!f:VC ~i:R x:RC", 0, 0, "C")                                                   \

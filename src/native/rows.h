@@ -17,7 +17,8 @@ enum { STRIP = TOGETHER * LANES };
 
 // A stack machine on strips short enough that its stack stays in the first-level cache. The
 // processor's own prefetching loses track of many inputs.
-static int add(const Job *job) {
+// If it `rounds`, every value and every sum is rounded to bfloat16.
+INLINE int add_rows(const Job *job, int rounds) {
     ROWS(r) {
         STRIPS(SIZE('C')) {
             Floats stack[MAX_DEPTH][TOGETHER], sum[TOGETHER];
@@ -25,8 +26,11 @@ static int add(const Job *job) {
                 Row x = ROW(i, r);
                 UNROLLED(j, TOGETHER) sum[j] = load(IN(x));
                 UNROLLED(line, STRIP / 16) prefetch(columns(x, at, 0).at + 1024 + 64 * line);
-                for (long merges = job->integer[i - 1]; merges > 0; merges--, top--)
+                if (rounds) UNROLLED(j, TOGETHER) sum[j] = to_bf16(sum[j]);
+                for (long merges = job->integer[i - 1]; merges > 0; merges--, top--) {
                     UNROLLED(j, TOGETHER) sum[j] = stack[top - 1][j] + sum[j];
+                    if (rounds) UNROLLED(j, TOGETHER) sum[j] = to_bf16(sum[j]);
+                }
                 UNROLLED(j, TOGETHER) stack[top][j] = sum[j];
             }
             Row out = ROW(0, r);
@@ -35,6 +39,9 @@ static int add(const Job *job) {
     }
     return 0;
 }
+
+static int add(const Job *job) { return add_rows(job, 0); }
+static int add_bf16(const Job *job) { return add_rows(job, 1); }
 
 static int convert(const Job *job) {
     ROWS(r) {

@@ -27,6 +27,7 @@ Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Decay = Annotated[float, Meta(ge=0, lt=1)]
 PrecisionName = Literal["fp32", "bf16"]  # the keys of arithmetic.precision.PRECISIONS
+GradientsName = Literal["fp32", "bf16"]  # what every node of the batch's tree is rounded to
 
 MAX_CONFIG_MIB = 1
 
@@ -43,6 +44,7 @@ class Train(Section, frozen=True):
     max_tp: Annotated[int, Meta(ge=1, le=256)] = 16
     leaf_rows: Count = 1
     non_finite: Literal["stop", "skip"] = "stop"
+    gradients: GradientsName = "fp32"
 
 
 class DecayGroup(Section, frozen=True):

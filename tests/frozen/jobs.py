@@ -81,8 +81,15 @@ def numbers(precision):
     return Job(Numbers(), {"x": x, "label": x[:, :3].argmax(-1)}, train, Optimizer(lr=5e-3))
 
 
+def gradients():
+    """bfloat16 sums of dense, sparse and tied gradients, over a tree that isn't full."""
+    config = GPT2Config(24, 1, 4, 101, 18, dropout=0.1)
+    train = Train(STEPS, 7, seed=5, precision="bf16", gradients="bf16")
+    return Job(GPT2(config), Zipf(seq=11, vocab=101), train, Optimizer(lr=3e-3))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
     for precision in ("fp32", "bf16")
-}
+} | {"gradients-bf16": gradients}

@@ -66,13 +66,17 @@ def matmul(
     leaves: int = 1,
     addends: Sequence[Array] = (),
     operands: Format = Format.FP32,
+    sums: Format = Format.FP32,
 ) -> Call:
     """out[M, N] = a[M, K] @ b[K, N] by the tree over `leaves` slices of K, plus the addends.
 
     With lists for `a` and `b`, a leaf runs through its slice of each pair in turn. Both are first
-    converted to `operands`. `out` may be one of the addends.
+    converted to `operands`. Every leaf and every sum is rounded to `sums`. `out` may be one of the
+    addends.
     """
     pairs = oracle.pairs(a, b)
+    if sums is Format.BF16 and (leaves > 1 or addends or out.dtype != BF16):
+        return partial(_leaf_by_leaf, out, pairs, leaves, addends, operands)
     if len(addends) > len(pairs):
         x, y = pairs[0]
         pairs += [(x[..., :0], y[:0])] * (len(addends) - len(pairs))
@@ -80,10 +84,43 @@ def matmul(
     return _bind("matmul", (out, *triples), (operands, *tree.leaf_merges(leaves)))
 
 
+def _leaf_by_leaf(
+    out: Array,
+    pairs: Sequence[tuple[Array, Array]],
+    leaves: int,
+    addends: Sequence[Array],
+    operands: Format,
+) -> None:
+    """A product whose sums are bfloat16: one product for each leaf, which rounds as it stores."""
+    stack: list[Array] = []
+    spare = [out] if out.dtype == BF16 and not addends else []
+    lefts = [np.split(x, leaves, -1) for x, _ in pairs]
+    rights = [np.split(y, leaves) for _, y in pairs]
+    for leaf, merges in enumerate(tree.leaf_merges(leaves)):
+        terms = [spare.pop() if spare else np.empty(out.shape, BF16)]
+        matmul(terms[0], [x[leaf] for x in lefts], [y[leaf] for y in rights], operands=operands)
+        terms += [stack.pop() for _ in range(merges)]
+        if leaf == leaves - 1:
+            add(out, [*terms, *addends], sums=Format.BF16)
+        elif merges:
+            add(terms[-1], terms, sums=Format.BF16)
+        stack.append(terms.pop())
+        spare += terms
+
+
 @Kernel
-def add(out: Array, values: Sequence[Array], merges: Sequence[int] | None = None) -> Call:
-    """The sum by a schedule from `tree.merges`, or from left to right. `out` may be a value."""
-    return _bind("add", (out, *values), tuple(merges or oracle.left_to_right(len(values))))
+def add(
+    out: Array,
+    values: Sequence[Array],
+    merges: Sequence[int] | None = None,
+    sums: Format = Format.FP32,
+) -> Call:
+    """The sum by a schedule from `tree.merges`, or from left to right. `out` may be a value.
+
+    Every value and every sum is rounded to `sums`.
+    """
+    name = "add_bf16" if sums is Format.BF16 else "add"
+    return _bind(name, (out, *values), tuple(merges or oracle.left_to_right(len(values))))
 
 
 @Kernel
@@ -93,9 +130,11 @@ def convert(out: Array, x: Array) -> Call:
 
 
 @Kernel
-def column_sums(out: Array, x: Array, leaves: int = 1, addends: Sequence[Array] = ()) -> Call:
+def column_sums(
+    out: Array, x: Array, leaves: int = 1, addends: Sequence[Array] = (), sums: Format = Format.FP32
+) -> Call:
     """out[C] = the sum of the rows of x[R, C] by the tree over `leaves`, plus the addends."""
-    return matmul.bind(out, np.ones(x.size // max(out.size, 1), F32), x, leaves, addends)
+    return matmul.bind(out, np.ones(x.size // max(out.size, 1), F32), x, leaves, addends, sums=sums)
 
 
 @Kernel
@@ -280,6 +319,11 @@ def _converted(x: Array, dtype: type) -> Array:
 def to_bf16(x: Array) -> Array:
     """A new array of `x` in bfloat16."""
     return _converted(x, BF16)
+
+
+def rounded(x: Array, format: Format) -> Array:
+    """Float32 values as `format` would keep them, still in float32. It may be `x` itself."""
+    return widened(to_bf16(x)) if format is Format.BF16 and x.size else x
 
 
 def widened(x: Array) -> Array:

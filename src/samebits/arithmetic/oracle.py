@@ -40,18 +40,19 @@ def _operand(x: Array, operands: Format) -> Array:
     return widened(to_bf16(x) if operands == Format.BF16 else x)
 
 
-def _stack_sum(values: Sequence[Array], merges: Sequence[int]) -> Array:
+def _stack_sum(values: Sequence[Array], merges: Sequence[int], sums: Format) -> Array:
     stack: list[Array] = []
     for value, count in zip(values, merges, strict=True):
+        value = _operand(value, sums)
         for _ in range(count):
-            value = stack.pop() + value
+            value = _operand(stack.pop() + value, sums)
         stack.append(value)
     (total,) = stack
     return total
 
 
-def _tree_sum(values: Any) -> Array:
-    return _stack_sum(values, tree.leaf_merges(len(values)))
+def _tree_sum(values: Any, sums: Format = Format.FP32) -> Array:
+    return _stack_sum(values, tree.leaf_merges(len(values)), sums)
 
 
 def left_to_right(count: int) -> tuple[int, ...]:
@@ -73,6 +74,7 @@ def matmul(
     leaves: int = 1,
     addends: Sequence[Array] = (),
     operands: Format = Format.FP32,
+    sums: Format = Format.FP32,
 ) -> None:
     """Leaf l is one chain through slice l of each pair in turn. Then the tree, addends and +0."""
     totals = np.zeros((leaves, *out.shape), F32)
@@ -82,15 +84,18 @@ def matmul(
             np.split(_operand(y, operands), leaves, 0),
         )
         totals = chain(np.stack(xs), np.stack(ys), totals)
-    add(out, [_tree_sum(totals), *addends])
+    add(out, [_tree_sum(totals, sums), *addends], sums=sums)
 
 
 @_quiet
-def add(out: Array, values: Sequence[Array], merges: Sequence[int] | None = None) -> None:
+def add(
+    out: Array,
+    values: Sequence[Array],
+    merges: Sequence[int] | None = None,
+    sums: Format = Format.FP32,
+) -> None:
     """The sum by a schedule from `tree.merges`, or from left to right, and +0."""
-    _put(
-        out, _stack_sum([widened(x) for x in values], merges or left_to_right(len(values))) + _ZERO
-    )
+    _put(out, _stack_sum(values, merges or left_to_right(len(values)), sums) + _ZERO)
 
 
 @_quiet
@@ -98,10 +103,12 @@ def convert(out: Array, x: Array) -> None:
     _put(out, widened(x))
 
 
-def column_sums(out: Array, x: Array, leaves: int = 1, addends: Sequence[Array] = ()) -> None:
+def column_sums(
+    out: Array, x: Array, leaves: int = 1, addends: Sequence[Array] = (), sums: Format = Format.FP32
+) -> None:
     """The product of a row of ones and `x`."""
     x = x.reshape(-1, out.size)
-    matmul(out[None], np.ones((1, len(x)), F32), x, leaves, addends)
+    matmul(out[None], np.ones((1, len(x)), F32), x, leaves, addends, sums=sums)
 
 
 @_quiet

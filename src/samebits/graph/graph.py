@@ -8,7 +8,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from samebits.arithmetic.precision import PRECISIONS, Format
-from samebits.config import Count, PrecisionName
+from samebits.config import Count, GradientsName, PrecisionName
 from samebits.errors import Refused
 from samebits.graph import ops
 from samebits.graph.nodes import (
@@ -44,6 +44,7 @@ class Graph(Data, frozen=True, dict=True):
     loss: int
     mask: int
     output: int | None
+    gradients: GradientsName = "fp32"
 
     def __post_init__(self) -> None:
         # A graph may come from a store, so nothing in it is taken on trust.
@@ -55,6 +56,11 @@ class Graph(Data, frozen=True, dict=True):
     @property
     def leaves(self) -> int:
         return self.batch // self.leaf_rows
+
+    @property
+    def gradient_format(self) -> Format:
+        """What every node of a gradient's tree over the batch is rounded to."""
+        return Format.BF16 if self.gradients == "bf16" else Format.FP32
 
     @cached_property
     def types(self) -> tuple[Type, ...]:

@@ -58,6 +58,7 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
         batch=train.batch,
         leaf_rows=train.leaf_rows,
         precision=train.precision,
+        gradients=train.gradients,
         max_tp=train.max_tp,
         grain=grain,
         fields={node.name: fields[node.name] for node in nodes if node.op == "input"},

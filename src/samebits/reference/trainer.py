@@ -6,6 +6,7 @@ from functools import cache
 import numpy as np
 
 from samebits import store
+from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.errors import Damaged, Diverged
@@ -125,8 +126,12 @@ class Reference:
     def _tree(self, step: int, span: Span) -> tuple[np.float32, int, list[Floats]]:
         if span.size > self._passes.most_leaves:
             left, right = (self._tree(step, half) for half in span.halves())
-            for total, value in zip(left[2], right[2], strict=True):
+            loss, count, gradients = left[0] + right[0], left[1] + right[1], left[2]
+            for total, value in zip(gradients, right[2], strict=True):
                 total += value
-            return left[0] + right[0], left[1] + right[1], left[2]
-        first_row = span.lo * self.graph.leaf_rows
-        return self._passes.gradients(self.job.batch(step, span), step, first_row)
+        else:
+            batch, first_row = self.job.batch(step, span), span.lo * self.graph.leaf_rows
+            loss, count, gradients = self._passes.gradients(batch, step, first_row)
+        for use, value in enumerate(gradients):
+            gradients[use] = kernels.rounded(value, self.graph.gradient_format)
+        return loss, count, gradients

@@ -5,7 +5,9 @@ from typing import Protocol
 
 import numpy as np
 
+from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Format
 
 Sparse = tuple[Array, Array]
 # Given `out` and what to add to it in turn, a call that writes one use's gradient in every pass of
@@ -23,10 +25,10 @@ class GradientSink(Protocol):
         """Take the gradient of these sorted, distinct local rows. The other rows' is zero."""
 
 
-def add_sparse(left: Sparse, right: Sparse) -> Sparse:
+def add_sparse(left: Sparse, right: Sparse, sums: Format) -> Sparse:
     """The sum of two sparse gradients, each a pair of sorted rows and their values."""
     rows = np.union1d(left[0], right[0])
     values = np.zeros((len(rows), *left[1].shape[1:]), np.float32)
     values[np.searchsorted(rows, left[0])] = left[1]
     values[np.searchsorted(rows, right[0])] += right[1]
-    return rows, values
+    return rows, kernels.rounded(values, sums)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import cast
 
 import numpy as np
@@ -206,7 +206,8 @@ class Lowering:
             gradient = self._sum(index, pending[index])
         *calls, _ = needed_calls([*calls, call(_report, b.run, gradient)])
         total = b.new(gradient.shape)
-        b.call(penalties.tree_of_leaves, total.written, seeds, seed.written, calls, gradient)
+        arguments = total.written, seeds, seed.written, calls, gradient
+        b.call(penalties.tree_of_leaves, *arguments, sums=self.graph.gradient_format)
         self._hand_over(_deliver_dense, use, _tree_of_rows(total), (-1,))
 
     def _deliver(self, use: int, index: int, gradients: Sequence[Gradient]) -> None:
@@ -219,7 +220,7 @@ class Lowering:
         if not isinstance(first, DenseGradient):
             gradient, shape = _tree_of_rows(b.packed(self._sum(index, gradients))), (-1,)
         elif b.shares and self._is_unsplit(index):
-            total, summing = b.new(shape), first.call
+            total, summing = b.new(shape), self._over_the_batch(first.call)
             with b.in_common():
                 b.rowwise(summing.function, total.written, *summing.args, **summing.options)
             gradient, shape = _tree_of_rows(total.insert(0)), (-1,)
@@ -227,8 +228,13 @@ class Lowering:
             gradient = first.call
         self._hand_over(_deliver_dense, use, gradient, shape)
 
-    def _hand_over(self, deliver: Function, *args: object) -> None:
-        self.b.calls.append(Call(deliver, (self.b.run, *args), {}, weight_gradient=True))
+    def _hand_over(self, deliver: Function, use: int, gradient: Call, *more: object) -> None:
+        args = self.b.run, use, self._over_the_batch(gradient), *more
+        self.b.calls.append(Call(deliver, args, {}, weight_gradient=True))
+
+    def _over_the_batch(self, tree: Call) -> Call:
+        """A call that takes a tree over the batch's leaves, told what its nodes are rounded to."""
+        return replace(tree, options={**tree.options, "sums": self.graph.gradient_format})
 
 
 def _load(out: Array, run: Run, name: str, field: Field) -> None:
@@ -277,4 +283,4 @@ def _deliver_dense(run: Run, use: int, gradient: Call, shape: Shape) -> None:
 
 
 def _deliver_sparse(run: Run, use: int, gradient: Call) -> None:
-    _sink(run).sparse(use, *gradient.function(*gradient.args))
+    _sink(run).sparse(use, *gradient.function(*gradient.args, **gradient.options))

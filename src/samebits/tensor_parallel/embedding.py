@@ -10,6 +10,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Format
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.runtime.builder import Builder, Call, call
@@ -74,7 +75,7 @@ def _paths(leaves: int) -> tuple[int, ...]:
     return tuple(paths)
 
 
-def _scatter(ids: Array, dy: Array, first: int, count: int) -> Sparse:
+def _scatter(ids: Array, dy: Array, first: int, count: int, sums: Format) -> Sparse:
     """Each leaf adds up its own tokens' gradients in order, and the tree adds the leaves.
 
     A key is a row and a path. Dropping the last bit of every path takes one level of the tree.
@@ -84,9 +85,10 @@ def _scatter(ids: Array, dy: Array, first: int, count: int) -> Sparse:
     for _ in range(depth + 1):
         distinct = np.unique(keys[keys >= 0])
         index = np.where(keys >= 0, np.searchsorted(distinct, keys), -1).astype(np.int32)
-        sums = np.zeros((len(distinct), dy.shape[-1]), np.float32)
+        nodes = np.zeros((len(distinct), dy.shape[-1]), np.float32)
         if not len(distinct):
             break
-        kernels.scatter_add(sums, index, dy)
-        keys, dy = distinct >> 1, sums
-    return distinct, sums
+        kernels.scatter_add(nodes, index, dy)
+        nodes = kernels.rounded(nodes, sums)
+        keys, dy = distinct >> 1, nodes
+    return distinct, nodes

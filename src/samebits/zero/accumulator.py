@@ -23,6 +23,7 @@ class GradientAccumulator:
         self._bucket_of = [index for index, each in enumerate(self._buckets) for _ in each.uses]
         self._place = memory.buckets.place
         self._clock = clock
+        self._sums = memory.buckets.sums
         self._calls: dict[object, Callable[[], object]] = {}
 
     def begin(self, micro_batch: MicroBatch, steps: int) -> None:
@@ -59,7 +60,7 @@ class GradientAccumulator:
         everything = slice(0, 2**31 - 1)
         for level in self._micro_batch.addends:
             earlier = self._buffers.read_sparse(use, level, everything)
-            rows, values = add_sparse(earlier, (rows, values))
+            rows, values = add_sparse(earlier, (rows, values), self._sums)
         self._buffers.write_sparse(use, self._micro_batch.level, rows, values)
         self._done(use)
 

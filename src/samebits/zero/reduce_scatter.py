@@ -42,6 +42,7 @@ class ReduceScatterPlan:
         layout = assignment.layout
         self.graph = graph
         self.root = assignment.root
+        self.sums = graph.gradient_format
         self.tp = layout.tp
         self.rank = rank
         self.memory = memory
@@ -114,7 +115,7 @@ class DenseBucket:
                 if len(parts) > 1:
                     merges = tree.merges(node, [part.leaves for part in parts])
                     merged = np.empty_like(values[0])
-                    calls.append(kernels.add.bind(merged, values, merges))
+                    calls.append(kernels.add.bind(merged, values, merges, self._plan.sums))
                     values = [merged]
                 buffers.append(values[0])
         return calls, buffers
@@ -141,9 +142,11 @@ class DenseBucket:
             order = sorted(values)
             terms, merges = [values[node] for node in order], tree.merges(plan.root, order)
             if not plan.is_first(use):
-                terms, merges = [*terms, out], (*merges, 1)
-            if len(terms) > 1 or not np.may_share_memory(terms[0], out):
-                self._owner_sums.append(kernels.add.bind(out, terms, merges))
+                total = np.empty_like(out)
+                self._owner_sums.append(kernels.add.bind(total, terms, merges, plan.sums))
+                self._owner_sums.append(kernels.add.bind(out, [out, total]))
+            elif len(terms) > 1 or not np.may_share_memory(terms[0], out):
+                self._owner_sums.append(kernels.add.bind(out, terms, merges, plan.sums))
 
     def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
         for owner, calls, buffers in self._sends.get(early, ()):
@@ -183,7 +186,7 @@ class SparseBucket:
     def messages(self, early: bool) -> Iterator[tuple[int, list[Array]]]:
         for piece in () if early else self._sent:
             sums = [
-                tree.fold(node, self._local(parts, piece), _add_sparse)
+                tree.fold(node, self._local(parts, piece), self._add)
                 for node, parts in self._plan.outgoing.items()
             ]
             buffers = [np.array([len(rows) for rows, _ in sums], np.int32)]
@@ -202,16 +205,15 @@ class SparseBucket:
                 for node, count in zip(nodes, counts.tolist(), strict=True):
                     rows, values, rest = np.split(rest, [count, count * (1 + out[0].size)])
                     sums[node] = rows, values.view(np.float32).reshape(count, *out.shape[1:])
-            rows, values = tree.fold(plan.root, sums, _add_sparse)
+            rows, values = tree.fold(plan.root, sums, self._add)
             if self._first:
                 out.fill(0)
             out[rows] += values
 
-
-def _add_sparse(left: Sparse, right: Sparse) -> Sparse:
-    if not len(left[0]) or not len(right[0]):
-        return left if len(left[0]) else right
-    return add_sparse(left, right)
+    def _add(self, left: Sparse, right: Sparse) -> Sparse:
+        if not len(left[0]) or not len(right[0]):
+            return left if len(left[0]) else right
+        return add_sparse(left, right, self._plan.sums)
 
 
 class ReduceScatter:

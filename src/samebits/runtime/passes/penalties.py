@@ -10,7 +10,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Format
 from samebits.arithmetic.tree import Span
 from samebits.graph.graph import Graph, learning_nodes
 from samebits.graph.ops import OPS
@@ -53,7 +55,12 @@ def _sources(graph: Graph, root: int) -> set[int]:
 
 
 def tree_of_leaves(
-    out: Array, seeds: Array, seed: Array, calls: Sequence[Call], gradient: Array
+    out: Array,
+    seeds: Array,
+    seed: Array,
+    calls: Sequence[Call],
+    gradient: Array,
+    sums: Format = Format.FP32,
 ) -> None:
     """The tree over the leaves of the `gradient` that `calls` make from each one's `seed`."""
     bound, bits = [each.bind() for each in calls], seeds.reshape(-1).view(np.uint32).tolist()
@@ -71,6 +78,7 @@ def tree_of_leaves(
             result = gradient.copy()
         else:
             result = np.add(*map(value, span.halves()))
+        result = kernels.rounded(result, sums)
         if uniform:
             known[span.size] = result
         return result
