@@ -19,6 +19,7 @@ _HOMES = {
     "audit.replay": ["replay"],
     "audit.report": ["report"],
     "audit.status": ["committed_steps", "status"],
+    "audit.trace": ["trace"],
     "audit.verify": ["verify"],
     "cluster.host.launch": ["Interrupted"],
     "config": ["DecayGroup", "Optimizer", "Schedule", "Train"],

@@ -18,6 +18,7 @@ from samebits.audit.replay import replay as replay
 from samebits.audit.report import report as report
 from samebits.audit.status import committed_steps as committed_steps
 from samebits.audit.status import status as status
+from samebits.audit.trace import trace as trace
 from samebits.audit.verify import verify as verify
 from samebits.cluster.host.launch import Interrupted as Interrupted
 from samebits.config import DecayGroup as DecayGroup

@@ -108,6 +108,21 @@ class Evaluation(Section, frozen=True):
     batches: Count = 8
 
 
+class Trace(Section, frozen=True):
+    """The steps whose timeline is stored: `first` to `last`, and each generation's start."""
+
+    first: Count | None = None
+    last: Count | None = None
+    starts: bool = False
+
+    def __post_init__(self) -> None:
+        if self.last and not (self.first and self.first <= self.last):
+            raise ValueError(f"trace.last = {self.last} needs a trace.first that is no later")
+
+    def has(self, step: int) -> bool:
+        return self.first is not None and self.first <= step <= (self.last or self.first)
+
+
 class Settings(Section, frozen=True):
     """Everything that may change at a restart without changing a bit."""
 
@@ -115,6 +130,7 @@ class Settings(Section, frozen=True):
     layout: LayoutWishes = LayoutWishes()
     cluster: Cluster = Cluster()
     eval: Evaluation = Evaluation()
+    trace: Trace = Trace()
 
 
 Table = dict[str, Any]

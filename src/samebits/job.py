@@ -256,7 +256,7 @@ def load(
         held_out=held_out,
         sources=sources,
     )
-    return job, Settings(file.checkpoint, file.layout, file.cluster, file.eval)
+    return job, Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
 
 
 def resolve(

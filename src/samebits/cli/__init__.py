@@ -16,7 +16,7 @@ from samebits.system.signals import fatal_by_default
 
 COMMANDS = (
     *("init", "prepare", "plan", "train", "join", "reference"),
-    *("status", "log", "rewind", "prune", "fork"),
+    *("status", "log", "trace", "rewind", "prune", "fork"),
     *("eval", "generate", "export"),
     *("verify", "replay", "diff", "report"),
 )

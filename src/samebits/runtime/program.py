@@ -17,6 +17,7 @@ from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.pipeline import schedule
 from samebits.runtime.views import View
 from samebits.system import pages
+from samebits.system.timeline import Timeline
 from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 
@@ -53,6 +54,18 @@ class Bound:
         with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
             for call in self.calls:
                 call()
+        return self.run.results
+
+    def traced(self, timeline: Timeline) -> list[Array]:
+        """The same as a call. Forward ends when the loss and its mask have been reported."""
+        self.run.results, calls = [], iter(self.calls)
+        with np.errstate(all="ignore"):
+            with timeline.span("forward"):
+                while len(self.run.results) < 2:
+                    next(calls)()
+            with timeline.span("backward"):
+                for call in calls:
+                    call()
         return self.run.results
 
     def _array(self, view: View) -> Array:
@@ -125,12 +138,13 @@ class Program:
         first_row: int,
         sink: GradientSink | None = None,
         before_use: Callable[[str], None] | None = None,
+        timeline: Timeline | None = None,
     ) -> tuple[np.float32, int]:
         """The summed loss and the number of targets, of rows that are one subtree of the batch."""
         run = self._bound.run
         run.batch, run.step, run.first_row = batch, step, first_row
         run.sink, run.before_use = sink, before_use
-        loss, mask = self._bound()
+        loss, mask = self._bound.traced(timeline) if timeline and timeline.on else self._bound()
         return loss[0], int(np.count_nonzero(mask))
 
 

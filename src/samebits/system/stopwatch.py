@@ -4,9 +4,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from time import perf_counter
 
+from samebits.system.timeline import Timeline
+
 
 class Stopwatch:
-    def __init__(self) -> None:
+    def __init__(self, timeline: Timeline | None = None) -> None:
+        self._timeline = timeline or Timeline()
         self.restart()
 
     def restart(self) -> None:
@@ -16,7 +19,8 @@ class Stopwatch:
         return perf_counter() - self._started
 
     @contextmanager
-    def paused(self) -> Iterator[None]:
+    def paused(self, name: str = "buffer wait") -> Iterator[None]:
         began = perf_counter()
-        yield
+        with self._timeline.span(name):
+            yield
         self._started += perf_counter() - began

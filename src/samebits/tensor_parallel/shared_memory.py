@@ -6,6 +6,7 @@ import numpy as np
 
 from samebits.arithmetic.floats import Array
 from samebits.system import shared
+from samebits.system.timeline import Timeline
 from samebits.tensor_parallel.group import LABEL_BYTES, MOST_AHEAD, check_labels, padded_label
 
 
@@ -24,9 +25,12 @@ class GroupMemory:
 class SharedGroup:
     """A rank of a group inside one host. Its programs work in the group's memory directly."""
 
-    def __init__(self, memory: GroupMemory, index: int, spin: bool = False) -> None:
+    def __init__(
+        self, memory: GroupMemory, index: int, spin: bool = False, timeline: Timeline | None = None
+    ) -> None:
         self.size, self.index = memory.size, index
         self._memory, self._spin = memory, spin
+        self._timeline = timeline or Timeline()
         self._labels = [labels.data for labels in memory.labels]
         self._turn = self._arrivals = self._waits = self._claimed = 0
 
@@ -39,7 +43,8 @@ class SharedGroup:
 
     def wait(self) -> None:
         rounds, barrier = divmod(self._waits, MOST_AHEAD)
-        self._memory.barriers.wait(barrier, rounds + 1, self._spin)
+        with self._timeline.tally("TP wait"):
+            self._memory.barriers.wait(barrier, rounds + 1, self._spin)
         self._waits += 1
 
     def claims(self, count: int) -> Iterator[int]:

@@ -64,9 +64,10 @@ class MeshGroup:
         others = [(i, peer) for i, peer in enumerate(self._ranks) if i != self.index]
         receives = [mesh.receive(peer, *tag) for _, peer in others]
         sends = [mesh.send(peer, *tag, [label, *outgoing[i]]) for i, peer in others]
-        received = [transfer.wait() for transfer in receives]
-        for transfer in sends:
-            transfer.wait()
+        with mesh.timeline.tally("TP wait"):
+            received = [transfer.wait() for transfer in receives]
+            for transfer in sends:
+                transfer.wait()
         received.insert(
             self.index, bytearray().join([label, *(a.data for a in outgoing[self.index])])
         )

@@ -53,6 +53,7 @@ class Worker:
         self.job, self.layout, self.rank = job, layout, rank
         self.group = _group(layout, rank, memory, mesh)
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
+        self._span = mesh.timeline.span
         ranks = layout.ranks_on(memory.host)
         if len(ranks) >= layout.tp:  # the host has every tp_rank, and so reads all of the copy
             shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
@@ -60,7 +61,7 @@ class Worker:
         self.optimizer = ShardedOptimizer(job.spec, layout, rank, memory, self._all_gather.own)
         self._totals = TotalsAllReduce(layout, rank, memory, mesh)
         self._balancer = LoadBalancer(memory.even_assignment, memory.levels)
-        self._clock = Stopwatch()
+        self._clock = Stopwatch(mesh.timeline)
         self._accumulator = GradientAccumulator(layout, rank, memory, self._clock)
         self._thread = ThreadPoolExecutor(1, "gradients")
         self._programs: dict[int, Program] = {}
@@ -71,7 +72,8 @@ class Worker:
 
     def initialize(self) -> str:
         """Start from the initial weights, each made by its owner alone. Returns their digest."""
-        return self._start(0, self.optimizer.initialize(self.job), None)
+        with self._span("initialize"):
+            return self._start(0, self.optimizer.initialize(self.job), None)
 
     def load(self, store: Store, manifest: Manifest) -> str:
         """Start from a checkpoint of any layout. Returns its digest."""
@@ -79,12 +81,16 @@ class Worker:
             raise Damaged(
                 f"The checkpoint of step {manifest.step} is of another spec than the run's."
             )
-        return self._start(manifest.step, self.optimizer.load(store, manifest), manifest.digest)
+        with self._span("load"):
+            return self._start(manifest.step, self.optimizer.load(store, manifest), manifest.digest)
 
     def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:
         buckets = self._all_gather.expect(step)
         subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
-        total = self._totals.all_reduce(Totals(subject, self.rank, partial_digest=ours.tobytes()))
+        with self._span("totals"):
+            total = self._totals.all_reduce(
+                Totals(subject, self.rank, partial_digest=ours.tobytes())
+            )
         found = digest.finish(digest.add_encoded([total.partial_digest]))
         if expected not in (None, found):
             raise WrongDigest(
@@ -107,18 +113,22 @@ class Worker:
         self._memory.weights_used.arrive()
 
         # 2. Reduce-scatter: each owner gets its shard of the whole batch's gradient.
-        squares = reducing.result() if reducing else self._reduce_scatter.run(step, self._steps)
-        self._check_weights()
+        with self._span("reduce-scatter"):
+            squares = reducing.result() if reducing else self._reduce_scatter.run(step, self._steps)
+        with self._span("check"):
+            self._check_weights()
 
         # 3. All-reduce the loss, the count of targets and the gradient's norm.
         buckets = self._all_gather.expect(step)
         ours = replace(ours, squares=in_decimal(squares), flags=flags, seconds=whole.seconds())
-        total = self._totals.all_reduce(ours)
+        with self._span("totals"):
+            total = self._totals.all_reduce(ours)
         finite = total.exact_sum is not None and math.isfinite(total.loss)
         decision = self._decide(step, total) if finite else None
 
         # 4. The sharded update, and 5. the all-gather, which the next forward pass waits for.
-        partial_digest = self._update_and_all_gather(step, buckets, decision)
+        with self._span("update"):
+            partial_digest = self._update_and_all_gather(step, buckets, decision)
         if decision is None:
             # Every rank has checked its weights by then: a corrupted one is the cause to report.
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
@@ -187,7 +197,7 @@ class Worker:
             self._accumulator.begin(each, self._steps)
             batch, first_row = self.job.batch(step, each.leaves), each.leaves.lo * leaf_rows
             results[each.leaves] = program.run(
-                batch, step, first_row, self._accumulator, self._before_use
+                batch, step, first_row, self._accumulator, self._before_use, self.mesh.timeline
             )
         compute = {self._memory.host: self._clock.seconds()}
         return replace(self._loss_totals(subject, results), compute=compute)
@@ -232,7 +242,8 @@ class Worker:
 
     def _detach(self) -> None:
         if self._snapshot:
-            self._snapshot.detach()
+            with self._span("save wait"):
+                self._snapshot.detach()
             self._snapshot = None
 
     def close(self) -> None:
@@ -256,15 +267,16 @@ class Worker:
 
     def _program(self, rows: int) -> Program:
         if rows not in self._programs:
-            self._programs[rows] = Program(
-                self._spec.graph,
-                rows,
-                self.group,
-                self._memory.weights,
-                seed=self._spec.train.seed,
-                recompute=self.layout.recompute,
-                arena=self._arena,
-            )
+            with self._span("lower"):
+                self._programs[rows] = Program(
+                    self._spec.graph,
+                    rows,
+                    self.group,
+                    self._memory.weights,
+                    seed=self._spec.train.seed,
+                    recompute=self.layout.recompute,
+                    arena=self._arena,
+                )
         return self._programs[rows]
 
     def _scorer(self, rows: int) -> Scorer:
@@ -275,7 +287,7 @@ class Worker:
 
     def _before_use(self, parameter: str) -> None:
         if self._all_gather.is_awaited(parameter):
-            with self._clock.paused():
+            with self._clock.paused("weight wait"):
                 self._all_gather.wait_for(parameter)
 
 
@@ -284,5 +296,5 @@ def _group(layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> Group:
     if layout.tp == 1:
         return Alone()
     if ranks[0] in memory.groups:
-        return SharedGroup(memory.groups[ranks[0]], rank % layout.tp, mesh.spin)
+        return SharedGroup(memory.groups[ranks[0]], rank % layout.tp, mesh.spin, mesh.timeline)
     return MeshGroup(mesh, ranks)

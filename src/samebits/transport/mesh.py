@@ -13,6 +13,7 @@ from xxhash import xxh3_64_intdigest
 
 from samebits.errors import Unavailable
 from samebits.system.loop import Callback, Loop
+from samebits.system.timeline import Timeline
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Header, Tag, derive_key
 from samebits.transport.link import Link, Listener, views
@@ -35,9 +36,12 @@ class PeerLost(Unavailable):
 class Transfer:
     """One send or receive. Its buffers belong to the mesh until it is done."""
 
-    __slots__ = ("_failure", "_gate", "data", "done", "parts", "then")
+    __slots__ = ("_failure", "_gate", "began", "data", "done", "label", "parts", "then")
 
-    def __init__(self, parts: list[memoryview] | None, then: Callback | None = None) -> None:
+    def __init__(
+        self, label: tuple[str, str], parts: list[memoryview] | None, then: Callback | None = None
+    ) -> None:
+        self.label, self.began = label, 0.0  # for the timeline: the direction and the operation
         self.parts, self.then = parts, then
         self.data = bytearray()
         self.done = False
@@ -82,6 +86,7 @@ class Mesh:
         on_failure: Callable[[BaseException], None] | None = None,
     ) -> None:
         self.rank, self.spin = rank, spin
+        self.timeline = Timeline()
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret
         self._generation, self._timeout, self._on_failure = generation, timeout, on_failure
@@ -100,7 +105,9 @@ class Mesh:
         """A `bulk` frame waits its turn behind those for any peer. Others may pass it, so it
         needs a step and operation of its own."""
         parts = views(buffers)
-        transfer, size = Transfer(parts), sum(map(len, parts))
+        transfer, size = Transfer(("send", op), parts), sum(map(len, parts))
+        if self.timeline.on:
+            transfer.began = time.perf_counter()
         tag, sent = self._tag(step, op), partial(self._finish, transfer)
         with self._lock:
             if not self._admit(transfer):
@@ -127,7 +134,7 @@ class Mesh:
         then: Callback | None = None,
     ) -> Transfer:
         """`then` runs once the bytes are in place: in the loop's thread, unless they came early."""
-        transfer = Transfer(None if buffers is None else views(buffers), then)
+        transfer = Transfer(("receive", op), None if buffers is None else views(buffers), then)
         key = peer, self._tag(step, op)
         with self._lock:
             if not self._admit(transfer):
@@ -225,6 +232,9 @@ class Mesh:
         self._finish(transfer)
 
     def _finish(self, transfer: Transfer) -> None:
+        if self.timeline.on:
+            size = sum(map(len, transfer.parts or ())) + len(transfer.data)
+            self.timeline.moved(*transfer.label, size, transfer.began)
         if transfer.then:
             transfer.then()
         with self._lock:

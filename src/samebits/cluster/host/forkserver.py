@@ -6,6 +6,7 @@ The agent can't do this itself: it has threads, and an S3 client that doesn't su
 import gc
 import signal
 import socket
+import time
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
@@ -112,7 +113,7 @@ class ForkServer:
                     child.signal(signal.SIGCONT)
 
     def _start(self, start: StartRanks) -> None:
-        plan, loop = start.plan, self._loop
+        plan, loop, began = start.plan, self._loop, time.perf_counter()
         self._step = plan.step
         self._orders = SharedOrders()
         self._orders.post(start.orders)
@@ -128,6 +129,7 @@ class ForkServer:
             start.host,
             memory,
             self._orders,
+            began,
         )
         ranks = layout.ranks_on(start.host)
         for rank, listener in zip(ranks, self._listeners, strict=False):

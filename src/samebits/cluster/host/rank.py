@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from samebits.cluster.host.tracing import Tracer
 from samebits.cluster.protocol.colocation import ranks_beside
 from samebits.cluster.protocol.messages import (
     Failure,
@@ -78,6 +79,7 @@ class RankContext(msgspec.Struct, frozen=True):
     host: int
     memory: HostMemory
     orders: SharedOrders
+    began: float  # when the fork server was told to start them
 
 
 class Rank:
@@ -125,28 +127,38 @@ class Rank:
     def _train(self, mesh: RankMesh) -> None:
         context, plan = self._context, self._context.plan
         self._report = mesh.tell
-        worker = Worker(context.job, context.layout, self._rank, context.memory, mesh)
+        self._span = span = mesh.timeline.span
+        tracer = Tracer(mesh.timeline, context.store, plan, context.host, self._rank, self._fail)
+        mesh.timeline.since("fork", context.began)
+        with span("set up"):
+            worker = Worker(context.job, context.layout, self._rank, context.memory, mesh)
         if plan.checkpoint:
             try:
-                worker.load(context.store, read_manifest(context.store, plan.checkpoint))
+                with span("manifest"):
+                    manifest = read_manifest(context.store, plan.checkpoint)
+                worker.load(context.store, manifest)
             except Damaged as error:
                 self._report(self._trouble(error, "damaged"))
                 return
         else:
             worker.initialize()
         self._report(Ready(plan.generation))
+        tracer.after(plan.step)
         snapped = plan.step
 
         def take_step(step: int) -> StepPart:
-            return worker.step(step, context.orders.flags_for(step, snapped))
+            with span("step", step=step):
+                return worker.step(step, context.orders.flags_for(step, snapped))
 
         steps = range(plan.step + 1, plan.until + 1)
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):
             self._step = step = part.record.step
             self._report(Stepped(plan.generation, part.record, part.partial_digest))
             last = step == plan.until or bool(part.flags & STOP)
+            tracer.after(step)
             if last:
                 self._report(Stopping())
+                tracer.finish()
             if last or part.flags & SAVE or plan.saves_at(step):
                 self._save(worker, step, last)
                 snapped = step
@@ -156,13 +168,15 @@ class Rank:
     def _save(self, worker: Worker, step: int, last: bool) -> None:
         """There is one snapshot at a time, so slow saves slow the training and never pile up."""
         if self._writer:
-            self._writer.join()
+            with self._span("save wait"):
+                self._writer.join()
         write = partial(self._write, worker.snapshot(), step, last)
         self._writer = processes.in_background(write, self._fail)
 
     def _write(self, snapshot: Snapshot, step: int, last: bool) -> None:
         generation, began = self._context.plan.generation, time.perf_counter()
-        shards = snapshot.write(self._context.store, step, generation)
+        with self._span("save", step=step):
+            shards = snapshot.write(self._context.store, step, generation)
         seconds = time.perf_counter() - began
         self._report(Written(generation, step, shards, last, snapshot.stall, seconds))
 

@@ -225,6 +225,7 @@ class Leader:
             in_force(settings.checkpoint, retention),
             settings.eval,
             cause,
+            settings.trace,
         )
         named = tuple(log.Host(h.name, len(h.ports), h.address, h.machine) for h in hosts)
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])

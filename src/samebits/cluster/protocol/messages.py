@@ -7,7 +7,7 @@ from typing import Any
 from msgspec import Struct
 
 from samebits import errors
-from samebits.config import Checkpoints, Evaluation
+from samebits.config import Checkpoints, Evaluation, Trace
 from samebits.state.record import StepRecord
 from samebits.store.entries import Checkpoint
 from samebits.store.retention import save_due
@@ -69,6 +69,7 @@ class GenerationPlan(Struct, frozen=True):
     saving: Checkpoints
     evaluation: Evaluation
     cause: str
+    trace: Trace = Trace()
 
     @property
     def step(self) -> int:

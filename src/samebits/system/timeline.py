@@ -1,0 +1,104 @@
+"""What one rank did and when, for `samebits trace`. While it is off, nothing is recorded.
+
+To show a new piece of work, in any thread, put it under `with mesh.timeline.span("name"):`. Its
+name becomes a column of the table. The mesh records every frame by itself.
+"""
+
+import threading
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from time import perf_counter
+
+from msgspec import Struct
+
+TICK = 0.05  # seconds over which traffic is added up
+_NOTHING = nullcontext()
+
+
+class Event(Struct, frozen=True, array_like=True):
+    """Times are in seconds on the host's monotonic clock."""
+
+    name: str
+    thread: str
+    began: float
+    ended: float
+    details: dict[str, float]
+
+
+class Recording(Struct):
+    """`seconds` is the main thread's time under each name, without what was nested inside it.
+
+    `transfers` and `traffic` are by direction, "send" or "receive". The first has each operation's
+    start, end and bytes, and the second the bytes in each `TICK`.
+    """
+
+    events: list[Event] = []
+    seconds: dict[str, float] = {}
+    transfers: dict[str, dict[str, tuple[float, float, int]]] = {}
+    traffic: dict[str, dict[int, int]] = {}
+
+
+class Timeline:
+    def __init__(self) -> None:
+        self.on = False
+        self._lock = threading.Lock()
+        self._nested = 0.0  # of the main thread's innermost open span
+        self._recording = _empty()
+
+    def span(self, name: str, **details: float) -> AbstractContextManager[None]:
+        return self._measure(name, details) if self.on else _NOTHING
+
+    def tally(self, name: str) -> AbstractContextManager[None]:
+        """For what happens too often to draw: only its total is kept."""
+        return self._measure(name, None) if self.on else _NOTHING
+
+    def since(self, name: str, began: float) -> None:
+        """A span that began before this timeline did, and ends now."""
+        if self.on:
+            self._add(name, began, perf_counter(), {}, 0.0)
+
+    def moved(self, direction: str, operation: str, nbytes: int, began: float) -> None:
+        """A frame has left or arrived. Those of one operation make one span."""
+        now = perf_counter()
+        with self._lock:
+            transfers = self._recording.transfers[direction]
+            first, _, total = transfers.get(operation, (began or now, now, 0))
+            transfers[operation] = first, now, total + nbytes
+            self._recording.traffic[direction][int(now / TICK)] += nbytes
+
+    def take(self) -> Recording:
+        """All since the last call."""
+        with self._lock:
+            recording, self._recording = self._recording, _empty()
+        return recording
+
+    @contextmanager
+    def _measure(self, name: str, details: dict[str, float] | None) -> Iterator[None]:
+        main, outer, began = _in_main_thread(), self._nested, perf_counter()
+        if main:
+            self._nested = 0.0
+        yield
+        ended = perf_counter()
+        self._add(name, began, ended, details, self._nested)
+        if main:
+            self._nested = outer + ended - began
+
+    def _add(
+        self, name: str, began: float, ended: float, details: dict[str, float] | None, nested: float
+    ) -> None:
+        main = _in_main_thread()
+        with self._lock:
+            if main:
+                self._recording.seconds[name] += ended - began - nested
+            if details is not None:
+                thread = "" if main else threading.current_thread().name
+                self._recording.events.append(Event(name, thread, began, ended, details))
+
+
+def _empty() -> Recording:
+    return Recording([], defaultdict(float), defaultdict(dict), defaultdict(Counter))
+
+
+def _in_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()

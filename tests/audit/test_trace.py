@@ -1,0 +1,69 @@
+"""Traced steps: what the table and the timeline hold, and that tracing moves no bit."""
+
+import json
+
+import msgspec
+import pytest
+
+import samebits
+from samebits.audit.trace import clock_offsets
+from samebits.store import open_store
+from samebits.store.traces import read_traces
+from tests import jobs
+
+TRACED = {"trace.first": 3, "trace.last": 4, "trace.starts": True}
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    run = tmp_path_factory.mktemp("traced") / "run"
+    samebits.train(jobs.small_job(), run, ranks=4, tp=2, hosts=2, until=4, overrides=TRACED)
+    return run
+
+
+def test_tracing_moves_no_bit_and_nothing_is_stored_without_it(run, tmp_path):
+    samebits.train(jobs.small_job(), tmp_path / "run", ranks=1, until=4)
+    traced, plain = (
+        [step.digest for step in samebits.committed_steps(each)] for each in (run, tmp_path / "run")
+    )
+    assert traced == plain
+    assert not (tmp_path / "run" / "traces").exists()
+    with pytest.raises(samebits.Refused, match=r"no traced step.*trace\.first"):
+        samebits.trace(tmp_path / "run")
+
+
+def test_the_chosen_steps_are_traced_on_every_host(run):
+    times = samebits.trace(run)
+    assert [(t.step, t.start, t.host) for t in times] == [
+        (step, step == 0, host) for step in (0, 1, 3, 4) for host in (0, 1)
+    ]
+    for each in times[2:]:
+        assert {"forward", "backward", "TP wait", "totals", "update"} <= each.seconds.keys()
+        assert min(each.seconds.values()) >= 0 and each.sent and each.received
+    assert [t.step for t in samebits.trace(run, first=2, last=3)] == [3, 3]
+
+
+def test_a_ranks_columns_add_up_to_its_step(run):
+    for trace in read_traces(open_store(run), 3, 3):
+        (step,) = (event for event in trace.recording.events if event.name == "step")
+        assert sum(trace.recording.seconds.values()) == pytest.approx(step.ended - step.began)
+
+
+def test_a_hosts_wrong_wall_clock_moves_nothing(run):
+    traces = read_traces(open_store(run), 3, 3)
+    wrong = [msgspec.structs.replace(t, epoch=t.epoch + 3600) for t in traces[2:]]
+    assert clock_offsets([traces[:2], wrong]) == clock_offsets([traces[:2], traces[2:]])
+
+
+def test_the_command_writes_a_timeline_with_each_buckets_bytes(run, tmp_path):
+    done = jobs.samebits("trace", run, "--from", 3, "-o", tmp_path / "t.json")
+    assert "Step 4, generation 1" in done.stdout and "backward" in done.stdout, done.stderr
+    events = json.loads((tmp_path / "t.json").read_text())["traceEvents"]
+    assert len({(e["pid"], e["tid"]) for e in events if e["name"] == "forward"}) == 4
+    sent = [e["args"]["bytes"] for e in events if e["ph"] == "b" and e["name"].startswith("send")]
+    assert sum(sent) == sum(each.sent for each in samebits.trace(run, first=3))
+
+
+def test_a_range_that_ends_before_it_begins_is_refused(tmp_path):
+    with pytest.raises(samebits.Refused, match=r"trace\.last"):
+        samebits.train(jobs.small_job(), tmp_path, overrides={"trace.first": 3, "trace.last": 2})
