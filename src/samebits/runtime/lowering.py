@@ -1,7 +1,7 @@
 """Turns a graph into one rank's calls: the tape forward, and then the tape backward."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import cast
 
@@ -63,12 +63,19 @@ class Lowering:
         self._parameters = {info.name: info for info in graph.parameters}
         self._penalties = penalties.find(graph) if passes.penalties else {}
         self._values: dict[int, View] = {}
+        self._given: set[int] = set()
         self._backwards: dict[int, Backward | None] = {}
+        self._pending: dict[int, list[Gradient]] = defaultdict(list)
+        self._seeds: dict[int, View] = {}  # each penalty's gradient
+        self._fresh = range(0)  # the block that was last recomputed
 
     def loss(self) -> None:
         """Makes the program report the summed loss, and then the mask of what counts in it."""
+        self.forward(needed_nodes(self.graph.nodes, [self.graph.loss, self.graph.mask]))
+        self.report_loss()
+
+    def report_loss(self) -> None:
         b, graph = self.b, self.graph
-        self.forward(needed_nodes(graph.nodes, [graph.loss, graph.mask]))
         by_leaf = b.row_sums(b.packed(self._values[graph.loss]).reshape(b.leaves, -1))
         total = b.new((1,))
         b.call(kernels.column_sums, total.written, by_leaf.reshape(-1, 1), leaves=b.leaves)
@@ -86,6 +93,17 @@ class Lowering:
     def give(self, index: int, value: View) -> None:
         """Sets a node's value, in place of the calls that would compute it."""
         self._values[index] = value
+        self._given.add(index)
+
+    def value(self, index: int) -> View:
+        return self._values[index]
+
+    def give_gradient(self, index: int, gradient: View) -> None:
+        self._pending[index].append(gradient)
+
+    def gradient(self, index: int) -> View:
+        """A node's gradient, once backward has passed all its readers."""
+        return self._sum(index, self._pending.pop(index))
 
     def forward(self, indices: Iterable[int]) -> None:
         b, graph = self.b, self.graph
@@ -134,28 +152,31 @@ class Lowering:
         return widened
 
     def backward(self, recompute: bool) -> None:
-        b, graph = self.b, self.graph
-        blocks = blocks_of(graph) if recompute else {}
-        pending: dict[int, list[Gradient]] = defaultdict(list)
-        pending[graph.loss].append(b.filled(b.shape(graph.types[graph.loss]), 1.0))
-        seeds: dict[int, View] = {}  # each penalty's gradient
-        use, fresh = 0, range(0)
-        for index in learning_nodes(graph.nodes, graph.types, graph.loss):
-            if index in blocks and index not in fresh:
+        graph = self.graph
+        nodes = learning_nodes(graph.nodes, graph.types, graph.loss)
+        self.backward_over(nodes, 0, blocks_of(graph) if recompute else {})
+
+    def backward_over(self, indices: Iterable[int], use: int, blocks: Mapping[int, range]) -> None:
+        """Some of the learning nodes, last first. Their first parameter is the graph's `use`."""
+        b, graph, pending = self.b, self.graph, self._pending
+        for index in indices:
+            if index == graph.loss:
+                pending[index].append(b.filled(b.shape(graph.types[index]), 1.0))
+            if index in blocks and index not in self._fresh:
                 # The backward calls will read these new values, so the first ones needn't be kept.
-                fresh = blocks[index]
-                self.forward(i for i in fresh if i in self._values)
+                self._fresh = blocks[index]
+                self.forward(i for i in self._fresh if i in self._values and i not in self._given)
             penalty = self._penalties.get(index)
             if graph.nodes[index].op == "parameter":
                 if penalty:
-                    self._deliver_penalty(use, index, penalty, seeds[penalty[0]])
+                    self._deliver_penalty(use, index, penalty, self._seeds[penalty[0]])
                 else:
                     self._deliver(use, index, pending.pop(index))
                 use += 1
             elif not penalty:
                 self._pass_back(index, pending)
             elif index == penalty[0]:
-                seeds[index] = b.packed(self._sum(index, pending.pop(index)))
+                self._seeds[index] = b.packed(self.gradient(index))
 
     def _pass_back(self, index: int, pending: dict[int, list[Gradient]]) -> None:
         """Turns a node's pending gradients into its inputs'."""
