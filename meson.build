@@ -14,7 +14,16 @@ if host_machine.cpu_family() == 'x86_64'
   avx2 = ['-mavx2', '-mfma']
   avx512 = avx2 + ['-mavx512f', '-mavx512bw', '-mavx512dq', '-mavx512vl']
   instruction_sets += {'avx2': avx2, 'avx512': avx512}
-  # GCC before 10 lacks this one, and so do the assemblers of its time. No bit depends on it.
+  # Old compilers and assemblers lack the next ones. No bit depends on them.
+  avx512 += ['-mavx512vnni']
+  vnni = '''
+    #include <immintrin.h>
+    __m512i dot(__m512i a) { return _mm512_dpbusd_epi32(a, a, a); }
+    int main(void) { return __builtin_cpu_supports("avx512vnni"); }
+  '''
+  if compiler.links(vnni, args: avx512, name: 'avx512vnni')
+    instruction_sets += {'avx512vnni': avx512}
+  endif
   bf16 = '''
     #include <immintrin.h>
     __m512 dot(__m512 sum, __m512i a) { return _mm512_dpbf16_ps(sum, (__m512bh)a, (__m512bh)a); }
@@ -25,10 +34,20 @@ if host_machine.cpu_family() == 'x86_64'
   endif
 elif host_machine.cpu_family() == 'aarch64'
   instruction_sets += {'neon': []}
+  dotprod = ['-march=armv8.2-a+dotprod']
+  sdot = '''
+    #include <arm_neon.h>
+    int32x4_t dot(int32x4_t sum, int8x16_t a) { return vdotq_s32(sum, a, a); }
+  '''
+  if compiler.compiles(sdot, args: dotprod, name: 'neondot')
+    instruction_sets += {'neondot': dotprod}
+  endif
 endif
 
 loops = []
+built = []
 foreach name, flags : instruction_sets
+  built += '-DHAS_' + name.to_upper()
   loops += static_library(
     name, 'src/native/loops.c',
     c_args: flags + ['-DISA_' + name, '-DLOOPS=loops_' + name],
@@ -38,7 +57,7 @@ endforeach
 
 python.extension_module(
   '_native', 'src/native/module.c',
-  c_args: 'avx512bf16' in instruction_sets ? ['-DHAS_AVX512BF16'] : [],
+  c_args: built,
   link_with: loops,
   dependencies: [dependency('threads'), compiler.find_library('m')],
   limited_api: '3.11',

@@ -3,8 +3,8 @@
     python examples/from_the_docs.py examples/from_the_docs.toml
     samebits reference examples/from_the_docs.toml --run runs/docs && samebits log runs/docs
 
-The sections and names are those of the manual. It covers Llama, zipf data and AdamW in both
-precisions, with no rope_scaling, held_out or groups. It is written to be read, and is very slow.
+The sections and names are those of the manual. It covers Llama, zipf data and AdamW in every
+precision, with no rope_scaling, held_out or groups. It is written to be read, and is very slow.
 """
 
 import math
@@ -53,6 +53,25 @@ def chain(a, b, s=0):
     """One chain for each element of a @ b."""
     for k in range(a.shape[-1]):
         s = fma(a[..., :, k, None], b[..., None, k, :], s)
+    return s
+
+
+def quantize(x):
+    """The integers and the scale of each row's block."""
+    x = np.concatenate([x, np.zeros((*x.shape[:-1], -x.shape[-1] % 16), f32)], -1)
+    i = np.arange(x.shape[-1])
+    g, unit = (16, 0.0019685039) if len(i) % 32 else (32, 0.0013919425)
+    x = np.where(np.isin(i % 16, [3, 7, 11, 12, 13, 14]), -x, x)
+    for h in (h for h in (1, 2, 4, 8, 16) if h < g):
+        x = np.where(i & h, x[..., i ^ h] - x, x + x[..., i ^ h])
+    m = abs(x).max(-1, keepdims=True)
+    return fma(x, 127 / np.maximum(m, 2**-64), 12582912) - 12582912, m * unit
+
+
+def int8_chain(a, b, s=0):
+    for k in range(0, a.shape[-1], 128):
+        (p, a_scale), (q, b_scale) = (quantize(x[..., k : k + 128]) for x in (a, b.mT))
+        s = fma(p.astype(int) @ q.astype(int).mT, a_scale * b_scale.mT, s)
     return s
 
 
@@ -194,7 +213,7 @@ divisible = math.gcd(model.heads, K, model.ffn)
 grain = math.lcm(*(degree for degree in range(1, train.max_tp + 1) if divisible % degree == 0))
 V = math.ceil(model.vocab / grain) * grain
 L = train.batch // train.leaf_rows
-op = bf if train.precision == "bf16" else np.asarray
+op = np.asarray if train.precision == "fp32" else bf
 
 # docs/guides/data.md: the sample order.
 
@@ -220,9 +239,11 @@ def use(name, leaves):
 
 
 def joint(pairs, n):
-    leaves = [0] * n
+    leaves, pairs = [0] * n, list(pairs)
+    long = any(a.shape[-1] // n >= 32 for a, _ in pairs)
+    leaf = int8_chain if train.precision == "int8" and long else chain
     for a, b in pairs:
-        leaves = list(map(chain, np.split(op(a), n, -1), np.split(op(b), n, -2), leaves))
+        leaves = list(map(leaf, np.split(op(a), n, -1), np.split(op(b), n, -2), leaves))
     return tree(leaves) + 0
 
 

@@ -56,11 +56,13 @@ enum { KERNELS(X) KERNEL_COUNT };
 #undef X
 
 enum { RELU, SILU, GELU, GELU_TANH, SIGMOID, TANH, EXP, ACTIVATION_COUNT };
+enum { FORMAT_FP32, FORMAT_BF16, FORMAT_INT8 };              // as in precision.py
 enum { GROUP, FIRST_HEAD, ATTEND_BF16, CAUSAL, DROP_UNDER }; // attention's integers
 
 // A loop returns 0, or -1 if it could get no scratch memory.
 typedef int (*Loop)(const Job *);
-extern const Loop loops_plain[], loops_avx2[], loops_avx512[], loops_avx512bf16[], loops_neon[];
+extern const Loop loops_plain[], loops_avx2[], loops_avx512[], loops_avx512vnni[];
+extern const Loop loops_avx512bf16[], loops_neon[], loops_neondot[];
 
 // This thread's working memory, aligned to a cache line. It is valid until the next call.
 void *scratch(size_t bytes);

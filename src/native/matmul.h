@@ -5,7 +5,7 @@
 // sized to stay in the second-level cache while the rows of A pass by. In BLIS's terms a chunk
 // is KC deep, a block is MC by NC, and a tile is MR by NR.
 #pragma once
-#include "tile.h"
+#include "int8.h"
 
 enum {
     CHUNK_WORDS = 1024,
@@ -19,6 +19,7 @@ enum {
 
 // A stretch of words for one tile. The chains start from +0 or resume from the stack at `top`.
 // They end by being added to the `merges` values under `top`, and are left on the stack.
+// In int8 a stretch is one block.
 typedef struct {
     int words, resumes, top, merges;
 } Stretch;
@@ -41,6 +42,16 @@ typedef struct {
     Stretch stretch[CHUNK_SLICES];
 } Chunk;
 
+INLINE long packed_words(long depth, Mode mode) {
+    return mode == INT8 ? int8_words(depth) : words_for(depth, mode);
+}
+
+// How many of a slice's `left` values the next stretch can take, in up to `kc` words.
+INLINE long next_depth(long left, long kc, Mode mode) {
+    if (mode != INT8) return min(left, kc << paired(mode));
+    return int8_words(min(left, INT8_BLOCK)) <= kc ? min(left, INT8_BLOCK) : 0;
+}
+
 // Fills `chunk` with up to `kc` words from `at`, and moves `at` past them.
 static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long kc, Mode mode) {
     long leaves = job->ints - 1, pairs = job->arrays / 3;
@@ -48,25 +59,26 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long kc, Mode m
     chunk->slices = chunk->stretches = 0;
     while (at->leaf < leaves && max(chunk->slices, chunk->stretches) < CHUNK_SLICES) {
         const Array *a = &job->array[1 + 3 * at->pair];
-        long size = a->size[1] / leaves, depth = min(size - at->k, kc << paired(mode));
+        long size = a->size[1] / leaves, depth = next_depth(size - at->k, kc, mode);
         if (depth == 0 && at->k < size) break;
-        if (!open) {
+        if (!open || (mode == INT8 && depth && open->words)) {
             open = &chunk->stretch[chunk->stretches++];
             *open = (Stretch){.resumes = at->started, .top = at->top};
         }
         Slice *next = &chunk->slice[chunk->slices];
-        int joins = chunk->slices && next[-1].a == a && !(next[-1].depth & paired(mode));
+        int joins = chunk->slices && next[-1].a == a &&
+                    (mode == INT8 ? at->k > 0 : !(next[-1].depth & paired(mode)));
         if (joins) {
             next[-1].depth += depth;
         } else if (depth) {
             *next = (Slice){a, at->leaf * size + at->k, depth};
             chunk->slices++;
         }
-        open->words += words_for(depth, mode);
-        kc -= words_for(depth, mode);
+        open->words += packed_words(depth, mode);
+        kc -= packed_words(depth, mode);
         at->k += depth;
         at->started = 1;
-        if (at->k < size) break;
+        if (at->k < size) continue;
         at->k = 0;
         if (++at->pair < pairs) continue;
         open->merges = job->integer[1 + at->leaf];
@@ -84,12 +96,24 @@ INLINE Operand operand(Slice s, int right, long from, long count) {
 }
 
 static void pack(float *to, long stride, const Chunk *chunk, int right, long from, long count,
-                 Mode mode) {
+                 Mode mode, float *room) {
     for (const Slice *s = chunk->slice; s < chunk->slice + chunk->slices; s++) {
-        if (right) pack_b_panels(to, stride, operand(*s, 1, from, count), mode);
-        else read_operand((Destination){to, stride, TILE_ROWS}, operand(*s, 0, from, count), mode);
-        to += words_for(s->depth, mode) * (right ? TILE_COLUMNS : TILE_ROWS);
+        const Operand x = operand(*s, right, from, count);
+        if (mode == INT8 && right) pack_int8(to, stride, x, 1, room);
+        else if (mode == INT8) pack_int8(to, stride, x, 0, room);
+        else if (right) pack_b_panels(to, stride, x, mode);
+        else read_operand((Destination){to, stride, TILE_ROWS}, x, mode);
+        to += packed_words(s->depth, mode) * (right ? TILE_COLUMNS : TILE_ROWS);
     }
+}
+
+// Adds the sums to the `merges` values under `top`, and leaves the result on the stack.
+INLINE void merge(Line *top, Line *sums, int merges) {
+    for (; merges > 0; merges--) {
+        top -= TILE_ROWS;
+        CELLS(i, j, TILE_ROWS) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
+    }
+    CELLS(i, j, TILE_ROWS) top[i].at[j] = sums[i].at[j];
 }
 
 // A leaf whose sibling comes next waits for it with HELD_ROWS of its rows in spare registers.
@@ -108,20 +132,31 @@ INLINE void follow_schedule(Line *stack, const Chunk *chunk, Panels p, Mode mode
             micro_kernel(sums, NULL, &p, s->words, mode);
             CELLS(i, j, TILE_ROWS) sums[i].at[j] += (i < HELD_ROWS ? held : top)[i].at[j];
         }
-        for (int merges = s->merges - waits; merges > 0; merges--) {
-            top -= TILE_ROWS;
-            CELLS(i, j, TILE_ROWS) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
+        merge(top, sums, s->merges - waits);
+    }
+}
+
+INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p) {
+    static const Line zeros[TILE_ROWS];
+    for (const Stretch *s = chunk->stretch, *end = s + chunk->stretches; s < end; s++) {
+        Line sums[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
+        const Line *start = s->resumes ? top : zeros;
+        if (s->words) {
+            int8_kernel(sums, start, &p, s->words);
+        } else { // only empty slices were left of the leaf
+            CELLS(i, j, TILE_ROWS) sums[i].at[j] = start[i].at[j];
         }
-        CELLS(i, j, TILE_ROWS) top[i].at[j] = sums[i].at[j];
+        merge(top, sums, s->merges);
     }
 }
 
 // Not inlined, so that the accumulators have the registers to themselves.
 static __attribute__((noinline)) void run_tile(Line *stack, const Chunk *chunk, const float *a,
                                                const float *b, Mode mode) {
-    if (paired(mode))
-        follow_schedule(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, BF16_PAIRS);
-    else follow_schedule(stack, chunk, (Panels){a, b, TILE_ROWS, 1, TILE_ROWS}, AS_IS);
+    const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS};
+    if (mode == INT8) follow_blocks(stack, chunk, panels);
+    else if (paired(mode)) follow_schedule(stack, chunk, panels, BF16_PAIRS);
+    else follow_schedule(stack, chunk, panels, AS_IS);
 }
 
 // Asks for a tile's output and addends, which arrive while its chains run.
@@ -183,10 +218,10 @@ static int thin_product(const Job *job, long words, long depth, Mode mode) {
 
 static int matmul(const Job *job) {
     const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1;
-    const Mode mode = mode_of(job->integer[0]);
-    long words = 0, depth = 1, top = 0, thin = m <= THIN_ROWS;
+    const Mode mode = job->integer[0] == FORMAT_INT8 ? INT8 : mode_of(job->integer[0]);
+    long words = 0, depth = 1, top = 0, thin = m <= THIN_ROWS && mode != INT8;
     for (const Array *x = job->array + 1; x < job->array + job->arrays; x += 3) {
-        words += leaves * words_for(x->size[1] / leaves, mode);
+        words += leaves * packed_words(x->size[1] / leaves, mode);
         thin &= x->step[1] == 4 >> x->half; // the rows of A must be contiguous
     }
     for (long i = 1; i <= leaves; i++) {
@@ -198,7 +233,8 @@ static int matmul(const Job *job) {
 
     Chunk chunk;
     Cursor at = {0};
-    const long kc = block_size(max(words, 1), CHUNK_WORDS, LANES);
+    const long spare = mode == INT8 && words > CHUNK_WORDS ? int8_words(INT8_BLOCK) : 0; // none is cut
+    const long kc = block_size(max(words, 1), CHUNK_WORDS, LANES) + spare;
     next_chunk(job, &at, &chunk, kc, mode);
     const int whole = at.leaf == leaves;
     const long wide = whole ? n : block_size(n, STACK_SIDE, TILE_COLUMNS);
@@ -210,9 +246,10 @@ static int matmul(const Job *job) {
     const long a_stride = stride_for(kc, TILE_ROWS), b_stride = stride_for(kc, TILE_COLUMNS);
     const long a_room = ceil_div(mc + LANES, TILE_ROWS) * a_stride;
     const long b_room = nc / TILE_COLUMNS * b_stride;
-    float *a = scratch(4 * (a_room + b_room + depth * (whole ? TILE : mc * wide)));
+    const long stack_room = depth * (whole ? TILE : mc * wide);
+    float *a = scratch(4 * (a_room + b_room + stack_room + (mode == INT8) * INT8_ROOM));
     if (!a) return -1;
-    float *b = a + a_room;
+    float *b = a + a_room, *room = b + b_room + stack_room;
 
     for (long left = 0; left < n; left += wide) {
         for (long row = 0; row < m; row += mc) {
@@ -223,10 +260,11 @@ static int matmul(const Job *job) {
                 // So much of the next tile's stack was left by the last chunk, and is no longer
                 // cached.
                 const long kept = (chunk.stretch->top + chunk.stretch->resumes) * TILE;
-                pack(a, a_stride, &chunk, 0, row, rows, mode);
+                pack(a, a_stride, &chunk, 0, row, rows, mode, room);
                 for (long column = left; column < right; column += nc) {
                     const long count = min(nc, right - column), last = at.leaf == leaves;
-                    if (!one_b_block || row == 0) pack(b, b_stride, &chunk, 1, column, count, mode);
+                    if (!one_b_block || row == 0)
+                        pack(b, b_stride, &chunk, 1, column, count, mode, room);
                     for (long i = 0; i < rows; i += TILE_ROWS) {
                         const float *a_panel = a + i / TILE_ROWS * a_stride;
                         for (long j = 0; j < count; j += TILE_COLUMNS) {

@@ -8,8 +8,9 @@
 
 enum { TILE_COLUMNS = TILE_VECTORS * LANES, TILE = TILE_ROWS * TILE_COLUMNS };
 
-// What a packed 32-bit word holds: a float32, one rounded to bfloat16, or two bfloat16 for `dot`.
-typedef enum { AS_IS, BF16, BF16_PAIRS } Mode;
+// What a packed 32-bit word holds: a float32, one rounded to bfloat16, two bfloat16 for `dot`, or
+// the integers of int8.h.
+typedef enum { AS_IS, BF16, BF16_PAIRS, INT8 } Mode;
 
 INLINE Mode mode_of(long bf16) { return !bf16 ? AS_IS : HAS_DOT ? BF16_PAIRS : BF16; }
 INLINE int paired(Mode mode) { return HAS_DOT && mode == BF16_PAIRS; }
@@ -92,6 +93,15 @@ INLINE void use_block(Destination dest, int rows, const Floats *block, int count
     }
 }
 
+// Stores one word of LANES lines. If a panel is half as wide, the halves go to two panels.
+INLINE void put_word(float *to, long stride, int panel, Floats word) {
+    if (2 * panel != LANES) {
+        *(UnalignedFloats *)to = word;
+    } else {
+        UNROLLED(j, 2) memcpy(to + j * stride, (float *)&word + j * panel, 2 * LANES);
+    }
+}
+
 // Reads the first LANES lines of `x`, which are at (line, k) of the whole, into the destination.
 INLINE void read_block(Destination dest, Operand x, int along, long line, long k, long ahead,
                        Mode mode) {
@@ -121,15 +131,7 @@ INLINE void read_block(Destination dest, Operand x, int along, long line, long k
     }
     float *to = dest.to + line / dest.panel * dest.stride + line % dest.panel + k * dest.panel;
     OPAQUE(to);
-    UNROLLED(i, count) {
-        if (2 * dest.panel != LANES) {
-            *(UnalignedFloats *)(to + i * dest.panel) = block[i];
-        } else { // the vector's halves go to two panels
-            UNROLLED(j, 2)
-                memcpy(to + j * dest.stride + i * dest.panel, (float *)&block[i] + j * dest.panel,
-                       2 * LANES);
-        }
-    }
+    UNROLLED(i, count) put_word(to + i * dest.panel, dest.stride, dest.panel, block[i]);
 }
 
 static __attribute__((noinline)) void read_edge(Destination dest, Operand x, int along, long line,

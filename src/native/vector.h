@@ -6,14 +6,15 @@
 #include "job.h"
 
 // A product's tile is TILE_ROWS by TILE_VECTORS accumulators.
-#if defined(ISA_avx512) || defined(ISA_avx512bf16)
+#if defined(ISA_avx512) || defined(ISA_avx512vnni) || defined(ISA_avx512bf16)
 #define AVX512
 #include <immintrin.h>
 enum { LANES = 16, TILE_ROWS = 8, TILE_VECTORS = 2 };
 #elif defined(ISA_avx2)
 #include <immintrin.h>
 enum { LANES = 8, TILE_ROWS = 6, TILE_VECTORS = 2 };
-#elif defined(ISA_neon)
+#elif defined(ISA_neon) || defined(ISA_neondot)
+#define NEON
 #include <arm_neon.h>
 enum { LANES = 4, TILE_ROWS = 4, TILE_VECTORS = 4 };
 #else
@@ -83,7 +84,7 @@ INLINE Floats zip(Floats a, Floats b, int high) {
 INLINE Floats zip(Floats a, Floats b, int high) {
     return high ? (Floats){a[2], b[2], a[3], b[3]} : (Floats){a[0], b[0], a[1], b[1]};
 }
-#if defined(ISA_neon)
+#if defined(NEON)
 #define fmadd(a, b, c) vfmaq_f32(c, a, b)
 #define square_root vsqrtq_f32
 #else

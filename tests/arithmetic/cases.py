@@ -63,13 +63,19 @@ class Draw:
         return self.rng.integers(low, high, shape).astype(np.int32)
 
 
-def matmul(d):
+def matmul(d, deepest=40):
     m, n, leaves = d.size(), d.size(), d.choice(1, 1, 2, 3, 5, 8)
-    depths = [leaves * d.size(40) for _ in range(d.choice(1, 1, 2, 3))]
+    depths = [leaves * d.size(deepest) for _ in range(d.choice(1, 1, 2, 3))]
     out = d.array(m, n)
     addends = [d.choice(d.array(m, n), d.array(n), out) for _ in range(d.choice(0, 0, 1, 3))]
     a, b = [d.matrix(m, k) for k in depths], [d.matrix(k, n) for k in depths]
     return out, a, b, leaves, addends, Format(d.flag())
+
+
+def int8_matmul(d):
+    """With slices of several blocks, and ragged ones."""
+    out, a, b, leaves, addends, _ = matmul(d, d.choice(70, 150, 300))
+    return out, a, b, leaves, addends, Format.INT8
 
 
 def add(d):
@@ -190,7 +196,7 @@ def sgd(d):
 CASES = {
     case.__name__: case
     for case in (
-        *(matmul, add, convert, column_sums, row_sums, scatter_add, activation),
+        *(matmul, int8_matmul, add, convert, column_sums, row_sums, scatter_add, activation),
         *(activation_backward, norm, norm_backward, rotary, attention, attention_backward),
         *(softmax, cross_entropy_leaves, cross_entropy_backward, adamw, sgd),
     )
@@ -209,5 +215,7 @@ def bits(x):
 def run(module, name, seed, case=None, **options):
     """The bytes of every array of one seeded call, after it has run."""
     draw = Draw(seed, **options)
-    getattr(module, name)(*(case or CASES[name])(draw), **KEYWORDS.get(name, {}))
+    getattr(module, name.removeprefix("int8_"))(
+        *(case or CASES[name])(draw), **KEYWORDS.get(name, {})
+    )
     return b"".join(map(bits, draw.memory))

@@ -1,4 +1,4 @@
-// Runs jobs from standard input on the NEON loops, so that no Python is needed under the emulator.
+// Runs jobs from standard input on the Arm LOOPS, so that no Python is needed under the emulator.
 #include <stdio.h>
 #include <stdlib.h>
 
@@ -24,7 +24,7 @@ int main(void) {
         char *memory = take(head[1]);
         for (Array *x = job->array; x < job->array + job->arrays; x++)
             if (x->at) x->at = memory + (uintptr_t)x->at; // sent as an offset
-        if (loops_neon[head[0]](job)) return 1;
+        if (LOOPS[head[0]](job)) return 1;
         fwrite(memory, 1, head[1], stdout), fflush(stdout);
         free(memory), free(job->array), free(job->integer), free(job);
     }

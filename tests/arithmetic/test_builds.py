@@ -112,20 +112,22 @@ def run_on(driver, call, arrays):
 
 
 @pytest.mark.skipif(platform.machine() == "aarch64", reason="the other tests run NEON itself")
-def test_neon_gives_the_same_bits(tmp_path, monkeypatch):
+@pytest.mark.parametrize("isa", ["neon", "neondot"])
+def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):
     gcc, qemu = needs.program("aarch64-linux-gnu-gcc"), needs.program("qemu-aarch64")
     (tmp_path / "cross").write_text(CROSS)
-    build(tmp_path / "build", "libneon.a", "--cross-file", tmp_path / "cross")
-    sources = HERE / "driver.c", tmp_path / "build" / "libneon.a"
+    build(tmp_path / "build", f"lib{isa}.a", "--cross-file", tmp_path / "cross")
+    sources = HERE / "driver.c", tmp_path / "build" / f"lib{isa}.a"
     program = tmp_path / "driver"
-    subprocess.run([gcc, "-static", f"-I{ROOT}/src/native", *sources, "-o", program], check=True)
+    flags = "-static", f"-I{ROOT}/src/native", f"-DLOOPS=loops_{isa}"
+    subprocess.run([gcc, *flags, *sources, "-o", program], check=True)
     bind = _native.bind
     with subprocess.Popen([qemu, program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as driver:
         monkeypatch.setattr(
             _native, "bind", lambda *job: lambda: run_on(driver, bind(*job), job[1])
         )
         selftest.check()
-        for name in CASES:
+        for name in CASES if isa == "neon" else ["int8_matmul"]:  # nothing else differs
             for seed in range(30):
                 options = {"special": NON_FINITE} if seed > 20 and "attention" not in name else {}
                 same = run(kernels, name, seed, **options) == run(oracle, name, seed, **options)

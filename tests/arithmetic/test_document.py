@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from samebits.arithmetic import elementary, floats, random
+from samebits.arithmetic import elementary, floats, int8, random
 
 PAGE = Path(__file__).parents[2] / "docs" / "canonical-order" / "arithmetic.md"
 F32, STREAM = np.float32, (1, "w", 2)
@@ -18,6 +18,9 @@ def answers():
         "rowsum(x, x), x[i] = f32(i) / 7 for i < 40": floats.lane_sum(
             *[np.arange(40, dtype=F32) / 7] * 2
         ),
+        "quantize(x), x[i] = i for i < 40: q[0], q[1], q[47], scale": np.concatenate(
+            int8.quantized(np.arange(40, dtype=F32))
+        )[[0, 1, 47, 48]],
         "exp(-7.3) in float32": floats.exp(F32([-7.3])),
         **{
             f"{kind} of -0.7: value, slope": np.ravel(floats.activate(F32([-0.7]), kind))

@@ -23,7 +23,7 @@ def test_a_product_that_skips_the_tree_is_caught(monkeypatch):
 
     selftest.check()
     monkeypatch.setattr(kernels, "matmul", one_chain)
-    with pytest.raises(Diverged, match="wrong bits in products with"):
+    with pytest.raises(Diverged, match="wrong bits in products, int8_products with"):
         selftest.check()
 
 

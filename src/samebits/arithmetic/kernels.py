@@ -75,6 +75,7 @@ def matmul(
     addends.
     """
     pairs = oracle.pairs(a, b)
+    operands = oracle.product_format(pairs, leaves, operands)
     if sums is Format.BF16 and (leaves > 1 or addends or out.dtype != BF16):
         return partial(_leaf_by_leaf, out, pairs, leaves, addends, operands)
     if len(addends) > len(pairs):

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from samebits.arithmetic import elementary, tree
+from samebits.arithmetic import elementary, int8, tree
 from samebits.arithmetic.floats import (
     BF16,
     F32,
@@ -37,7 +37,7 @@ def _put(out: Array, value: Array) -> None:
 
 
 def _operand(x: Array, operands: Format) -> Array:
-    return widened(to_bf16(x) if operands == Format.BF16 else x)
+    return widened(x if operands == Format.FP32 else to_bf16(x))
 
 
 def _stack_sum(values: Sequence[Array], merges: Sequence[int], sums: Format) -> Array:
@@ -66,6 +66,12 @@ def pairs(a: Arrays, b: Arrays) -> list[tuple[Array, Array]]:
     return list(zip(*lists, strict=True))
 
 
+def product_format(pairs: Sequence[tuple[Array, Array]], leaves: int, operands: Format) -> Format:
+    """int8 gains nothing where every slice is short, so such a product stays in bfloat16."""
+    short = all(x.shape[-1] < int8.SHORTEST * leaves for x, _ in pairs)
+    return Format.BF16 if operands == Format.INT8 and short else operands
+
+
 @_quiet
 def matmul(
     out: Array,
@@ -78,12 +84,14 @@ def matmul(
 ) -> None:
     """Leaf l is one chain through slice l of each pair in turn. Then the tree, addends and +0."""
     totals = np.zeros((leaves, *out.shape), F32)
+    operands = product_format(pairs(a, b), leaves, operands)
+    continued = int8.chain if operands == Format.INT8 else chain
     for x, y in pairs(a, b):
         xs, ys = (
             np.split(_operand(x, operands), leaves, 1),
             np.split(_operand(y, operands), leaves, 0),
         )
-        totals = chain(np.stack(xs), np.stack(ys), totals)
+        totals = continued(np.stack(xs), np.stack(ys), totals)
     add(out, [_tree_sum(totals, sums), *addends], sums=sums)
 
 

@@ -13,6 +13,7 @@ class Format(IntEnum):
 
     FP32 = 0
     BF16 = 1
+    INT8 = 2  # rounded to bfloat16, and then rotated and quantized in blocks
 
     @property
     def dtype(self) -> np.dtype[Any]:

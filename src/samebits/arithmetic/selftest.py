@@ -14,6 +14,7 @@ from samebits.errors import Diverged
 # Made by the oracle, which the tests hold to them too.
 KNOWN = {
     "products": "da7213383b3baf3e",
+    "int8_products": "47e5f8dce8994879",
     "attention": "8b0b2b897044c1e3",
     "rows": "ad996d008b010a4b",
     "optimizers": "929e200a74a7dc6f",
@@ -34,6 +35,14 @@ def _products() -> Iterator[Array]:
         yield out
         kernels.matmul(a, kernels.to_bf16(out.T).T, kernels.to_bf16(b), operands=operands)
         yield a
+
+
+def _int8_products() -> Iterator[Array]:
+    a, b, out = _values(11, 600), _values(37, 600), _values(11, 37)
+    kernels.matmul(out, a, b.T, 2, [out], Format.INT8)
+    yield out
+    kernels.matmul(a, kernels.to_bf16(out.T).T, kernels.to_bf16(b), operands=Format.INT8)
+    yield a
 
 
 def _attention() -> Iterator[Array]:
@@ -80,7 +89,7 @@ def _functions() -> Iterator[Array]:
 
 def answers() -> dict[str, str]:
     """A short hash of each family's results on fixed inputs."""
-    families = (_products, _attention, _rows, _optimizers, _functions)
+    families = (_products, _int8_products, _attention, _rows, _optimizers, _functions)
     return {
         family.__name__[1:]: blake3(b"".join(x.tobytes() for x in family())).hexdigest(8)
         for family in families

@@ -10,5 +10,5 @@ from samebits.runtime.builder import Call, accesses
 
 def operands(calls: Sequence[Call]) -> None:
     for buffer, each in accesses(calls).items():
-        if buffer.dtype == np.float32 and all(view.format is Format.BF16 for _, view in each):
+        if buffer.dtype == np.float32 and all(view.format != Format.FP32 for _, view in each):
             buffer.dtype = Format.BF16.dtype

@@ -1,0 +1,180 @@
+// Products in int8: rotating and quantizing a block while it is packed, and a tile's exact dot
+// products. docs/canonical-order/arithmetic.md defines them.
+//
+// Lanes run across lines, so the rotation is additions of whole vectors, and each lane has its own
+// scale. In a panel a block is two words of header, its scale and where its dot products start,
+// and then its integers.
+#pragma once
+#include "tile.h"
+
+enum { INT8_BLOCK = 128, GROUP_VALUES = 16, HEADER = 2 };
+enum { FLIPPED = 0x7888 }; // the values of each group that change sign
+
+// add_dots(sum, a, b) adds to each lane the dot product of its PER_WORD integers in a and in b.
+// With UNSIGNED_A those of a are stored 128 higher, and the sums start lower to make up for it.
+#if defined(__AVX512VNNI__)
+enum { PER_WORD = 4, UNSIGNED_A = 1 };
+INLINE Mask add_dots(Mask sum, Words a, Words b) {
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b)); // GCC 12 spills the intrinsic
+    return sum;
+}
+#elif defined(AVX512) || defined(ISA_avx2)
+enum { PER_WORD = 2, UNSIGNED_A = 0 }; // of 16 bits, because VPMADDUBSW saturates
+INLINE Mask add_dots(Mask sum, Words a, Words b) {
+    Mask dots;
+    __asm__("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+v"(sum), "=&v"(dots) : "v"(a), "v"(b));
+    return sum;
+}
+#else
+enum { PER_WORD = 4, UNSIGNED_A = 0 };
+INLINE Mask add_dots(Mask sum, Words a, Words b) {
+#if defined(__ARM_FEATURE_DOTPROD)
+    return (Mask)vdotq_s32((int32x4_t)sum, (int8x16_t)a, (int8x16_t)b);
+#elif defined(NEON)
+    int16x8_t low = vmull_s8(vget_low_s8((int8x16_t)a), vget_low_s8((int8x16_t)b));
+    int16x8_t high = vmull_high_s8((int8x16_t)a, (int8x16_t)b);
+    return (Mask)vpadalq_s16((int32x4_t)sum, vpaddq_s16(low, high));
+#else
+    UNROLLED(i, 4) sum += ((Mask)(a << 8 * i) >> 24) * ((Mask)(b << 8 * i) >> 24);
+    return sum;
+#endif
+}
+#endif
+
+// The words of a packed slice of `depth` values.
+INLINE long int8_words(long depth) {
+    return ceil_div(depth, INT8_BLOCK) * HEADER + round_up(depth, GROUP_VALUES) / PER_WORD;
+}
+
+// The larger magnitude, taken on the bits so that NaN is the largest of all.
+INLINE Words wider(Words top, Floats x) {
+    Words size = (Words)absolute(x);
+#if defined(AVX512)
+    return (Words)_mm512_max_epu32((__m512i)top, (__m512i)size);
+#else
+    Words more = (Words)((Mask)size > (Mask)top);
+    return (size & more) | (top & ~more);
+#endif
+}
+
+// The Hadamard transform of 16 values of each line, which are packed as for a product in bfloat16.
+INLINE void rotate_group(Floats *x, const float *from) {
+    const int pairs = paired(mode_of(1));
+    UNROLLED(i, GROUP_VALUES) {
+        Words word = (Words) * (const UnalignedFloats *)(from + (i >> pairs) * TILE_COLUMNS);
+        x[i] = (Floats)(!pairs ? word : i % 2 ? word << 16 : word & 0xFFFF0000);
+        if (FLIPPED >> i & 1) x[i] = -x[i];
+    }
+    UNROLLED(stage, 4) UNROLLED(i, GROUP_VALUES) {
+        const int other = i | 1 << stage;
+        const Floats first = x[i], second = x[other];
+        if (other == i) continue;
+        x[i] = first + second;
+        x[other] = first - second;
+    }
+}
+
+// Rotates `size` values of each line into `to`, and returns their largest magnitudes.
+INLINE Floats rotate_block(Floats *to, const float *from, long size) {
+    const long step = words_for(GROUP_VALUES, mode_of(1)) * TILE_COLUMNS;
+    Words top = {0};
+    for (Floats x[GROUP_VALUES], *end = to + size; to < end; to += GROUP_VALUES, from += step) {
+        rotate_group(x, from);
+        UNROLLED(i, GROUP_VALUES) to[i] = x[i];
+        if (size % (2 * GROUP_VALUES)) {
+            UNROLLED(i, GROUP_VALUES) top = wider(top, x[i]);
+            continue;
+        }
+        __asm__("" ::: "memory"); // or GCC holds both groups, and spills
+        rotate_group(x, from += step);
+        UNROLLED(i, GROUP_VALUES) {
+            const Floats sum = to[i] + x[i], difference = to[i] - x[i];
+            top = wider(wider(top, sum), difference);
+            to[i] = sum;
+            to[i + GROUP_VALUES] = difference;
+        }
+        to += GROUP_VALUES;
+    }
+    return (Floats)top;
+}
+
+// Quantizes a block of LANES lines into the panels of A or, if `right`, of B, at `to`.
+INLINE void quantize(float *to, long stride, const float *from, long size, int right) {
+    const int panel = right ? TILE_COLUMNS : TILE_ROWS, bits = 32 / PER_WORD;
+    Floats rotated[INT8_BLOCK];
+    const Floats top = rotate_block(rotated, from, size);
+    const float unit = size % (2 * GROUP_VALUES) ? 0.0019685039f : 0.0013919425f;
+    const Floats inverse = 127.0f / maximum(top, splat(0x1p-64f));
+    // Adding this rounds, and leaves the integer in the low bits, raised by half of their range.
+    const Floats rounder = splat(0x1.8p23f + (1 << (bits - 1)));
+    const uint32_t raised = UNSIGNED_A && !right ? 0 : PER_WORD == 4 ? 0x80808080 : 0x80008000;
+    const uint32_t exponents = 0x4B400000 ^ 0x4B400000u << bits;
+    Mask total = {0};
+    put_word(to, stride, panel, top * unit + (top - top));
+    for (long k = 0; k < size / PER_WORD; k++) {
+        Words word = (Words){0} | (exponents ^ raised);
+        UNROLLED(i, PER_WORD)
+            word ^= (Words)fmadd(rotated[k * PER_WORD + i], inverse, rounder) << i * bits;
+        if (UNSIGNED_A && right) total += add_dots((Mask){0}, (Words){0} | 0x80808080, word);
+        put_word(to + (HEADER + k) * panel, stride, panel, (Floats)word);
+    }
+    if (right) put_word(to + panel, stride, panel, (Floats)-total);
+}
+
+// The most lines that are read together, and the floats that they need.
+enum { INT8_LINES = 8 * TILE_COLUMNS, INT8_ROOM = INT8_LINES * (INT8_BLOCK + 17) };
+
+// Packs a slice of A or, if `right`, of B. Each block goes through `room` in bfloat16.
+INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room) {
+    const int panel = right ? TILE_COLUMNS : TILE_ROWS;
+    const long group = panel < LANES ? LANES / panel * panel : LANES;
+    const int along = x.k_step == (x.half ? 2 : 4);
+    const long strip = along || TILE_COLUMNS % group ? TILE_COLUMNS / group * group : INT8_LINES;
+    const long room_stride = stride_for(words_for(INT8_BLOCK, mode_of(1)), TILE_COLUMNS);
+    for (long first = 0; first < x.width; first += strip) {
+        for (long k = 0; k < x.depth; k += INT8_BLOCK) {
+            Operand part = x;
+            part.at += first * x.line_step + k * x.k_step;
+            part.width = min(strip, x.width - first);
+            part.depth = min(INT8_BLOCK, x.depth - k);
+            const long size = round_up(part.depth, GROUP_VALUES);
+            const long read = words_for(part.depth, mode_of(1));
+            const long padding = words_for(size, mode_of(1)) - read;
+            pack_b_panels(room, room_stride, part, mode_of(1));
+            for (long i = 0; i < round_up(part.width, panel); i += group) {
+                float *from = room + i / TILE_COLUMNS * room_stride + i % TILE_COLUMNS;
+                for (long word = read; word < read + padding; word++)
+                    *(UnalignedFloats *)(from + word * TILE_COLUMNS) = splat(0);
+                const long line = first + i;
+                float *block = to + line / panel * stride + line % panel + int8_words(k) * panel;
+                quantize(block, stride, from, size, right);
+            }
+        }
+    }
+}
+
+// One block of a tile: each sum becomes fma(its dot product, a's scale * b's scale, its `start`).
+// Moves the panels past the block.
+INLINE void int8_kernel(Line *sums, const Line *start, Panels *p, long words) {
+    const float *a_scales = p->a;
+    const Floats *b_scales = (const Floats *)p->b;
+    Mask dots[TILE_ROWS][TILE_VECTORS];
+    CELLS(i, j, TILE_ROWS) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
+    p->a += HEADER * TILE_ROWS;
+    p->b += HEADER * TILE_COLUMNS;
+    words -= HEADER;
+    do {
+        UNROLLED(k, 4) {
+            const uint32_t *a = (const uint32_t *)p->a;
+            CELLS(i, j, TILE_ROWS)
+                dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], ((const Words *)p->b)[j]);
+            p->a += TILE_ROWS;
+            p->b += TILE_COLUMNS;
+        }
+    } while ((words -= 4) > 0);
+    OPAQUE(start); // or GCC loads these before the loop, and spills
+    CELLS(i, j, TILE_ROWS) {
+        const Floats scale = splat(a_scales[i]) * b_scales[j];
+        sums[i].at[j] = fmadd(converted(dots[i][j], Floats), scale, start[i].at[j]);
+    }
+}
