@@ -7,9 +7,20 @@
 #include "tile.h"
 
 enum { BLOCK = TILE_COLUMNS, FEW = TOGETHER / TILE_VECTORS }; // of queries, and of keys
-enum { OUT, QUERY, KEY, VALUE, SEEDS, OFFSETS, D_KEY = OFFSETS, D_VALUE, D_OUT }; // the arrays
+enum { OUT, QUERY, KEY, VALUE, SEEDS, STARTS, STOPS, VISIBLE, OFFSETS }; // the arrays
+enum { D_KEY = OFFSETS, D_VALUE, D_OUT };
 
 #define QUERIES(j) UNROLLED(j, TILE_VECTORS) // a Line has a value for each query of a block
+
+// The keys that each query of a block sees: those from its start to its stop that are visible.
+typedef struct {
+    union {
+        int32_t of[BLOCK];
+        Mask at[TILE_VECTORS];
+    } start, stop;
+    long all_from, all_to; // the keys that are in every query's span
+    Array visible;
+} Sight;
 
 // A head's packed keys and values, and the working memory of its current block.
 typedef struct {
@@ -18,7 +29,10 @@ typedef struct {
     float scale, kept;
     int32_t drop_under;
     const uint32_t *seed; // NULL without dropout
-    long position, keys;  // of the block's first query, and how many keys the block sees
+    const Sight *sight;
+    long position; // of the block's first query
+    long from, to; // the keys that the block sees. Scores begin at `from`, the start of a tile.
+    long begun;    // the keys before this have chains in d_keys and d_values
     float *left_keys, *left_values, *right, *queries, *d_outs;
     Line *scores, *d_probs, *d_keys, *d_values;
 } Head;
@@ -27,6 +41,50 @@ typedef struct {
 INLINE Operand positions(const Array *x, long b, long h, long from, long count) {
     char *at = x->at + b * x->step[0] + from * x->step[1] + h * x->step[2];
     return (Operand){at, count, x->size[3], x->step[1], x->step[3], x->half};
+}
+
+// Row b of an optional array of integers.
+INLINE Array integers_of(const Array *x, long b) {
+    return (Array){x->at ? x->at + b * x->step[0] : NULL, {x->step[1]}};
+}
+
+INLINE int hidden(const Sight *sight, long key) {
+    return sight->visible.at && !index_at(&sight->visible, key);
+}
+
+// Finds what `count` queries from the `first` see, among `keys`. Spare lanes repeat the last query.
+INLINE void aim(Head *head, Sight *sight, const Job *job, long b, long first, long count,
+                long keys) {
+    const Array starts = integers_of(&job->array[STARTS], b);
+    const Array stops = integers_of(&job->array[STOPS], b);
+    sight->visible = integers_of(&job->array[VISIBLE], b);
+    sight->all_from = head->to = 0;
+    sight->all_to = head->from = keys;
+    long given = 0, start = 0;
+    for (long lane = 0; lane < BLOCK; lane++) {
+        const long t = min(lane, count - 1), before = given;
+        long stop = min(keys, head->causal ? head->position + t + 1 : keys);
+        if (stops.at) stop = min(stop, index_at(&stops, first + t));
+        given = starts.at ? max(index_at(&starts, first + t), 0) : 0;
+        if (given < before || given > start) start = given; // else the last search goes on
+        while (start < stop && hidden(sight, start)) start++;
+        sight->start.of[lane] = start;
+        sight->stop.of[lane] = stop;
+        sight->all_from = max(sight->all_from, start);
+        sight->all_to = min(sight->all_to, stop);
+        if (start >= stop) continue;
+        head->from = min(head->from, start);
+        head->to = max(head->to, stop);
+    }
+    while (head->to > head->from && hidden(sight, head->to - 1)) head->to--;
+    head->from = min(head->from, head->to) / TILE_ROWS * TILE_ROWS;
+}
+
+// Whether every query of the block sees every key of a tile.
+INLINE int in_full_sight(const Sight *sight, long key) {
+    int full = key >= sight->all_from && key + TILE_ROWS <= sight->all_to;
+    for (long i = 0; full && sight->visible.at && i < TILE_ROWS; i++) full = !hidden(sight, key + i);
+    return full;
 }
 
 INLINE Words mix(Words x) {
@@ -48,24 +106,26 @@ INLINE void drop(Head head, Line *x, long key, int count) {
 // Fills `scores` from the queries, and returns each one's largest. Or fills `d_probs` with dP, from
 // the output's gradient. Each is a chain over features.
 INLINE Line score(Head head, Operand x, int d_probs) {
-    const long stride = head.line_stride, seen = head.causal ? head.position + 1 : head.keys;
+    const long stride = head.line_stride;
+    const Sight *sight = head.sight;
     const float *a = d_probs ? head.left_values : head.left_keys;
     const float masked = d_probs ? 0 : -INFINITY;
     Line top, tile[TILE_ROWS], *out = d_probs ? head.d_probs : head.scores;
     QUERIES(j) top.at[j] = splat(-FLT_MAX);
     pack_b_panels(head.queries, 0, x, head.mode);
-    for (long key = 0; key < head.keys; key += TILE_ROWS) {
+    for (long key = head.from; key < head.to; key += TILE_ROWS) {
         Panels panels = {a + key * stride, head.queries, TILE_ROWS, stride, 1};
         micro_kernel(tile, NULL, &panels, words_for(x.depth, head.mode), head.mode);
-        if (key + TILE_ROWS > seen) {
+        if (!in_full_sight(sight, key)) {
             CELLS(i, j, TILE_ROWS) {
-                long blind = key + i < head.keys ? key + i + 1 - seen : BLOCK;
-                tile[i].at[j] = first_lanes(blind - j * LANES, splat(masked), tile[i].at[j]);
+                int32_t at = key + i >= head.to || hidden(sight, key + i) ? -1 : key + i;
+                Mask seen = (at >= sight->start.at[j]) & (at < sight->stop.at[j]);
+                tile[i].at[j] = (Floats)((seen & (Mask)tile[i].at[j]) | (~seen & (Mask)splat(masked)));
             }
         }
         if (d_probs) drop(head, tile, key, TILE_ROWS);
         CELLS(i, j, TILE_ROWS) {
-            out[key + i].at[j] = tile[i].at[j];
+            out[key - head.from + i].at[j] = tile[i].at[j];
             top.at[j] = maximum(tile[i].at[j], top.at[j]);
         }
     }
@@ -86,7 +146,7 @@ INLINE void put_words(Line *words, long key, const Line *x, Mode mode) {
 // `dots`, also takes the chain of e times the d_probs. Without, leaves e dropped and as words.
 INLINE Line exponentiate(Head head, Line top, Line *dots) {
     Line sum = {0}, e[FEW], *scores = head.scores;
-    for (long key = 0; key < round_up(head.keys, TILE_ROWS); key += FEW) {
+    for (long key = 0; key < round_up(head.to - head.from, TILE_ROWS); key += FEW) {
         Floats x[FEW][TILE_VECTORS];
         CELLS(i, j, FEW) x[i][j] = (scores[key + i].at[j] - top.at[j]) * head.scale;
         exp_together(*x, SOFTMAX_FLOOR);
@@ -97,11 +157,12 @@ INLINE Line exponentiate(Head head, Line top, Line *dots) {
         if (dots) {
             CELLS(i, j, FEW) dots->at[j] = fmadd(x[i][j], head.d_probs[key + i].at[j], dots->at[j]);
         } else {
-            drop(head, e, key, FEW);
+            drop(head, e, head.from + key, FEW);
         }
         put_words(scores, key, e, dots ? AS_IS : head.mode);
     }
-    QUERIES(j) sum.at[j] = 1 / sum.at[j];
+    QUERIES(j) // a query that sees no key gives zeros
+        sum.at[j] = (Floats)((Mask)(1 / sum.at[j]) & (head.sight->start.at[j] < head.sight->stop.at[j]));
     return sum;
 }
 
@@ -120,9 +181,10 @@ INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float
     Line sums[BLOCK], tile[TILE_ROWS];
     for (long panel = 0; panel < head.panels; panel++) {
         for (long row = 0; row < out.width; row += rows) {
-            long keys = head.causal ? min(head.keys, head.position + row + rows) : head.keys;
-            Panels panels = {(float *)words + row, head.right, rows, 1, BLOCK};
-            micro_kernel(tile, NULL, &panels, words_for(keys, head.mode), head.mode);
+            long to = head.causal ? min(head.to, head.position + row + rows) : head.to;
+            const float *right = head.right + words_for(head.from, head.mode) * BLOCK;
+            Panels panels = {(float *)words + row, right, rows, 1, BLOCK};
+            micro_kernel(tile, NULL, &panels, words_for(to - head.from, head.mode), head.mode);
             CELLS(i, j, rows) sums[row + i].at[j] = tile[i].at[j];
         }
         put_lines(out, panel, sums, scales);
@@ -136,13 +198,23 @@ INLINE void sum_over_queries(Head head, Line *sums, long key, const Line *words,
     const long blind = head.causal ? max(key - head.position, 0) >> paired(head.mode) : 0;
     for (long panel = 0; panel < head.panels; panel++) {
         Line tile[TILE_ROWS];
-        Line *start = head.position > (head.causal ? key : 0) ? sums + key : NULL;
+        Line *start = key < head.begun ? sums + key : NULL;
         Panels panels = {(float *)words + blind, b + blind * BLOCK, TILE_ROWS, BLOCK, 1};
         micro_kernel(tile, start, &panels, words_for(queries, head.mode) - blind, head.mode);
         CELLS(i, j, TILE_ROWS) sums[key + i].at[j] = tile[i].at[j];
         sums += head.lines;
         b += head.query_stride;
     }
+}
+
+// Begins the chains of the keys up to `to`, which no query has seen so far, with zeros.
+INLINE void skip_keys(Head *head, long to) {
+    for (long panel = 0; panel < head->panels && head->begun < to; panel++) {
+        const long at = panel * head->lines + head->begun;
+        memset(head->d_keys + at, 0, (to - head->begun) * sizeof(Line));
+        memset(head->d_values + at, 0, (to - head->begun) * sizeof(Line));
+    }
+    head->begun = max(head->begun, to);
 }
 
 // P and dS = P * (dP - sum(P * dP)) * scale are made a tile at a time, and used at once.
@@ -155,24 +227,25 @@ INLINE void backward_block(Head head, Operand dq, Operand q, Operand d_out) {
     QUERIES(j) mean.at[j] *= inverse.at[j];
     pack_b_panels(head.queries, head.query_stride, transposed(q), mode);
     pack_b_panels(head.d_outs, head.query_stride, transposed(d_out), mode);
-    for (long key = 0; key < head.keys; key += TILE_ROWS) {
+    for (long key = head.from; key < head.to; key += TILE_ROWS) {
 #pragma GCC unroll 1
-        for (long at = key; at < key + TILE_ROWS; at += FEW) {
+        for (long row = 0; row < TILE_ROWS; row += FEW) {
+            const long at = key - head.from + row;
             CELLS(i, j, FEW) p[i].at[j] = head.scores[at + i].at[j] * inverse.at[j];
             CELLS(i, j, FEW)
                 ds[i].at[j] = p[i].at[j] * (head.d_probs[at + i].at[j] - mean.at[j]) * head.scale;
-            drop(head, p, at, FEW);
+            drop(head, p, key + row, FEW);
             put_words(head.d_probs, at, ds, mode);
             if (!paired(mode)) {
-                put_words(along[0], at - key, p, mode);
+                put_words(along[0], row, p, mode);
                 continue;
             }
             UNROLLED(i, FEW) {
-                along[0][at - key + i].at[0] = pair_along(p[i].at[0], p[i].at[1]);
-                along[1][at - key + i].at[0] = pair_along(ds[i].at[0], ds[i].at[1]);
+                along[0][row + i].at[0] = pair_along(p[i].at[0], p[i].at[1]);
+                along[1][row + i].at[0] = pair_along(ds[i].at[0], ds[i].at[1]);
             }
         }
-        const Line *d_probs = paired(mode) ? along[1] : head.d_probs + key;
+        const Line *d_probs = paired(mode) ? along[1] : head.d_probs + key - head.from;
         sum_over_queries(head, head.d_keys, key, d_probs, head.queries, q.width);
         sum_over_queries(head, head.d_values, key, along[0], head.d_outs, q.width);
     }
@@ -208,7 +281,9 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
     const Array *x = job->array, *seeds = &x[SEEDS];
     const long length = SIZE('T'), group = job->integer[GROUP], capacity = x[KEY].size[1];
     const long first_head = job->integer[FIRST_HEAD] + job->start['H' - 'A'];
+    Sight sight;
     Head head = {
+        .sight = &sight,
         .mode = mode,
         .causal = job->integer[CAUSAL],
         .lines = capacity + TILE_ROWS,
@@ -238,13 +313,16 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
                 pack_lines(head.left_keys, head.line_stride, k, mode);
                 if (backward) pack_lines(head.left_values, head.line_stride, v, mode);
             }
+            head.begun = 0;
             for (long first = 0; first < length; first += BLOCK) {
                 Operand q = positions(&x[QUERY], b, h, first, min(BLOCK, length - first));
                 Operand out = positions(&x[OUT], b, h, first, q.width);
                 head.position = offset + first;
-                head.keys = head.causal ? head.position + q.width : keys;
+                aim(&head, &sight, job, b, first, q.width, keys);
                 if (backward) {
+                    skip_keys(&head, head.from);
                     backward_block(head, out, q, positions(&x[D_OUT], b, h, first, q.width));
+                    head.begun = max(head.begun, round_up(head.to, TILE_ROWS));
                     continue;
                 }
                 if (length == 1 && !head.seed) {
@@ -257,6 +335,7 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
                 Line inverse = exponentiate(head, score(head, q, 0), NULL);
                 sum_over_keys(head, out, head.scores, (float *)&inverse);
             }
+            if (backward) skip_keys(&head, keys);
             for (long i = 0, at = 0; backward && i < head.panels; i++, at += head.lines) {
                 put_lines(positions(&x[D_KEY], b, h, 0, keys), i, head.d_keys + at, NULL);
                 put_lines(positions(&x[D_VALUE], b, h, 0, keys), i, head.d_values + at, NULL);

@@ -90,7 +90,7 @@ static const char *check_values(int kernel, const Job *job) {
         NEED(n[GROUP] > 0 && n[FIRST_HEAD] >= 0, "the group or the first head is out of range");
         NEED(n[FIRST_HEAD] + SIZE('H') <= n[GROUP] * SIZE('G'), "a query head has no key head");
         if (kernel == KERNEL_attention && n[CAUSAL])
-            NEED(spare_keys >= 0 && all_within(&job->array[5], spare_keys), "past the last key");
+            NEED(spare_keys >= 0 && all_within(&job->array[8], spare_keys), "past the last key");
     } else if (kernel == KERNEL_cross_entropy_leaves || kernel == KERNEL_cross_entropy_backward) {
         NEED(kernel != KERNEL_cross_entropy_leaves || SIZE('E') == 3, "stats must have 3 columns");
         NEED(SIZE('L') && SIZE('C') % SIZE('L') == 0, "the leaves don't divide the logits");

@@ -42,8 +42,9 @@ typedef struct {
     X(norm, "!x:RC f:RC f:C ?f:C", 1, 1, "R")                                                      \
     X(norm_backward, "!x:RC !f:RC f:RC f:RC f:C ?f:RC", 1, 1, "R")                                 \
     X(rotary, "!x:RHD f:RHD f:PE f:PE ~i:R", 1, 0, "R")                                            \
-    X(attention, "!x:BTHD x:BTHD x:BSGD x:BSGD ?~i:BH ?~i:B", 5, 2, "BH")                          \
-    X(attention_backward, "!x:BTHD x:BTHD x:BTGD x:BTGD ?~i:BH !x:BTHD !x:BTHD x:BTHD", 5, 2, "BH")\
+    X(attention, "!x:BTHD x:BTHD x:BSGD x:BSGD ?~i:BH ?~i:BT ?~i:BT ?~i:BS ?~i:B", 5, 2, "BH")     \
+    X(attention_backward, "!x:BTHD x:BTHD x:BTGD x:BTGD ?~i:BH ?~i:BT ?~i:BT ?~i:BT "              \
+                          "!x:BTHD !x:BTHD x:BTHD", 5, 2, "BH")                                    \
     X(softmax, "!f:RC x:RC", 0, 0, "R")                                                            \
     X(cross_entropy_leaves, "!f:LRE !f:RC ~i:R", 2, 0, "R")                                        \
     X(cross_entropy_backward, "!x:RC f:RC ~f:LR ~i:R ~f:R", 1, 0, "R")                             \

@@ -201,6 +201,10 @@ def rotary(
     return _bind("rotary", (out, x, cos, sin, positions), (inverse,))
 
 
+def _limits(spans: Array | None) -> tuple[Array | None, Array | None]:
+    return (None, None) if spans is None else (spans[0], spans[1])
+
+
 @Kernel
 def attention(
     out: Array,
@@ -215,14 +219,17 @@ def attention(
     offsets: Array | None = None,
     dropout: float = 0.0,
     seeds: Array | None = None,
+    spans: Array | None = None,
+    visible: Array | None = None,
 ) -> Call:
     """Queries [B, T, H, D] against keys and values [B, S, G, D].
 
     Query head h uses key head (first + h) // group. Query t of sequence b is at position
     offsets[b] + t, so k and v may be a cache. With seeds[B, H], probabilities are dropped.
+    It sees only the keys j from spans[0, b, t] up to spans[1, b, t] whose visible[b, j] is not 0.
     """
     under, kept = oracle.dropout_rule(dropout)
-    arrays = (out, q, k, v, seeds, offsets)
+    arrays = (out, q, k, v, seeds, *_limits(spans), visible, offsets)
     return _bind("attention", arrays, (group, first, operands, causal, under), (scale, kept))
 
 
@@ -242,10 +249,12 @@ def attention_backward(
     causal: bool = True,
     dropout: float = 0.0,
     seeds: Array | None = None,
+    spans: Array | None = None,
+    visible: Array | None = None,
 ) -> Call:
     """dk and dv are [B, T, H, D], one for each query head, for the caller to add by the tree."""
     under, kept = oracle.dropout_rule(dropout)
-    arrays = (dq, q, k, v, seeds, dk, dv, dout)
+    arrays = (dq, q, k, v, seeds, *_limits(spans), visible, dk, dv, dout)
     return _bind(
         "attention_backward", arrays, (group, first, operands, causal, under), (scale, kept)
     )

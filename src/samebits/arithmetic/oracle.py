@@ -227,11 +227,24 @@ def _heads(x: Array, heads: Any, operands: Format) -> Array:
     return _operand(x[:, heads], operands).swapaxes(0, 1)
 
 
+def _seen(
+    b: int, queries: Array, keys: Array, causal: bool, spans: Array | None, visible: Array | None
+) -> Array:
+    """Whether each query of sequence b sees each key."""
+    seen: Array = (keys <= queries[:, None]) | (not causal)
+    if spans is not None:
+        seen &= (spans[0, b, :, None] <= keys) & (keys < spans[1, b, :, None])
+    if visible is not None:
+        seen &= visible[b, keys] != 0
+    return seen
+
+
 def _exponentials(q: Array, k: Array, seen: Array, scale: float) -> tuple[Array, Array]:
     """A softmax's numerators, and the reciprocal of their sum in key order."""
     scores = np.where(seen, chain(q, k.mT), F32(-np.inf))
     e = exp((scores - largest(scores)) * F32(scale), SOFTMAX_FLOOR)
-    return e, 1 / chain(e, np.ones((e.shape[-1], 1), F32))
+    inverse = 1 / chain(e, np.ones((e.shape[-1], 1), F32))
+    return e, np.where(seen.any(1, keepdims=True), inverse, _ZERO)
 
 
 @_quiet
@@ -248,13 +261,15 @@ def attention(
     offsets: Array | None = None,
     dropout: float = 0.0,
     seeds: Array | None = None,
+    spans: Array | None = None,
+    visible: Array | None = None,
 ) -> None:
     heads = np.arange(q.shape[2])
     for b in range(len(q)):
         queries = np.arange(q.shape[1]) + (0 if offsets is None else offsets[b])
         keys = np.arange(queries[-1] + 1 if causal else k.shape[1])
         ks, vs = (_heads(x[b, keys], (first + heads) // group, operands) for x in (k, v))
-        seen = (keys <= queries[:, None]) | (not causal)
+        seen = _seen(b, queries, keys, causal, spans, visible)
         e, inverse = _exponentials(_heads(q[b], heads, operands), ks, seen, scale)
         if seeds is not None:
             e = e * _kept(seeds[b], queries, keys, dropout)
@@ -277,10 +292,12 @@ def attention_backward(
     causal: bool = True,
     dropout: float = 0.0,
     seeds: Array | None = None,
+    spans: Array | None = None,
+    visible: Array | None = None,
 ) -> None:
     heads, at = np.arange(q.shape[2]), np.arange(q.shape[1])
-    seen = (at <= at[:, None]) | (not causal)
     for b in range(len(q)):
+        seen = _seen(b, at, at, causal, spans, visible)
         qs, douts = (_heads(x[b], heads, operands) for x in (q, dout))
         ks, vs = (_heads(x[b], (first + heads) // group, operands) for x in (k, v))
         e, inverse = _exponentials(qs, ks, seen, scale)

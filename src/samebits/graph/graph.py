@@ -6,6 +6,7 @@ from functools import cached_property
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.config import Count, GradientsName, PrecisionName
@@ -83,6 +84,18 @@ class Graph(Data, frozen=True, dict=True):
         return tuple(types)
 
     @cached_property
+    def decoded_nodes(self) -> tuple[Node, ...]:
+        """The nodes without the inputs that decoding does not read."""
+        return tuple(
+            replace(
+                node, inputs=ops.OPS[node.op].decoded(node, [self.types[i] for i in node.inputs])
+            )
+            if node.op in ops.OPS
+            else node
+            for node in self.nodes
+        )
+
+    @cached_property
     def degrees(self) -> tuple[int, ...]:
         """The TP degrees that this model supports."""
         return degrees_of(self.nodes, self.types, self.max_tp)
@@ -154,9 +167,9 @@ class Graph(Data, frozen=True, dict=True):
         require(self.grain == math.lcm(*self.degrees), "The grain doesn't fit the model.")
         read = [i for node in self.nodes for i in node.inputs if self.types[i].parameter]
         require(len(set(read)) == len(read), "Two nodes share one use of a parameter.")
-        for op, node, _, _ in self._operations():
+        for op, node, types, _ in self._operations():
             for at, source in enumerate(node.inputs):
-                if at in op.constants and self.nodes[source].op != "constant":
+                if at in op.constants(types) and self.nodes[source].op != "constant":
                     raise Refused(f"Input {at} of {node.op} must be a constant.")
         expected = stored_parameters(
             self.parameters, self.nodes, self.types, self.loss, self.grain, self.precision

@@ -1,10 +1,12 @@
 """GPT-2: learned positions, LayerNorm, biases, and GELU in its tanh form."""
 
 from collections.abc import Mapping
+from typing import Any
 
 from samebits import nn
 from samebits.config import Count, Decay, NonNegative, Positive, Section
 from samebits.errors import Refused
+from samebits.models.packing import packing_of
 
 
 class GPT2Config(Section, frozen=True):
@@ -32,9 +34,9 @@ class Attention(nn.Module):
         self.value = nn.ColumnLinear(dim, dim, init=init)
         self.out = nn.RowLinear(dim, dim, init=init)
 
-    def forward(self, x: nn.Tensor) -> nn.Tensor:
+    def forward(self, x: nn.Tensor, **packing: Any) -> nn.Tensor:
         q, k, v = self.query(x), self.key(x), self.value(x)
-        return self.out(nn.attention(q, k, v, self.heads, dropout=self.dropout))
+        return self.out(nn.attention(q, k, v, self.heads, dropout=self.dropout, **packing))
 
 
 class MLP(nn.Module):
@@ -55,8 +57,8 @@ class Block(nn.Module):
         self.mlp = MLP(config)
         self.dropout = nn.Dropout(config.dropout)
 
-    def forward(self, x: nn.Tensor) -> nn.Tensor:
-        x = x + self.dropout(self.attention(self.attention_norm(x)))
+    def forward(self, x: nn.Tensor, **packing: nn.Tensor) -> nn.Tensor:
+        x = x + self.dropout(self.attention(self.attention_norm(x), **packing))
         return x + self.dropout(self.mlp(self.mlp_norm(x)))
 
 
@@ -73,16 +75,19 @@ class GPT2(nn.Module):
         if config.tied:
             self.head.weight = self.embed.weight
 
-    def logits(self, tokens: nn.Tensor) -> nn.Tensor:
+    def logits(self, tokens: nn.Tensor, **packing: nn.Tensor) -> nn.Tensor:
+        """`packing` may hold the `documents` and the `mask` of `nn.attention`."""
         if tokens.size(1) > self.config.positions:
             raise Refused(
                 f"The data has sequences of {tokens.size(1)} tokens, but model.positions is "
                 f"{self.config.positions}. Lower data.seq."
             )
-        x = self.dropout(self.embed(tokens) + self.positions(nn.positions(tokens)))
+        x = self.embed(tokens)
+        x = self.dropout(x + self.positions(nn.positions(tokens, packing.get("documents"))))
         for block in self.blocks:
-            x = block(x)
+            x = block(x, **packing)
         return self.head(self.norm(x))
 
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
-        return nn.cross_entropy(self.logits(batch["inputs"]), batch["targets"], batch.get("mask"))
+        logits = self.logits(batch["inputs"], **packing_of(batch))
+        return nn.cross_entropy(logits, batch["targets"], batch.get("mask"))

@@ -1,6 +1,7 @@
 """Llama, with grouped queries, tied weights, Qwen2's biases and Llama 3's rotary scaling."""
 
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 from samebits import nn
 from samebits.config import Count, Decay, NonNegative, Positive, Section
 from samebits.errors import Refused
+from samebits.models.packing import packing_of
 
 
 class RopeScaling(Section, frozen=True):
@@ -63,9 +65,9 @@ class Attention(nn.Module):
         self.value = nn.ColumnLinear(dim, kv_heads * head_dim, config.qkv_bias, init=init)
         self.out = nn.RowLinear(heads * head_dim, dim, bias=False, init=init)
 
-    def forward(self, x: nn.Tensor) -> nn.Tensor:
+    def forward(self, x: nn.Tensor, **packing: Any) -> nn.Tensor:
         q, k, v = self.query(x), self.key(x), self.value(x)
-        return self.out(nn.attention(q, k, v, self.heads, rotary=self.rotary))
+        return self.out(nn.attention(q, k, v, self.heads, rotary=self.rotary, **packing))
 
 
 class MLP(nn.Module):
@@ -87,8 +89,8 @@ class Block(nn.Module):
         self.mlp = MLP(config)
         self.dropout = nn.Dropout(config.dropout)
 
-    def forward(self, x: nn.Tensor) -> nn.Tensor:
-        x = x + self.dropout(self.attention(self.attention_norm(x)))
+    def forward(self, x: nn.Tensor, **packing: nn.Tensor) -> nn.Tensor:
+        x = x + self.dropout(self.attention(self.attention_norm(x), **packing))
         return x + self.dropout(self.mlp(self.mlp_norm(x)))
 
 
@@ -103,11 +105,13 @@ class Llama(nn.Module):
         if config.tied:
             self.head.weight = self.embed.weight
 
-    def logits(self, tokens: nn.Tensor) -> nn.Tensor:
+    def logits(self, tokens: nn.Tensor, **packing: nn.Tensor) -> nn.Tensor:
+        """`packing` may hold the `documents` and the `mask` of `nn.attention`."""
         x = self.embed(tokens)
         for block in self.blocks:
-            x = block(x)
+            x = block(x, **packing)
         return self.head(self.norm(x))
 
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
-        return nn.cross_entropy(self.logits(batch["inputs"]), batch["targets"], batch.get("mask"))
+        logits = self.logits(batch["inputs"], **packing_of(batch))
+        return nn.cross_entropy(logits, batch["targets"], batch.get("mask"))

@@ -29,9 +29,20 @@ def gather(x: Tensor) -> Tensor:
     return x if x.type.split is None else record("gather", x)
 
 
-def positions(x: Tensor) -> Tensor:
-    """For a tensor of shape [batch, length, ...], each token's position: [batch, length]."""
-    return record("positions", x)
+def positions(x: Tensor, documents: Tensor | None = None) -> Tensor:
+    """For a tensor of shape [batch, length, ...], each token's position: [batch, length].
+
+    With `documents`, as `attention` takes them, positions start from 0 in each.
+    """
+    return record("positions", x, *_documents(documents))
+
+
+def _documents(documents: Tensor | None) -> list[Tensor]:
+    if documents is None:
+        return []
+    dtype = as_tensor(documents).dtype
+    require(dtype == "int32", f"documents must be an integer for each token, not {dtype}.")
+    return [documents]
 
 
 def one_hot(ids: Tensor, classes: int) -> Tensor:
@@ -179,18 +190,32 @@ def attention(
     rotary: ArrayLike | None = None,
     scale: float | None = None,
     dropout: float = 0.0,
+    documents: Tensor | None = None,
+    mask: Tensor | None = None,
+    window: int | None = None,
 ) -> Tensor:
     """Self-attention on tensors of shape [batch, length, heads * head_dim].
 
     Keys and values may have fewer heads than the queries. `rotary` holds head_dim / 2 frequencies,
     and turns columns i and i + head_dim / 2 of each query and key head together.
+
+    `documents` and `mask` are [batch, length]. Each run of equal numbers in `documents` is one
+    document: a query sees only its own, and rotary positions start from 0 in each. No query sees a
+    key whose `mask` is false or 0, nor one that is `window` or more positions away. A query that
+    sees no key gives zeros. Generation takes a sequence as one document with no padding.
     """
+    require(
+        window is None or (type(window) is int and 0 < window < 2**31),
+        f"The window of attention must be a count of positions or None, not {window!r}.",
+    )
     require(heads > 0, f"attention needs at least one head, not {heads}.")
     scale = 1 / math.sqrt(q.size(-1) / heads) if scale is None else scale
     frequencies = [] if rotary is None else [Fixed(rotary).float()]
     name = tape.current().stream() if dropout else ""
-    inputs = q, k, v, *frequencies
-    return record("attention", *inputs, ints=(heads, causal), floats=(scale, dropout), name=name)
+    masks = [] if mask is None else [as_tensor(mask).bool()]
+    inputs = q, k, v, *frequencies, *_documents(documents), *masks
+    ints = (heads, causal, window) if window else (heads, causal)
+    return record("attention", *inputs, ints=ints, floats=(scale, dropout), name=name)
 
 
 def output(x: Tensor) -> Tensor:

@@ -150,7 +150,7 @@ def _logits(graph: Graph) -> int:
 
 def _path(graph: Graph) -> list[int]:
     """The node of the tokens, and then the nodes that lead from it to the logits."""
-    nodes, types, logits = graph.nodes, graph.types, _logits(graph)
+    nodes, types, logits = graph.decoded_nodes, graph.types, _logits(graph)
     needed = needed_nodes(nodes, [logits])
     sources = [i for i in needed if nodes[i].op == "input"]
     require(
@@ -176,7 +176,7 @@ def _path(graph: Graph) -> list[int]:
 
 
 def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:
-    node, kind = graph.nodes[index], graph.types[index]
+    node, kind = graph.decoded_nodes[index], graph.types[index]
     if kind.shape[:2] != tokens or kind.split == 1:
         return False
     return OPS[node.op].is_local(node, [graph.types[i] for i in node.inputs], kind)

@@ -50,6 +50,7 @@ class Lowering:
         if rows <= 0 or rows % leaf_rows:
             raise Refused(f"{rows} rows are not whole leaves of train.leaf_rows = {leaf_rows}.")
         self.graph = graph
+        self._nodes = graph.decoded_nodes if decoding else graph.nodes
         self.b = Builder(
             leaves=rows // leaf_rows,
             leaf_rows=leaf_rows,
@@ -108,7 +109,7 @@ class Lowering:
     def forward(self, indices: Iterable[int]) -> None:
         b, graph = self.b, self.graph
         for index in indices:
-            node, kind = graph.nodes[index], graph.types[index]
+            node, kind = self._nodes[index], graph.types[index]
             if node.op == "input":
                 value = b.new(b.shape(kind), kind.dtype)
                 b.call(_load, value.written, b.run, node.name, graph.fields[node.name])
@@ -127,7 +128,7 @@ class Lowering:
             self._values[index] = value
 
     def _operation(self, index: int, inputs: list[View]) -> View:
-        b, node, kind = self.b, self.graph.nodes[index], self.graph.types[index]
+        b, node, kind = self.b, self._nodes[index], self.graph.types[index]
         types = [self.graph.types[i] for i in node.inputs]
         site = Site(index, node, kind, types, inputs)
         with b.in_common(self._is_unsplit(index, *node.inputs)):

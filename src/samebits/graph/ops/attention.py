@@ -1,26 +1,51 @@
-"""Attention with grouped queries and rotary positions."""
+"""Attention with grouped queries, rotary positions, documents, padding and windows."""
 
 from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
 
 from samebits.graph.nodes import Node, Type
 from samebits.graph.ops.base import Op, require, require_dtype
 
+Value = TypeVar("Value")
+
+
+class Settings(NamedTuple):
+    """An attention node's ints. A `window` of 0 is none, and is not stored."""
+
+    heads: int
+    causal: int
+    window: int = 0
+
+
+def optional_inputs(
+    types: Sequence[Type], inputs: Sequence[Value]
+) -> tuple[Value | None, Value | None, Value | None]:
+    """The rotary frequencies, the documents and the mask, which their dtypes tell apart."""
+    given = {kind.dtype: x for kind, x in zip(types[3:], inputs[3:], strict=True)}
+    return given.get("float32"), given.get("int32"), given.get("bool")
+
 
 class Attention(Op):
-    """Inputs: queries, keys and values as [batch, length, columns]; then rotary frequencies.
+    """Inputs: queries, keys and values as [batch, length, columns]; then `optional_inputs`.
 
-    Ints: query heads, and 1 if causal. Floats: the scale of the scores, and the dropout rate.
+    Ints: `Settings`. Floats: the scale of the scores, and the dropout rate.
     """
 
-    constants = (3,)
+    def constants(self, types: Sequence[Type]) -> Sequence[int]:
+        return [at for at in range(3, len(types)) if types[at].dtype == "float32"]
+
+    def decoded(self, node: Node, types: Sequence[Type]) -> tuple[int, ...]:
+        return (*node.inputs[:3], *(node.inputs[at] for at in self.constants(types)))
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         split = 2 if types[0].even_split == 2 else None
-        return [split, split, split, None][: len(types)]
+        return [split if at < 3 else None for at in range(len(types))]
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        (q, k, v, *rotary), (heads, _), (scale, rate) = types, node.ints, node.floats
-        require_dtype("The inputs of attention", "float32", *types)
+        (q, k, v, *rest), (scale, rate) = types, node.floats
+        heads, _, window = Settings(*node.ints)
+        rotary = [x for x in rest if x.dtype == "float32"]
+        require_dtype("The inputs of attention", "float32", q, k, v)
         require(
             all(x.batch and len(x.shape) == 3 and not x.padded for x in (q, k, v))
             and q.shape[:2] == k.shape[:2]
@@ -38,7 +63,17 @@ class Attention(Op):
             f"{k.shape[2]} key columns must be whole heads of {dim}, in a number that divides "
             f"the {heads} query heads.",
         )
-        require(len(rotary) <= 1, "attention takes one set of rotary frequencies at most.")
+        require(
+            len({x.dtype for x in rest}) == len(rest),
+            "attention takes one set of rotary frequencies, of documents and of masks at most.",
+        )
+        for name, x in zip(("documents", "mask"), optional_inputs(types, types)[1:], strict=True):
+            require(
+                x is None or (x.batch == q.batch and x.shape == q.shape[:2]),
+                f"The {name} of attention must come from the batch and have the shape "
+                f"[batch, length], here {q.shape[:2]}, not {x and x.shape}.",
+            )
+        require(window >= 0, f"The window of attention can't be {window}.")
         require(scale > 0, f"The scale of attention must be above 0, not {scale}.")
         require(0 <= rate < 1, f"A dropout rate must be at least 0 and under 1, not {rate}.")
         require(
@@ -52,7 +87,10 @@ class Attention(Op):
         return bool(node.ints[1])  # a causal one finds the earlier positions in its cache
 
     def flops(self, node: Node, types: Sequence[Type], result: Type) -> int:
-        return (6 if node.ints[1] else 12) * result.size * result.shape[1]
+        """Documents and padding are not known yet, so what they save is not counted."""
+        (_, causal, window), length = Settings(*node.ints), result.shape[1]
+        unseen = max(length - window, 0) ** 2 // length if window else 0
+        return (6 if causal else 12) * result.size * (length - unseen)
 
     def must_divide(self, node: Node, result: Type) -> tuple[int, str] | None:
         return node.ints[0], "query heads"

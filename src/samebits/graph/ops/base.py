@@ -12,7 +12,6 @@ class Op(ABC):
 
     weight: int | None = None  # the input that is a weight matrix, kept in the run's precision
     sparse = False  # the weight's gradient has only the rows that were read
-    constants: tuple[int, ...] = ()  # the inputs that must be constants, if they are given
     backward_alone = False  # backward needs no other TP rank, unless it sums over a split axis
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
@@ -37,6 +36,14 @@ class Op(ABC):
         Decoding refuses every operation that doesn't say so.
         """
         return False
+
+    def constants(self, types: Sequence[Type]) -> Sequence[int]:
+        """The places of the inputs that must be constants."""
+        return ()
+
+    def decoded(self, node: Node, types: Sequence[Type]) -> tuple[int, ...]:
+        """The inputs that decoding reads. There a sequence is one document, with no padding."""
+        return node.inputs
 
     def must_divide(self, node: Node, result: Type) -> tuple[int, str] | None:
         """What a TP degree must divide if the result is split, and what that counts.

@@ -140,17 +140,29 @@ class Split(WithoutProducts):
 
 
 class Positions(WithoutProducts):
-    """For a tensor of shape [batch, length, ...], each token's index along axis 1."""
+    """For a tensor of shape [batch, length, ...], each token's index along axis 1.
+
+    With documents as a second input, the index starts again at each of them.
+    """
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
-        return [kind.split for kind in types]
+        return [types[0].split, None][: len(types)]
+
+    def decoded(self, node: Node, types: Sequence[Type]) -> tuple[int, ...]:
+        return node.inputs[:1]
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        (x,) = types
+        x, *documents = types
         require(
             x.batch and len(x.shape) >= 2,
             f"positions needs a tensor of shape [batch, length, ...], not {x.shape}.",
         )
+        for each in documents:
+            require(
+                (each.dtype, each.batch, each.shape) == ("int32", x.batch, x.shape[:2]),
+                f"documents must be integers from the batch, of shape {x.shape[:2]}, "
+                f"not {each.dtype} of shape {each.shape}.",
+            )
         return Type(x.shape[:2], "int32", x.batch)
 
     def is_local(self, node: Node, types: Sequence[Type], result: Type) -> bool:

@@ -1,11 +1,14 @@
 """The layers of docs/canonical-order/operations.md. Each returns a value and its backward."""
 
+from itertools import groupby
 from typing import Any
 
 import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random
 from samebits.arithmetic.floats import F32, Array
+from samebits.graph.nodes import Shape
+from samebits.graph.ops.attention import Settings, optional_inputs
 from samebits.reference.plain.primitives import (
     attend,
     attend_backward,
@@ -74,22 +77,42 @@ def norm(c: Context, x: Array, *affine: Array) -> Result:
     return by_rows(kernels.norm, x.shape, rows, gain, eps, *bias, center=center), backward
 
 
-def _rotary(x: Array, frequencies: Array | None, inverse: bool = False) -> Array:
+def document_spans(shape: Shape, documents: Array | None) -> Array:
+    """For each token of [sequences, length], where its document starts, and where it stops."""
+    spans = np.empty((2, *shape), np.int32)
+    for sequence, numbers in enumerate(np.zeros(shape) if documents is None else documents):
+        stop = 0
+        for _, tokens in groupby(numbers.tolist()):
+            start, stop = stop, stop + len(list(tokens))
+            spans[:, sequence, start:stop] = [[start], [stop]]
+    return spans
+
+
+def _rotary(x: Array, frequencies: Array | None, positions: Array, inverse: bool = False) -> Array:
     """Turns each head of [sequences, length, heads, features] by its position."""
     if frequencies is None:
         return x
-    angles = np.arange(x.shape[1], dtype=np.float64)[:, None, None] * frequencies
+    angles = positions.astype(np.float64)[:, :, None, None] * frequencies
     cos, sin = elementary.cos(angles).astype(F32), elementary.sin(angles).astype(F32)
     sin = -sin if inverse else sin
     low, high = np.split(x, 2, -1)
     return np.concatenate([low * cos - high * sin, high * cos + low * sin], -1)
 
 
-def attention(c: Context, q: Array, k: Array, v: Array, frequencies: Array | None = None) -> Result:
-    (heads, causal), (scale, rate) = c.node.ints, c.node.floats
+def attention(c: Context, q: Array, k: Array, v: Array, *rest: Array) -> Result:
+    (heads, causal, window), (scale, rate) = Settings(*c.node.ints), c.node.floats
+    frequencies, documents, mask = optional_inputs(c.input_types, (q, k, v, *rest))
     sequences, length, width = q.shape
     group = width // k.shape[2]  # the query heads that share one key and value head
     settings: dict[str, Any] = {"scale": scale, "causal": bool(causal)}
+    at, spans = np.arange(length), document_spans((sequences, length), documents)
+    positions = at - spans[0]
+    if window:
+        spans[0], spans[1] = (
+            np.maximum(spans[0], at - window + 1),
+            np.minimum(spans[1], at + window),
+        )
+    settings |= {"spans": spans, "visible": None if mask is None else mask.astype(np.int32)}
     if rate and c.step is not None:
         first = c.start // (length * width) * heads
         seeds = random.words(c.seed, c.node.name, c.step, first, sequences * heads)
@@ -101,18 +124,18 @@ def attention(c: Context, q: Array, k: Array, v: Array, frequencies: Array | Non
     def add_sharers(x: Array) -> Array:
         return tree([x[:, :, sharer::group] for sharer in range(group)]) + F32(0)
 
-    queries = _rotary(by_head(q), frequencies)
-    keys = _rotary(by_head(k), frequencies).repeat(group, 2)
+    queries = _rotary(by_head(q), frequencies, positions)
+    keys = _rotary(by_head(k), frequencies, positions).repeat(group, 2)
     values = by_head(v).repeat(group, 2)
 
     def backward(dy: Array) -> list[Gradient]:
         dq, dk, dv = attend_backward(
             by_head(dy), queries, keys, values, c.precision.attention, **settings
         )
-        dq = _rotary(dq, frequencies, inverse=True).reshape(q.shape)
-        dk = _rotary(add_sharers(dk), frequencies, inverse=True).reshape(k.shape)
+        dq = _rotary(dq, frequencies, positions, inverse=True).reshape(q.shape)
+        dk = _rotary(add_sharers(dk), frequencies, positions, inverse=True).reshape(k.shape)
         dv = add_sharers(dv).reshape(v.shape)
-        return [dq, dk, dv] if frequencies is None else [dq, dk, dv, None]
+        return [dq, dk, dv, *[None] * len(rest)]
 
     return attend(queries, keys, values, c.precision.attention, **settings).reshape(
         q.shape

@@ -5,6 +5,7 @@ import numpy as np
 from samebits.arithmetic import elementary, kernels
 from samebits.arithmetic.floats import F32, Array
 from samebits.errors import Refused
+from samebits.reference.plain.layers import document_spans
 from samebits.reference.plain.primitives import (
     by_rows,
     empty,
@@ -191,5 +192,6 @@ def unchanged(c: Context, x: Array) -> Result:
     return x, lambda dy: [dy]
 
 
-def positions(c: Context, x: Array) -> Result:
-    return np.broadcast_to(np.arange(x.shape[1], dtype=np.int32), c.shape), None
+def positions(c: Context, x: Array, documents: Array | None = None) -> Result:
+    starts, _ = document_spans(c.shape, documents)
+    return np.arange(x.shape[1], dtype=np.int32) - starts, None

@@ -12,6 +12,8 @@ import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random, tree
 from samebits.arithmetic.floats import Array
+from samebits.graph.ops.attention import Settings, optional_inputs
+from samebits.runtime import documents
 from samebits.runtime.builder import Builder, Decoding, Function, Run
 from samebits.runtime.site import Gradient, Lowered, Site
 from samebits.runtime.views import View
@@ -42,13 +44,18 @@ def _end_to_end(
     scale: float,
     edges: Array,
     offsets: Array,
+    spans: Array | None = None,
     **rest: Any,
 ) -> None:
     """Attention for one row of queries, in which sequence i runs from edge i to the next."""
     for slot, (start, stop) in enumerate(pairwise(edges.tolist())):
         if start < stop:
             new, own = np.s_[:, start:stop], np.s_[slot : slot + 1]
-            kernels.attention(out[new], q[new], k[own], v[own], scale, offsets=offsets[own], **rest)
+            rest |= {
+                "offsets": offsets[own],
+                "spans": None if spans is None else spans[..., start:stop],
+            }
+            kernels.attention(out[new], q[new], k[own], v[own], scale, **rest)
     out[:, edges[-1] :] = 0
 
 
@@ -61,7 +68,8 @@ class _Heads:
 
     def __init__(self, b: Builder, site: Site) -> None:
         self.b, self.site = b, site
-        self.heads = site.node.ints[0]
+        self.heads, self.causal, self.window = Settings(*site.node.ints)
+        self.frequencies, self.documents, self.mask = optional_inputs(site.types, site.inputs)
         self.dim = site.type.shape[2] // self.heads
         kv_heads = site.types[1].shape[2] // self.dim
         self.group = self.heads // kv_heads
@@ -72,11 +80,11 @@ class _Heads:
         self.spans_ranks = kv_heads % tp_size != 0
         leaves, rows, self.length, _ = site.inputs[0].shape
         self.sequences, self.format = leaves * rows, b.precision.attention
-        self.positions = b.positions(self.sequences, self.length)
+        self.positions = documents.positions(b, self.sequences, self.length, self.documents)
 
     def lower(self) -> Lowered:
         b, site = self.b, self.site
-        (scale, rate), causal = site.node.floats, bool(site.node.ints[1])
+        scale, rate = site.node.floats
         q = self._rotated(self._by_head(site.inputs[0]))
         k = self._rotated(self._used_heads(site.inputs[1], "keys"))
         v = self._used_heads(site.inputs[2], "values")
@@ -85,8 +93,13 @@ class _Heads:
             "group": self.group,
             "first": self.first % self.group,
             "operands": self.format,
-            "causal": causal,
+            "causal": bool(self.causal),
         }
+        if self.window or self.documents:
+            options["spans"] = documents.spans(b, self.positions, self.window)
+        if self.mask:
+            options["visible"] = visible = b.new(self.positions.shape, np.int32)
+            b.call(np.not_equal, b.packed(self.mask).reshape(*visible.shape), 0, visible.written)
         attend: Function = kernels.attention
         if b.decoding:
             k, v = self._cached(k, "keys", b.decoding), self._cached(v, "values", b.decoding)
@@ -121,7 +134,7 @@ class _Heads:
             dv = self._own_columns(self._shared(dv, "values"))
             shapes = (x.shape for x in site.inputs)
             gradients: list[Gradient] = [b.packed(x).reshape(*next(shapes)) for x in (dq, dk, dv)]
-            return [*gradients, None][: len(site.inputs)]
+            return gradients + [None] * (len(site.inputs) - 3)
 
         return out.reshape(*b.shape(site.type)), backward
 
@@ -167,9 +180,9 @@ class _Heads:
 
     def _rotated(self, x: View, inverse: bool = False) -> View:
         b = self.b
-        if len(self.site.inputs) == 3:
+        if self.frequencies is None:
             return x
-        frequencies = self.site.inputs[3].buffer.outside
+        frequencies = self.frequencies.buffer.outside
         if not isinstance(frequencies, np.ndarray):
             raise TypeError("rotary frequencies must be a constant")
         length = b.decoding.capacity if b.decoding else self.length

@@ -5,6 +5,7 @@ from itertools import accumulate, pairwise
 import numpy as np
 
 from samebits.graph.nodes import padded_size
+from samebits.runtime import documents
 from samebits.runtime.builder import Builder
 from samebits.runtime.site import Gradient, Lowered, Site, SliceTerm
 from samebits.runtime.views import View
@@ -58,4 +59,5 @@ def split(b: Builder, site: Site) -> Lowered:
 
 def positions(b: Builder, site: Site) -> Lowered:
     leaves, rows, length = b.shape(site.type)
-    return b.positions(leaves * rows, length).reshape(leaves, rows, length), None
+    packed = site.inputs[1] if len(site.inputs) > 1 else None
+    return documents.positions(b, leaves * rows, length, packed).reshape(leaves, rows, length), None
