@@ -67,6 +67,33 @@ static PyObject *serve_jobs(PyObject *module, PyObject *args) {
     return NULL;
 }
 
+static PyObject *board_bytes(PyObject *module, PyObject *args) {
+    long ranks;
+    if (!PyArg_ParseTuple(args, "l", &ranks)) return NULL;
+    return PyLong_FromLong(sizeof(Board) + ranks * sizeof(Work));
+}
+
+// Both buffers are held for as long as the process lives.
+static PyObject *join_board(PyObject *module, PyObject *args) {
+    Py_buffer board, ranges;
+    long rank;
+    if (!PyArg_ParseTuple(args, "w*y*l", &board, &ranges, &rank)) return NULL;
+    const long ranks = (board.len - (long)sizeof(Board)) / (long)sizeof(Work);
+    if (rank < 0 || rank >= ranks || (uintptr_t)board.buf % 64) {
+        PyBuffer_Release(&board);
+        PyBuffer_Release(&ranges);
+        return REFUSE("no such rank on this board");
+    }
+    host.rank = rank;
+    host.ranks = ranks;
+    host.range = ranges.buf;
+    host.ranges = ranges.len / sizeof *host.range;
+    host.board = board.buf;
+    pool.work = &host.board->work[rank];
+    joined = 1;
+    Py_RETURN_NONE;
+}
+
 // A job, and the buffers that it keeps alive.
 typedef struct {
     Job job;
@@ -217,8 +244,11 @@ static PyObject *word_wait(PyObject *module, PyObject *args) {
     double seconds;
     Word *word = word_of(args, "OnIld", &old, &spins, &seconds);
     if (!word) return NULL;
-    Py_BEGIN_ALLOW_THREADS if (!spin(word, old, spins)) sleep_on(word, old, seconds);
-    Py_END_ALLOW_THREADS return PyLong_FromUnsignedLong(atomic_load(word));
+    PyThreadState *state = PyEval_SaveThread();
+    if (joined) help_while(word, old, spins, seconds);
+    else if (!spin(word, old, spins)) sleep_on(word, old, seconds);
+    PyEval_RestoreThread(state);
+    return PyLong_FromUnsignedLong(atomic_load(word));
 }
 
 static PyMethodDef functions[] = {
@@ -226,6 +256,10 @@ static PyMethodDef functions[] = {
     {"instruction_sets", instruction_sets, METH_NOARGS, "Those that this processor has."},
     {"configure", configure, METH_VARARGS, "configure(index of an instruction set, threads)"},
     {"serve", serve_jobs, METH_VARARGS, "serve(thread): runs parts of jobs, and never returns."},
+    {"board_bytes", board_bytes, METH_VARARGS, "board_bytes(ranks)"},
+    {"join_board", join_board, METH_VARARGS,
+     "join_board(board, ranges of shared addresses, rank): from now on this thread offers its "
+     "large jobs to the other ranks, and takes theirs while it waits."},
     {"load", word_load, METH_VARARGS, "load(words, index): the word."},
     {"store", word_store, METH_VARARGS, "store(words, index, value)"},
     {"add", word_add, METH_VARARGS, "add(words, index, amount): the new value, wrapped."},

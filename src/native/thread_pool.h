@@ -1,16 +1,22 @@
 // Running a job on several threads. Python starts them, and they wait here between jobs, where
 // handing one over takes a microsecond and no interpreter lock.
 #pragma once
-#include <alloca.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 
-#include "job.h"
-#include "wait.h"
+#include "stealing.h"
 
-enum { SPINS = 20000, MAX_THREADS = 1024, HUGE_PAGE = 2 << 20, PART_ELEMENTS = 16384 };
+enum {
+    SPINS = 20000,
+    HUGE_PAGE = 2 << 20,
+    // The least that is worth a thread, a step, and an offer to other ranks, in values touched.
+    PART_ELEMENTS = 1 << 14,
+    STEP_ELEMENTS = 1 << 16,
+    OFFER_ELEMENTS = 1 << 19,
+    STEP_LINES = 64, // a product's step has a multiple of so many rows or columns
+};
 
 static pthread_key_t scratch_key; // frees a thread's scratch memory when it ends
 
@@ -29,133 +35,131 @@ void *scratch(size_t bytes) {
     return at;
 }
 
-// A job cut into a grid of parts along one or two axes. `edge` adds up the parts' weights.
-typedef struct {
-    const Job *job;
-    Loop loop;
-    const char *axes;
-    long parts[2];
-    float edge[MAX_THREADS + 1];
-} Grid;
-
 static long part_unit(char axis) { return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 8 : 1; }
 
 // The grid whose largest part is cheapest. A part of a product also packs its rows and columns.
-static void choose_grid(Grid *grid, long threads) {
-    const Job *job = grid->job;
-    const char *axes = grid->axes;
-    long units[2] = {1, 1}, best = LONG_MAX;
-    for (int i = 0; i < 2 && axes[i]; i++) units[i] = ceil_div(SIZE(axes[i]), part_unit(axes[i]));
+static void choose_grid(long parts[2], const long units[2], const char *axes, long threads) {
+    long best = LONG_MAX;
     for (long down = axes[1] ? 1 : threads; down <= threads; down++) {
         long over = threads / down;
         long tall = ceil_div(units[0], down), wide = ceil_div(units[1], over);
         long cost = tall * wide + (axes[0] == 'M' ? tall / 2 + 2 * wide : 0);
         if (cost > best) continue;
         best = cost;
-        grid->parts[0] = min(down, units[0]);
-        grid->parts[1] = min(over, units[1]);
+        parts[0] = min(down, units[0]);
+        parts[1] = min(over, units[1]);
     }
 }
 
-// Where piece `index` of `count` begins. Weights count only if no piece could round to nothing.
-static long cut(long units, long index, long count, const float *edge, long step) {
-    double fraction = (edge[index * step] - *edge) / (edge[count * step] - *edge);
-    return units < 6 * count ? units * index / count : (long)(units * fraction + 0.5);
+// Steps run along the longer side, and there are at most `most`. Returns how many.
+static long choose_steps(Part *part, const char *axes, long most) {
+    long unit[2], units[2];
+    for (int i = 0; i < 2; i++) {
+        unit[i] = axes[0] == 'M' ? STEP_LINES : part_unit(axes[i]);
+        units[i] = ceil_div(part->size[i], unit[i]);
+    }
+    part->cut = units[1] > units[0];
+    part->step = ceil_div(units[part->cut], most) * unit[part->cut];
+    return ceil_div(part->size[part->cut], part->step);
 }
 
-static int run_part(const Grid *grid, long part) {
-    Job piece = *grid->job;
-    Job *job = &piece;
-    size_t bytes = job->arrays * sizeof(Array);
-    job->array = memcpy(alloca(bytes), grid->job->array, bytes);
-    for (int i = 0; i < 2 && grid->axes[i]; i++) {
-        char axis = grid->axes[i];
-        long unit = part_unit(axis), units = ceil_div(SIZE(axis), unit), count = grid->parts[i];
-        long step = i ? 1 : grid->parts[1], index = part / step % count;
-        const float *edge = grid->edge + (i ? part - index : 0);
-        long start = cut(units, index, count, edge, step) * unit;
-        job->start[axis - 'A'] = start;
-        SIZE(axis) = min(cut(units, index + 1, count, edge, step) * unit, SIZE(axis)) - start;
-        for (Array *x = job->array; x < job->array + job->arrays; x++) {
-            char *found = strchr(x->axes, axis);
-            if (found && x->at) x->at += start * x->step[found - x->axes];
+// Cuts the work's job into parts, and lets them be taken. `steps` gets each one's count.
+static void publish(Work *work, long threads, long elements, int offered, uint32_t *steps) {
+    const Job *job = &work->job;
+    const char *axes = work->axes;
+    long size[2] = {1, 1}, units[2] = {1, 1}, grid[2] = {1, 1}, total = 0;
+    for (int i = 0; i < 2 && axes[i]; i++) {
+        size[i] = SIZE(axes[i]);
+        units[i] = ceil_div(size[i], part_unit(axes[i]));
+    }
+    choose_grid(grid, units, axes, threads);
+    const long parts = grid[0] * grid[1];
+    for (long index = 0; index < parts; index++) {
+        Part *part = &work->part[index];
+        for (int i = 0; i < 2; i++) {
+            const long at = i ? index % grid[1] : index / grid[1], unit = part_unit(axes[i]);
+            part->start[i] = units[i] * at / grid[i] * unit;
+            part->size[i] = min(units[i] * (at + 1) / grid[i] * unit, size[i]) - part->start[i];
         }
+        total += steps[index] = choose_steps(part, axes, max(1, elements / parts / STEP_ELEMENTS));
     }
-    return grid->loop(job);
+    work->unfinished = total;
+    work->parts = parts;
+    work->least = axes[0] == 'M' ? LONG_RUN : 1;
+    for (long i = 0; i < parts; i++) {
+        Steps all = {0, steps[i], offered};
+        atomic_store_explicit(&work->part[i].left, all, memory_order_release);
+    }
 }
 
 static struct {
-    Word threads, busy, jobs, unfinished, sleepers, failed;
-    _Alignas(64) Word unclaimed[MAX_THREADS];                    // a flag for each part
-    _Alignas(64) float seconds[MAX_THREADS], bonus[MAX_THREADS]; // a part weighs 1 + its bonus
-    _Alignas(64) Grid grid;
-} pool = {.threads = 1};
+    Word threads, busy, jobs, sleepers, large;
+    Work *_Atomic work;
+} pool = {.threads = 1, .work = &own_work};
 
-static void wait_for_change(Word *word, uint32_t old) {
+static void wait_for_change(Word *word, uint32_t old, Word *sleepers) {
     if (spin(word, old, SPINS)) return;
-    pool.sleepers++;
+    ++*sleepers;
     sleep_on(word, old, 1e9);
-    pool.sleepers--;
+    --*sleepers;
 }
 
-static void claim(long part) {
-    if (!pool.unclaimed[part] || !atomic_exchange(&pool.unclaimed[part], 0)) return;
-    struct timespec began, ended;
-    clock_gettime(CLOCK_MONOTONIC, &began);
-    if (run_part(&pool.grid, part)) pool.failed = 1;
-    clock_gettime(CLOCK_MONOTONIC, &ended);
-    pool.seconds[part] = ended.tv_sec - began.tv_sec + 1e-9 * (ended.tv_nsec - began.tv_nsec);
-    if (--pool.unfinished == 0 && pool.sleepers) wake_all(&pool.unfinished);
+// A thread begins with the same part of every job, so the rows that it wrote are in its own cache.
+static void take_part(Work *work, long thread, int then_steal) {
+    run_own(work, &work->part[thread]);
+    for (long parts = work->parts, i = 1; then_steal && i <= parts; i++)
+        while (steal(work, &work->part[(thread + i) % parts], 2, 0)) continue;
 }
 
-// A thread takes the same part of every job, so the rows that it wrote are in its own cache.
 static void serve(uint32_t thread) {
     for (;;) {
         uint32_t threads = pool.threads, jobs = pool.jobs;
         if (thread >= min(threads, MAX_THREADS)) {
             sleep_on(&pool.threads, threads, 1e9);
         } else {
-            claim(thread);
-            wait_for_change(&pool.jobs, jobs);
+            take_part(pool.work, thread, pool.large);
+            wait_for_change(&pool.jobs, jobs, &pool.sleepers);
         }
-    }
-}
-
-// Cores differ in speed, so a thread that was quick with a long product gets more of the next jobs.
-static void reweigh(long parts) {
-    float mean = 0;
-    for (long i = 0; i < parts; i++) mean += pool.seconds[i] / parts;
-    for (long i = 0; i < parts && mean > 2e-4f; i++) {
-        float bonus = 0.98f * pool.bonus[i] + 0.3f * (1 - pool.seconds[i] / mean);
-        pool.bonus[i] = bonus < -0.45f ? -0.45f : bonus > 0.45f ? 0.45f : bonus;
     }
 }
 
 // Runs a job that touches `elements` values. If another caller has the pool, this one works alone.
 static int run(Loop loop, const Job *job, const char *axes, long elements) {
-    long threads = min(min(pool.threads, MAX_THREADS), elements / PART_ELEMENTS);
-    if (threads < 2 || atomic_exchange(&pool.busy, 1)) return loop(job);
-    pool.grid.job = job;
-    pool.grid.loop = loop;
-    pool.grid.axes = axes;
-    choose_grid(&pool.grid, threads);
-    const long parts = pool.grid.parts[0] * pool.grid.parts[1];
-    pool.unfinished = parts;
-    for (long i = 0; i < parts; i++) pool.grid.edge[i + 1] = pool.grid.edge[i] + 1 + pool.bonus[i];
-    for (long part = 0; part < parts; part++) pool.unclaimed[part] = 1;
+    const long threads = max(1, min(min(pool.threads, MAX_THREADS), elements / PART_ELEMENTS));
+    const int offered = elements >= OFFER_ELEMENTS && can_offer(job);
+    if ((threads < 2 && !offered) || atomic_exchange(&pool.busy, 1)) return loop(job);
+    Work *work = pool.work;
+    work->loop = loop;
+    work->axes = axes;
+    work->job = *job;
+    if (offered) {
+        work->job.array = memcpy(work->array, job->array, job->arrays * sizeof(Array));
+        work->job.integer = memcpy(work->integer, job->integer, job->ints * sizeof(long));
+    }
+    uint32_t steps[threads];
+    publish(work, threads, elements, offered, steps);
+    pool.large = steps[0] > 1;
     pool.jobs++;
     if (pool.sleepers) wake_all(&pool.jobs);
-    // The caller also takes what nobody has begun, so a thread that has no core delays nobody.
-    for (long part = 0; part < parts; part++) claim(part);
-    for (uint32_t left; (left = pool.unfinished) > 0;) wait_for_change(&pool.unfinished, left);
-    if (axes[0] == 'M') reweigh(parts);
-    int failed = atomic_exchange(&pool.failed, 0);
+    take_part(work, 0, 1); // so a thread that has no core delays nobody
+    for (uint32_t left; (left = work->unfinished) > 0;)
+        wait_for_change(&work->unfinished, left, &work->sleeps);
+    for (long i = 0; axes[0] == 'M' && steps[0] > 1 && i < work->parts; i++) {
+        Part *part = &work->part[i];
+        const Steps met = part->left;
+        part->stolen = 0.9f * part->stolen + 0.1f * (1 - (float)met.front / steps[i]);
+    }
+    int failed = atomic_exchange(&work->failed, 0);
     pool.busy = 0;
     return -failed;
 }
 
-// A forked child has none of its parent's threads.
+// A forked child has none of its parent's threads, and isn't its parent's rank.
 static void forget_pool(void) {
     memset(&pool, 0, sizeof pool);
+    memset(&host, 0, sizeof host);
+    if (own_work.parts) memset(&own_work, 0, sizeof own_work);
     pool.threads = 1;
+    pool.work = &own_work;
+    joined = 0;
 }

@@ -1,4 +1,4 @@
-"""Threads' shares of a job follow their speeds, so they differ from one call to the next."""
+"""Threads steal from each other, so their shares of a job differ from one call to the next."""
 
 import numpy as np
 import pytest

@@ -1,7 +1,6 @@
 """Runs a graph for one batch in any layout, with threads for the members of the TP group."""
 
 import threading
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from typing import NamedTuple
@@ -23,7 +22,7 @@ class Meeting:
     def __init__(self, size):
         self.size, self.barrier, self.slots = size, threading.Barrier(size), [None] * size
         self.changed, self.memories = threading.Condition(), {}
-        self.arrivals, self.claimed, self.failed = [0] * size, Counter(), False
+        self.arrivals, self.failed = [0] * size, False
 
     def abort(self):
         self.barrier.abort()
@@ -71,7 +70,7 @@ class SharingGroup(ThreadGroup):
 
     def __init__(self, meeting, index):
         super().__init__(meeting, index)
-        self.waits = self.series = 0
+        self.waits = 0
 
     def memory(self, nbytes):
         return self.meeting.memories.setdefault(nbytes, np.full(nbytes, 0xFF, np.uint8))
@@ -93,15 +92,6 @@ class SharingGroup(ThreadGroup):
         meeting.changed.wait_for(lambda: meeting.failed or min(meeting.arrivals) >= self.waits)
         if meeting.failed:
             raise threading.BrokenBarrierError
-
-    def claims(self, count):
-        """Member i takes up to i + 1 blocks, and the last to come takes the rest."""
-        claimed, self.series = self.meeting.claimed, self.series + 1
-        claimed["members", self.series] += 1
-        most = count if claimed["members", self.series] == self.size else self.index + 1
-        first = claimed[self.series]
-        claimed[self.series] = min(count, first + most)
-        return range(first, claimed[self.series])
 
 
 def on_members(tp, work, group_type=SharingGroup):
@@ -193,7 +183,7 @@ def run(
         for span in tree.split(root, micro or root.size):
             lo, hi = span.lo * graph.leaf_rows, span.hi * graph.leaf_rows
             sizes = activation_bytes(graph, hi - lo, tp, recompute, group_type is SharingGroup)
-            arena = Arena(sizes.own)
+            arena = Arena.private(sizes.own)
             arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
             program = Program(
                 graph, hi - lo, group, copies, 7, recompute, arena=arena, passes=passes

@@ -170,13 +170,12 @@ TOKENS = harness.token_batch(4, 32, 37)
 
 
 @pytest.mark.parametrize("recompute", [False, True])
-@pytest.mark.parametrize("way", ["partial sums", "rows", "blocks", "claimed blocks"])
+@pytest.mark.parametrize("way", ["partial sums", "rows", "blocks"])
 @pytest.mark.parametrize("name", MODELS)
 def test_every_way_to_share_a_product_gives_the_same_bits(name, way, recompute, monkeypatch):
     monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 0 if way == "partial sums" else 10**6)
     monkeypatch.setattr(divide, "_TILE_COLUMNS", 3)
     monkeypatch.setattr(divide, "_COLUMN_CUT_LINES", 10**6 if way == "rows" else -(10**6))
-    monkeypatch.setattr(divide, "_LEAST_BLOCK", 1 if way == "claimed blocks" else 10**6)
     graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
     weights = harness.random_weights(graph)
     shared = harness.run(graph, weights, TOKENS, 4, 3, recompute)

@@ -38,7 +38,7 @@ def run_in_stages(graph, batch, tp, edges, rng):
         recompute = rng.random() < 0.5
 
         def member(group):
-            arena = Arena(1 << 22)
+            arena = Arena.private(1 << 22)
             arena.memory[...] = 0xFF
             program = StageProgram(graph, stage, graph.batch, group, weights, 7, recompute, arena)
             given = Pass(batch, 3, 8, sinks[group.index], Mailbox(mail, stage, group.index))

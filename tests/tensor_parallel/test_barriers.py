@@ -19,24 +19,20 @@ from tests.nn.test_random_models import LENGTH, VOCAB, Random
 class Touch(NamedTuple):
     arrivals: int  # that its member has made before it
     waits: int
-    series: int  # of claims, if it is in one
     writes: bool
     array: np.ndarray
 
 
 def touches(plan, memory):
-    arrivals = waits = series = series_at = 0
+    arrivals = waits = 0
     for call in plan.calls:
         arrivals += call.function is barriers.arrive
         waits += call.function is barriers.wait
         assert 0 <= arrivals - waits <= MOST_AHEAD
-        if claims := call.function is divide._claim:
-            assert waits > series_at or not series
-            series, series_at = series + 1, arrivals
         for view in call.views():
             if view.buffer.root.shared:
                 array = view.on(memory[plan.offsets[view.buffer.root] :])
-                yield Touch(arrivals, waits, series * claims, view.writes, array)
+                yield Touch(arrivals, waits, view.writes, array)
     assert arrivals == waits
 
 
@@ -53,7 +49,6 @@ def races(model, tp, recompute=False):
         (x.writes or y.writes)
         and x.waits <= y.arrivals
         and y.waits <= x.arrivals
-        and not (x.writes and y.writes and x.series == y.series > 0)  # a block is claimed once
         and np.shares_memory(x.array, y.array)
         for pair in combinations(members, 2)
         for x, y in product(*pair)
@@ -68,11 +63,10 @@ def model_of(seed):
 
 @pytest.mark.parametrize("seed", range(20))
 def test_a_wait_lies_between_a_write_and_any_other_members_touch(seed, monkeypatch):
-    if seed % 2:  # products are pooled, cut both ways, and claimed
+    if seed % 2:  # products are pooled, and cut both ways
         monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 10**6)
         monkeypatch.setattr(divide, "_TILE_COLUMNS", 3)
         monkeypatch.setattr(divide, "_COLUMN_CUT_LINES", -(10**6))
-        monkeypatch.setattr(divide, "_LEAST_BLOCK", 1)
     assert races(model_of(seed), 2 if seed % 3 else 4, recompute=seed % 4 > 1) == 0
 
 

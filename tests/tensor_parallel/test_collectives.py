@@ -133,15 +133,3 @@ def test_a_wait_returns_only_once_all_have_arrived_there_however_far_ahead_they_
         return early
 
     assert on_sharing_ranks(4, work) == [0] * 4
-
-
-def test_each_number_is_claimed_once():
-    def work(group):
-        series = []
-        for count in range(60):
-            series.append(list(group.claims(count)))
-            group.begin("the next")
-        return series
-
-    for count, each in enumerate(zip(*on_sharing_ranks(3, work), strict=True)):
-        assert sorted(number for numbers in each for number in numbers) == list(range(count))

@@ -108,7 +108,7 @@ def run(
 def _load(graph: Graph, source: Rows, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
     shared.require_memory(copy_bytes(graph), "Loading the model")
-    weights, parts = lay_out(graph, Arena(copy_bytes(graph)).memory), []
+    weights, parts = lay_out(graph, Arena.private(copy_bytes(graph)).memory), []
     for info in graph.parameters:
         most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
         parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]

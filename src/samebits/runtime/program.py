@@ -21,12 +21,15 @@ from samebits.system.timeline import Timeline
 from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 
-class Arena:
+class Arena(NamedTuple):
     """Memory for activations. Programs that never run at the same time can share one."""
 
-    def __init__(self, nbytes: int) -> None:
+    memory: Array
+
+    @classmethod
+    def private(cls, nbytes: int) -> "Arena":
         try:
-            self.memory = pages.zeros(nbytes)
+            return cls(pages.zeros(nbytes))
         except (OSError, OverflowError):
             raise Refused(
                 f"This machine can't give {text.size(nbytes)} for activations. Set a smaller "
@@ -42,7 +45,9 @@ class Bound:
     ) -> None:
         calls, self._offsets, nbytes, shared_bytes = schedule(b)
         # A smaller pass can outgrow the arena: each rank keeps whole what is too small to share.
-        self._memory = (arena if arena and len(arena.memory) >= nbytes else Arena(nbytes)).memory
+        self._memory = (
+            arena if arena and len(arena.memory) >= nbytes else Arena.private(nbytes)
+        ).memory
         self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
         self._outside = outside
         self.run = b.run

@@ -9,7 +9,9 @@ import math
 import mmap
 import os
 import weakref
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
@@ -27,6 +29,7 @@ _WORD = 2**32
 # Linux's numbers for what the mmap module doesn't name.
 _FIXED, _NO_RESERVE, _COLLAPSE = 0x10, 0x4000, 25
 _ANONYMOUS = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE
+_RECORDED: ContextVar[list[NDArray[np.uint8]] | None] = ContextVar("mappings", default=None)
 
 
 def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
@@ -36,15 +39,19 @@ def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
 
 
 class Region:
-    """Memory whose size is known only after the fork. It begins as zeros, and never shrinks."""
+    """Memory whose size is known only after the fork. It begins as zeros, and never shrinks.
 
-    def __init__(self) -> None:
+    Up to `expected` bytes have the same address in every process.
+    """
+
+    def __init__(self, expected: int = 0) -> None:
         self._file = processes.memory_file()
         weakref.finalize(self, os.close, self._file)
+        self._early = _map(expected, self._file) if expected else np.empty(0, np.uint8)
 
     def array(self, nbytes: int, index: int = 0, count: int = 1) -> NDArray[np.uint8]:
         """Its first `nbytes`, all of which will be used. For the rest, see `will_use`."""
-        memory = _map(nbytes, self._file)[:nbytes]
+        memory = (self._early if nbytes <= len(self._early) else _map(nbytes, self._file))[:nbytes]
         will_use(memory, index, count)
         return memory
 
@@ -63,6 +70,8 @@ def _map(size: int, file: int = -1) -> NDArray[np.uint8]:
             f"Can't map {text.size(size)} of shared memory: {error}. "
             "Raise `ulimit -v` and `ulimit -f`, or use more hosts."
         ) from None
+    if (mappings := _RECORDED.get()) is not None:
+        mappings.append(memory)
     return memory
 
 
@@ -95,6 +104,31 @@ def require_memory(nbytes: int, what: str) -> None:
             f"{what} needs {text.size(nbytes)} of memory, and this host has "
             f"{text.size(available)} free. Use more hosts, or free some memory."
         )
+
+
+class WorkBoard:
+    """Where a host's ranks offer their large kernel calls to each other. See native/stealing.h.
+
+    A rank that waits for a counter computes blocks of those calls meanwhile, so that nobody waits
+    long for a slow core. That needs all of a call's arrays to be in memory made under `recording`.
+    """
+
+    def __init__(self, ranks: int) -> None:
+        self._board = array(wait.board_bytes(ranks), np.uint8)
+        self._mappings: list[NDArray[np.uint8]] = []  # kept, so that no address is used again
+
+    @contextmanager
+    def recording(self) -> Iterator[None]:
+        token = _RECORDED.set(self._mappings)
+        try:
+            yield
+        finally:
+            _RECORDED.reset(token)
+
+    def join(self, index: int) -> None:
+        """For the rest of this process's life, on the thread that calls the kernels."""
+        ranges = [(x.ctypes.data, x.ctypes.data + len(x)) for x in self._mappings]
+        wait.join_board(self._board, np.array(ranges, np.uintp).tobytes(), index)
 
 
 class Counters:

@@ -1,6 +1,6 @@
 """The interface of a TP group, and the order in which its ranks' sums are added."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import cache
 from itertools import pairwise
 from typing import NamedTuple, Protocol, runtime_checkable
@@ -48,12 +48,6 @@ class Sharing(Group, Protocol):
 
     def wait(self) -> None:
         """Return once every rank has arrived at the first point that wasn't yet waited for."""
-
-    def claims(self, count: int) -> Iterator[int]:
-        """Numbers under `count`, each given to whichever rank asks first.
-
-        All ranks must have finished one such series before any begins the next.
-        """
 
 
 class Exchanging(Group, Protocol):

@@ -1,7 +1,5 @@
 """A TP group inside one host. Its ranks work in shared memory, and meet at barriers."""
 
-from collections.abc import Iterator
-
 import numpy as np
 
 from samebits.arithmetic.floats import Array
@@ -13,13 +11,12 @@ from samebits.tensor_parallel.group import LABEL_BYTES, MOST_AHEAD, check_labels
 class GroupMemory:
     """What the ranks of one group on one host share. Make it before they fork."""
 
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, expected_bytes: int = 0) -> None:
         self.size = size
-        self.activations = shared.Region()
+        self.activations = shared.Region(expected_bytes)
         # Two sets, used in turn: a rank can be one pass ahead of the slowest.
         self.labels = shared.array((2, size * LABEL_BYTES), np.uint8)
         self.barriers = shared.Barriers([size] * MOST_AHEAD)
-        self.claimed = shared.Counters(1)
 
 
 class SharedGroup:
@@ -32,7 +29,7 @@ class SharedGroup:
         self._memory, self._spin = memory, spin
         self._timeline = timeline or Timeline()
         self._labels = [labels.data for labels in memory.labels]
-        self._turn = self._arrivals = self._waits = self._claimed = 0
+        self._turn = self._arrivals = self._waits = 0
 
     def memory(self, nbytes: int) -> Array:
         return self._memory.activations.array(nbytes, self.index, self.size)
@@ -46,12 +43,6 @@ class SharedGroup:
         with self._timeline.tally("TP wait"):
             self._memory.barriers.wait(barrier, rounds + 1, self._spin)
         self._waits += 1
-
-    def claims(self, count: int) -> Iterator[int]:
-        first = self._claimed + 1
-        self._claimed += count + self.size  # every rank also draws one number that is too large
-        while (number := (self._memory.claimed.add(0) - first) % 2**32) < count:
-            yield number
 
     def begin(self, label: str) -> None:
         labels, mine = self._labels[self._turn], padded_label(label)

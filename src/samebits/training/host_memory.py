@@ -20,18 +20,20 @@ class HostMemory(ZeroMemory):
 
     def __init__(self, spec: Spec, layout: Layout, host: int) -> None:
         graph, ranks = spec.graph, layout.ranks_on(host)
-        super().__init__(graph, layout, host)
+        rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
+        firsts = layout.local_groups_on(host)[:: layout.tp] if layout.tp > 1 else ()
+        sizes = activation_bytes(
+            graph, rows, layout.tp, layout.recompute, layout.groups_fit_on(host)
+        )
+        self.arena_bytes = sizes.own
+        self.board = shared.WorkBoard(len(ranks))
+        with self.board.recording():
+            super().__init__(graph, layout, host)
+            self.groups = {first: GroupMemory(layout.tp, sizes.shared) for first in firsts}
+            self.arenas = {rank: shared.array(sizes.own, np.uint8) for rank in ranks}
         self.spec_hash = spec.hash
 
         room = TOTALS_BYTES + TOTALS_BYTES_A_HOST * len(layout.ranks)
         self.totals = shared.array((len(ranks) + 1, room), np.uint8)
         self.totals_in = Barriers([len(ranks)])
         self.result_out = Barriers([1])
-
-        rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
-        firsts = layout.local_groups_on(host)[:: layout.tp]
-        self.groups = {first: GroupMemory(layout.tp) for first in firsts if layout.tp > 1}
-        groups_fit = layout.groups_fit_on(host)
-        self.arena_bytes = activation_bytes(
-            graph, rows, layout.tp, layout.recompute, groups_fit
-        ).own

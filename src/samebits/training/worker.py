@@ -57,6 +57,10 @@ class Worker:
         ranks = layout.ranks_on(memory.host)
         if len(ranks) >= layout.tp:  # the host has every tp_rank, and so reads all of the copy
             shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
+        # Where ranks outnumber cores, the kernel's scheduler evens them out.
+        self._steals = mesh.spin and len(ranks) > 1
+        if self._steals:
+            memory.board.join(rank - ranks.start)
         self._all_gather = WeightAllGather(layout, rank, memory, mesh)
         self.optimizer = ShardedOptimizer(job.spec, layout, rank, memory, self._all_gather.own)
         self._totals = TotalsAllReduce(layout, rank, memory, mesh)
@@ -263,7 +267,10 @@ class Worker:
 
     @cached_property
     def _arena(self) -> Arena:
-        return Arena(self._memory.arena_bytes)
+        if not self._steals:
+            return Arena.private(self._memory.arena_bytes)
+        shared.will_use(self._memory.arenas[self.rank])
+        return Arena(self._memory.arenas[self.rank])
 
     def _program(self, rows: int) -> Program:
         if rows not in self._programs:

@@ -3,37 +3,26 @@
 Such a call writes into the group's memory instead, and each rank does some of its rows. Rows are
 the second axis from the end, of every argument that has one. A call with a one-axis result is
 divided by columns instead, and a product into blocks.
-
-A large product's blocks go to whoever is free, so that a slow core holds the others up less.
 """
 
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from typing import Any, cast
+from typing import Any
 
 from samebits.arithmetic import kernels
-from samebits.runtime.builder import Builder, Call, Run, call
+from samebits.runtime.builder import Builder, Call, call
 from samebits.runtime.views import Buffer, View
 from samebits.tensor_parallel import barriers
 from samebits.tensor_parallel.barriers import Touch
-from samebits.tensor_parallel.group import Sharing
 
 # With fewer rows for each rank, as in decoding, waiting costs more than doing them all.
 LEAST_ROWS = 2
 # What it costs to divide a product's columns too, in lines packed: the next call has to wait.
 _COLUMN_CUT_LINES = 256
 _TILE_COLUMNS = 32
-# A product is cut into up to this many blocks a rank, while each has this many outputs.
-_MOST_BLOCKS = 4
-_LEAST_BLOCK = 1 << 16
 
 Grid = tuple[int, int]  # how many parts along the rows, and along the columns
-
-
-def _claim(run: Run, blocks: Sequence[Call]) -> None:
-    for number in cast(Sharing, run.group).claims(len(blocks)):
-        blocks[number].bind()()
 
 
 def grid(parts: int, rows: int, columns: int) -> Grid:
@@ -97,11 +86,7 @@ def _part(b: Builder, each: Call) -> tuple[Call, list[Touch]]:
     shape = _result(each).shape
     if each.function is not kernels.matmul:
         return _block(each, (b.tp_size, 1) if len(shape) > 1 else (1, b.tp_size), b.tp_rank)
-    count = b.tp_size * min(_MOST_BLOCKS, math.prod(shape) // (b.tp_size * _LEAST_BLOCK))
-    if count <= b.tp_size or type(each.args[1]) is not list:
-        return _block(each, grid(b.tp_size, *shape), b.tp_rank)
-    blocks = [_block(each, grid(count, *shape), index)[0] for index in range(count)]
-    return call(_claim, b.run, blocks), barriers.touches_of(each, object())
+    return _block(each, grid(b.tp_size, *shape), b.tp_rank)
 
 
 def _block(each: Call, parts: Grid, index: int) -> tuple[Call, list[Touch]]:
