@@ -9,6 +9,7 @@ import math
 import re
 import tomllib
 from collections.abc import Iterable, Mapping
+from itertools import pairwise
 from numbers import Integral, Real
 from os import PathLike, fspath
 from pathlib import Path
@@ -45,11 +46,22 @@ class Train(Section, frozen=True):
     leaf_rows: Count = 1
     non_finite: Literal["stop", "skip"] = "stop"
     gradients: GradientsName = "fp32"
+    skip: tuple[Count, ...] = ()  # steps that are computed and logged, but change no state
 
 
-class DecayGroup(Section, frozen=True):
+class ParameterGroup(Section, frozen=True):
+    """Other numbers for the parameters whose names fit the shell pattern `match`."""
+
     match: str
-    weight_decay: NonNegative
+    weight_decay: NonNegative | None = None
+    lr: NonNegative | None = None
+
+    def __post_init__(self) -> None:
+        if self.weight_decay is None and self.lr is None:
+            raise Refused(f"optimizer.groups: {self.match!r} needs a weight_decay or an lr.")
+
+
+DecayGroup = ParameterGroup
 
 
 class Optimizer(Section, frozen=True):
@@ -60,7 +72,7 @@ class Optimizer(Section, frozen=True):
     eps: Annotated[float, Meta(ge=1e-30)] = 1e-8
     momentum: Decay = 0.9
     weight_decay: NonNegative | None = None
-    groups: tuple[DecayGroup, ...] = ()
+    groups: tuple[ParameterGroup, ...] = ()
     clip: NonNegative = 1.0
 
     def __post_init__(self) -> None:
@@ -72,9 +84,20 @@ class Optimizer(Section, frozen=True):
 
 
 class Schedule(Section, frozen=True):
-    kind: Literal["constant", "linear", "cosine"] = "cosine"
+    kind: Literal["constant", "linear", "cosine", "wsd", "piecewise"] = "cosine"
     warmup: Whole = 0
     final: Annotated[float, Meta(ge=0, le=1)] = 0.1
+    decay: Count | None = None  # the last steps, over which "wsd" falls
+    points: tuple[tuple[Whole, NonNegative], ...] = ()  # a step, and the peak's fraction there
+
+    def __post_init__(self) -> None:
+        for kind, key in (("wsd", "decay"), ("piecewise", "points")):
+            if (self.kind == kind) != bool(getattr(self, key)):
+                raise Refused(f'schedule.{key} and schedule.kind = "{kind}" need each other.')
+        if self.points and self.warmup:
+            raise Refused("A piecewise schedule has no warmup key. Begin its points at [0, 0].")
+        if any(a[0] >= b[0] for a, b in pairwise(self.points)):
+            raise Refused(f"The steps of schedule.points must rise, unlike {self.points}.")
 
 
 class Checkpoints(Section, frozen=True):

@@ -34,12 +34,12 @@ def test_one_bad_block_decides_the_step(bad):
     with pytest.raises(NonFinite, match="gradient of step 3"):
         optimizer.decide(small_job().spec, 3, 1.0, 2, total)
     skipped = optimizer.decide(small_job(train__non_finite="skip").spec, 3, 1.0, 2, total)
-    assert (skipped.finite, skipped.loss, skipped.grad_norm) == (False, 0.5, None)
+    assert (skipped.applies, skipped.loss, skipped.grad_norm) == (False, 0.5, None)
 
 
 def test_a_batch_with_no_target_is_an_ordinary_step():
     decision = optimizer.decide(small_job().spec, 1, 0.0, 0, 0)
-    assert (decision.finite, decision.loss, decision.grad_norm) == (True, None, 0.0)
+    assert (decision.applies, decision.loss, decision.grad_norm) == (True, None, 0.0)
 
 
 def test_the_first_matching_group_sets_the_decay():

@@ -73,7 +73,9 @@ class _Display:
     def _step(self, record: StepRecord) -> None:
         rate = tokens_a_second(self._recent) or 0
         loss = "no targets" if record.loss is None else f"loss {record.loss:.4f}"
-        loss = "skipped: not finite" if record.skipped else loss
+        if record.skipped:
+            listed = record.grad_norm is not None and record.loss is not None
+            loss = f"skipped by train.skip, at {loss}" if listed else "skipped: not finite"
         facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
         if not self._terminal:
             self.say(f"step {record.step}/{self._steps}  {facts}")

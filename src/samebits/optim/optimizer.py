@@ -32,9 +32,9 @@ class Decision(NamedTuple):
     step: int
     loss: float | None
     grad_norm: float | None
-    finite: bool
+    applies: bool
     scale: float = 0.0
-    lr: float = 0.0
+    lr_fraction: float = 0.0
 
 
 def rule_for(spec: Spec, info: ParameterInfo) -> Rule:
@@ -49,9 +49,17 @@ def slots(spec: Spec, info: ParameterInfo) -> int:
 def weight_decay(spec: Spec, info: ParameterInfo) -> float:
     """The first matching group's decay. Without one, matrices decay and vectors don't."""
     for group in spec.optimizer.groups:
-        if fnmatchcase(info.name, group.match):
+        if group.weight_decay is not None and fnmatchcase(info.name, group.match):
             return group.weight_decay
     return (len(info.shape) > 1 and spec.optimizer.weight_decay) or 0.0
+
+
+def peak_rate(spec: Spec, info: ParameterInfo) -> float:
+    """The learning rate of the first matching group that has one, or else the optimizer's."""
+    for group in spec.optimizer.groups:
+        if group.lr is not None and fnmatchcase(info.name, group.match):
+            return group.lr
+    return spec.optimizer.lr
 
 
 def decide(
@@ -62,15 +70,16 @@ def decide(
     loss = _single(float(loss_sum) / targets) if math.isfinite(loss_sum) else None
     norm = None if squares is None else math.sqrt(squares / clipping.UNITS) / targets
     if loss is None or norm is None:
-        if spec.train.non_finite == "stop":
+        if spec.train.non_finite == "stop" and step not in spec.train.skip:
             raise NonFinite(
                 f"The {'loss' if loss is None else 'gradient'} of step {step} is not finite, so "
                 f"no weight was updated. {_FIRST_STEP if step == 1 else _LATER_STEP}"
             )
-        return Decision(step, loss, None if norm is None else _single(norm), finite=False)
+        return Decision(step, loss, None if norm is None else _single(norm), applies=False)
     scale = clipping.factor(norm, spec.optimizer.clip) / targets
     mean = loss if count else None  # A mean of nothing is not a perfect 0.
-    return Decision(step, mean, _single(norm), True, scale, schedules.learning_rate(spec, step))
+    fraction = schedules.fraction(spec.schedule, spec.train.steps, step)
+    return Decision(step, mean, _single(norm), step not in spec.train.skip, scale, fraction)
 
 
 def update(
@@ -82,7 +91,8 @@ def update(
     copy: NDArray[Any] | None,
 ) -> None:
     """Update some rows of a parameter in place, and write their working `copy` if given."""
-    rates = Rates(decision.step, decision.scale, decision.lr, weight_decay(spec, info))
+    lr = peak_rate(spec, info) * decision.lr_fraction
+    rates = Rates(decision.step, decision.scale, lr, weight_decay(spec, info))
     rule_for(spec, info).update(spec.optimizer, rates, arrays, gradient, copy)
 
 

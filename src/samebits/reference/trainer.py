@@ -70,12 +70,12 @@ class Reference:
         with naming_bad_data(self.spec, self.job.data, step):
             decision = optimizer.decide(self.spec, step, loss, count, squares)
         for info in self.graph.parameters:
-            if decision.finite and info.trainable:
+            if decision.applies and info.trainable:
                 state, gradient = self.arrays[info.name], gradients[info.name]
                 optimizer.update(self.spec, info, decision, state, gradient, None)
         self.steps, digest, seconds = step, self.digest(), time.perf_counter() - started
         self._last = StepRecord(
-            step, decision.loss, decision.grad_norm, count, seconds, digest, not decision.finite
+            step, decision.loss, decision.grad_norm, count, seconds, digest, not decision.applies
         )
         return self._last
 

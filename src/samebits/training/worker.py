@@ -149,7 +149,7 @@ class Worker:
             total.count,
             whole.seconds(),
             digest="",
-            skipped=not decision.finite,
+            skipped=not decision.applies,
             compute=tuple(round(total.compute.get(host, 0.0), 4) for host in hosts),
         )
         return StepPart(record, partial_digest.tobytes(), total.flags)

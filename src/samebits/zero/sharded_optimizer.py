@@ -152,7 +152,7 @@ class ShardedOptimizer:
         digests = []
         for each in self._buckets[bucket]:
             each.check(self._rank)
-            if decision:
+            if decision and decision.applies:
                 info = each.piece.info
                 copy = each.checksum.values if info.downcast else None
                 optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
