@@ -61,8 +61,8 @@ def test_a_malformed_override_is_refused(tmp_path, setting, message):
     ("table", "message"),
     [
         ({"weight_deacy": 0}, "optimizer.weight_deacy. Did you mean weight_decay"),
-        ({"groups": [{"match": "a", "zzz": 0}]}, r"groups\[0\].zzz. Known keys: match, weight_d"),
-        ({"groups": [{"match": "a"}]}, r"needs optimizer.groups\[0\].weight_decay"),
+        ({"groups": [{"match": "a", "zzz": 0}]}, r"groups\[0\].zzz. Known keys: lr, match, we"),
+        ({"groups": [{"match": "a"}]}, "optimizer.groups: .a. needs a weight_decay or an lr"),
         ({"lr": -1}, "optimizer.lr"),
         ({"lr": float("inf")}, "optimizer.lr: inf is not a finite"),
         ({"lr": object()}, "optimizer"),
