@@ -36,21 +36,25 @@ def test_passes_and_shipped_subtrees_rebuild_the_one_tree(layout, leaves, paces)
         return span.lo if span.size == 1 else add(*map(whole, span.halves()))
 
     assignment = BatchAssignment(layout, leaves, paces[: len(layout.ranks)])
-    stacks = [{} for _ in range(layout.replicas)]
+    finished, stacks = {}, [{} for _ in range(layout.replicas)]
     for replica, stack in enumerate(stacks):
         for each in assignment.micro_batches(replica):
             assert each.leaves.size <= layout.micro_batch and each.level < assignment.depth()
             value = whole(each.leaves)
             for level in each.addends:
                 value = add(value, stack.pop(level))
-            stack[each.level] = value
+            if each.finishes:
+                finished[each.subtree] = value
+            if not each.streams:
+                assert each.level not in stack
+                stack[each.level] = value
     for tp_rank in range(layout.tp):
         shipped = {}
         for host in range(len(layout.ranks)):
             parts = assignment.parts_on(host, tp_rank)
             for node in assignment.shipped_by(host, tp_rank):
-                inside = [part for part in parts if node.lo <= part.leaves.lo < node.hi]
-                values = {p.leaves: stacks[p.rank // layout.tp][p.level] for p in inside}
+                inside = [part for part in parts if part.node == node]
+                values = {p.leaves: finished[p.leaves] for p in inside}
                 shipped[node] = tree.fold(node, values, add)
         assert tree.fold(assignment.root, shipped, add) == whole(Span(0, leaves))
 

@@ -67,10 +67,10 @@ def test_a_host_left_with_no_work_is_tried_again():
     assert loads_after(balancer, RETRY + REST, [1, 1, 1, 1]) == [8] * 4
 
 
-@pytest.mark.parametrize("spare", [0, 1])
-def test_assignments_that_need_more_memory_than_was_planned_are_not_taken(spare):
-    """Second subtrees take a level to compute, and room on every host to receive."""
-    assert loads_after(warm_pacer(EVEN.depth() + spare), 20, [1, 1, 3, 1]) == [8] * 4
+def test_assignments_that_need_more_memory_than_was_planned_are_not_taken():
+    """Second subtrees take room on every host to receive, though no level to compute."""
+    assert loads_after(warm_pacer(EVEN.depth()), 20, [1, 1, 3, 1]) == [8] * 4
+    assert loads_after(warm_pacer(EVEN.depth() + 1), 20, [1, 1, 3, 1])[2] < 8
 
 
 def test_a_really_slow_host_gets_less_work_and_no_bit_changes():

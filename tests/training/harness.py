@@ -1,6 +1,7 @@
 """Small jobs, and runs of them on real processes and on the reference."""
 
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
 
@@ -50,12 +51,9 @@ def on_workers(job, layout, function, checkpoint=None, small_buckets=True):
     """
 
     def prepare(host):
-        usual = buckets.OWNER_ELEMENTS, buckets.FLOPS_A_MESSAGE
-        buckets.OWNER_ELEMENTS, buckets.FLOPS_A_MESSAGE = (256, 0) if small_buckets else usual
-        try:
+        small = {"OWNER_ELEMENTS": 256, "FLOPS_A_MESSAGE": 0, "RING_ELEMENTS": 0}
+        with patch.dict(vars(buckets), small if small_buckets else {}):
             return HostMemory(job.spec, layout, host)
-        finally:
-            buckets.OWNER_ELEMENTS, buckets.FLOPS_A_MESSAGE = usual
 
     def work(host, rank, memory, mesh):
         worker = Worker(job, layout, rank, memory, mesh)

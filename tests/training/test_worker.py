@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from samebits.arithmetic import kernels, tree
+from samebits.arithmetic import kernels, oracle
 from samebits.config import Optimizer
 from samebits.data import as_dataset
 from samebits.errors import Refused, SamebitsError
@@ -18,7 +18,8 @@ from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.local import run_steps
 from samebits.training.worker import Worker
-from samebits.zero.reduce_scatter import DenseBucket
+from samebits.zero import reduce_scatter
+from samebits.zero.reduce_scatter import ReduceScatter
 from tests.training.harness import (
     gather,
     job_of,
@@ -155,8 +156,8 @@ def test_backward_waits_for_a_slow_owner_before_it_reuses_the_ring():
 
     def slow_owner(worker, step):
         if (worker.rank, step) == (1, 1):
-            finish = DenseBucket.finish
-            DenseBucket.finish = lambda *arguments: (time.sleep(0.02), finish(*arguments))
+            ship = ReduceScatter._ship_dense
+            ReduceScatter._ship_dense = lambda *arguments: (time.sleep(0.02), ship(*arguments))
 
     assert sharded(job, layout_of([3]), range(1, 3), slow_owner) == reference(job, 2)
 
@@ -166,10 +167,8 @@ def test_a_sum_in_rank_order_is_caught():
     job, layout = job_of(*llama(), batch=8), layout_of([4])
 
     def work(host, rank, memory, mesh):
-        merges = tree.merges
-        tree.merges = lambda root, nodes: (0,) + (1,) * (len(list(nodes)) - 1)
+        reduce_scatter._merges = lambda shipment: oracle.left_to_right(len(shipment.parts))
         worker = Worker(job, layout, rank, memory, mesh)
-        tree.merges = merges
         worker.initialize()
         return take_steps(worker, range(1, 4))
 

@@ -24,11 +24,12 @@ def test_ten_hosts_send_in_bulk_what_is_needed_first_each_to_its_next_host_first
     def work(worker):
         send, sent = worker.mesh.send, {"weights": [], "gradients": []}
 
-        def noting(peer, step, op, buffers, bulk=False):
+        def noting(peer, step, op, buffers, bulk=False, **more):
             kind, _, bucket = op.partition(" ")
             if bulk and step == 2 and kind in sent:
+                bucket = bucket or int.from_bytes(buffers[0][:4], "little")  # a gradient's label
                 sent[kind].append((int(bucket), (peer - worker.rank) % hosts))
-            return send(peer, step, op, buffers, bulk)
+            return send(peer, step, op, buffers, bulk, **more)
 
         worker.mesh.send = noting
         return take_steps(worker, [1, 2, 3]), sent

@@ -1,9 +1,17 @@
+import random
 import time
 
-from samebits.layout.assignment import BatchAssignment
+import numpy as np
+import pytest
+
+from samebits.arithmetic import tree
+from samebits.layout.assignment import BatchAssignment, MicroBatch, Part
+from samebits.layout.costs import CostModel
 from samebits.training.totals import Totals
 from samebits.transport import window
 from samebits.transport.frames import checksum
+from samebits.transport.mesh import PeerLost
+from samebits.zero.shipments import Shipments
 from tests.training.harness import (
     gather,
     job_of,
@@ -11,42 +19,44 @@ from tests.training.harness import (
     llama,
     on_workers,
     reference,
+    sharded,
     take_steps,
 )
 
 
-def test_early_and_late_frames_keep_their_bytes_while_they_wait_in_line(monkeypatch):
+def test_frames_keep_their_bytes_while_they_wait_in_line(monkeypatch):
     for name in "LEAST_BYTES", "LEAST_FRAMES", "ACK_BYTES":
         monkeypatch.setattr(window, name, 1)
     monkeypatch.setattr(window, "GAIN", 0)
-    job = job_of(*llama(), batch=8)
+    job = job_of(*llama(layers=3), batch=8)
 
     def work(worker):
         line, added, kinds = worker.mesh._window, {}, set()
         add, release, send = line.add, line.release, worker.mesh.send
 
         def adding(peer, size, frame):
-            added[peer, frame[1]] = checksum(frame[2])
+            added[id(frame)] = checksum(frame[2])
             add(peer, size, frame)
 
         def releasing(now):
-            for (link, tag, parts, sent), asks in release(now):
-                assert checksum(parts) == added.pop((link.peer, tag))
-                yield (link, tag, parts, sent), asks
+            for frame, asks in release(now):
+                assert checksum(frame[2]) == added.pop(id(frame))
+                yield frame, asks
 
-        def sending(peer, step, op, buffers, bulk=False):
+        def sending(peer, step, op, buffers, bulk=False, **more):
             kinds.add((op.rstrip("0123456789 "), bulk))
-            return send(peer, step, op, buffers, bulk)
+            return send(peer, step, op, buffers, bulk, **more)
 
         worker.weights()
         worker._totals.all_reduce(Totals("the first weights have left", worker.rank))
         line.add, line.release, worker.mesh.send = adding, releasing, sending
+        assert worker._memory.buckets.ring_size < worker._memory.buckets.dense_size / 2
         return take_steps(worker, [1, 2, 3]), kinds
 
     results, kinds = zip(*on_workers(job, layout_of([1, 1, 1]), work), strict=True)
     assert gather(results) == reference(job, 3)
     in_bulk = {kind for each in kinds for kind, bulk in each if bulk}
-    assert in_bulk == {"early gradients", "gradients", "weights"}
+    assert in_bulk == {"gradients", "sparse gradients", "weights"}
 
 
 def test_a_finished_subtree_leaves_before_the_final_pass_begins():
@@ -72,3 +82,102 @@ def test_a_finished_subtree_leaves_before_the_final_pass_begins():
     results, sent_early = zip(*on_workers(job, layout, work), strict=True)
     assert list(sent_early) == [[len(nodes) > 1] for nodes in subtrees]
     assert gather(results) == reference(job, 1)
+
+
+@pytest.mark.timeout(120)
+def test_hosts_finish_backward_before_others_begin_and_owners_hold_no_more_than_estimated():
+    """Two hosts are a whole pass late, which leaves the most subtrees without a sibling."""
+    job, layout = job_of(*llama(layers=3), batch=6, gradients="bf16"), layout_of([1] * 6)
+    subtrees = BatchAssignment(layout, 6).subtrees
+    late = {rank for rank, (leaf,) in enumerate(subtrees) if leaf.lo in (1, 3)}
+
+    def work(worker):
+        passes, sums, held = worker._forward_and_backward, worker._reduce_scatter._sums, []
+        add = sums.add
+
+        def in_turn(step):
+            for other in set(range(6)) - late if worker.rank in late else ():
+                worker.mesh.receive(other, step, "done").wait()
+            totals = passes(step)
+            for other in () if worker.rank in late else late:
+                worker.mesh.send(other, step, "done", [b"."])
+            return totals
+
+        def counted(bucket, node, value):
+            add(bucket, node, value)
+            held.append(sum(each == bucket for each, _ in list(sums._waiting)))
+
+        worker._forward_and_backward, sums.add = in_turn, counted
+        worker._totals.all_reduce(Totals("all are counting", worker.rank))
+        return take_steps(worker, [1]), max(held)
+
+    results, held = zip(*on_workers(job, layout, work), strict=True)
+    assert gather(results) == reference(job, 1)
+    assert max(held) == CostModel(job.spec, layout)._most_waiting(0) == 4
+
+
+@pytest.mark.parametrize("backlog", [False, True])
+@pytest.mark.parametrize("ranks", [[2, 2], [2, 1, 3]], ids=str)
+def test_replicas_that_drift_apart_with_several_subtrees_each(ranks, backlog):
+    job = job_of(*llama(layers=2), batch=13)
+
+    def drift(worker, step):
+        time.sleep(random.Random(100 * step + worker.rank).choice([0, 0, 0.03]))
+
+    layout = layout_of(ranks, micro_batch=2, backlog=backlog)
+    assert sharded(job, layout, range(1, 7), drift) == reference(job, 6)
+
+
+def test_each_bucket_of_a_leaf_may_come_from_another_host_in_every_step():
+    """Every host computes every leaf, and ships a part that no other host is told of."""
+    job, layout = job_of(*llama(layers=2), batch=3, gradients="bf16"), layout_of([1, 1, 1])
+    leaves = tree.split(tree.Span(0, 3), 1)
+
+    class Some:
+        def __init__(self, sink, keeps):
+            self.dense = lambda use, *rest: keeps(use) and sink.dense(use, *rest)
+            self.sparse = lambda use, *rest: keeps(use) and sink.sparse(use, *rest)
+
+    def work(worker):
+        buckets, sink, totals = (
+            worker._memory.buckets,
+            worker._accumulator.sink,
+            worker._loss_totals,
+        )
+        order = leaves[worker.rank :] + leaves[: worker.rank]
+        worker._micro_batches = [MicroBatch(leaf, leaf, 0, 0, True) for leaf in order]
+        worker._loss_totals = lambda subject, all: totals(subject, {order[0]: all[order[0]]})
+        worker._balancer.observe = lambda *_: None
+
+        def draw(worker, step):
+            hosts = np.random.default_rng(step).integers(3, size=(len(buckets.buckets), 3))
+            ours = hosts == worker.rank
+            parts = [[Part(x, worker.rank, x) for x in leaves if row[x.lo]] for row in ours]
+            worker._shipments = Shipments(parts, worker.rank)
+            worker._accumulator.sink = lambda each: Some(
+                sink(each), lambda use: ours[buckets.bucket_of[use], each.leaves.lo]
+            )
+
+        return take_steps(worker, range(1, 5), draw)
+
+    assert gather(on_workers(job, layout, work)) == reference(job, 4)
+
+
+@pytest.mark.parametrize(
+    ("label", "problem"),
+    [((10**6, 0, 1), "owns nothing in bucket"), ((0, 0, 1), "bytes, and not 2"), ((), "only 2")],
+)
+def test_a_frame_that_fits_no_bucket_ends_the_generation(label, problem):
+    def work(worker):
+        worker.weights()
+        worker.close, worker.mesh._on_failure = lambda: None, None
+        if worker.rank:
+            worker.mesh.receive(0, 1, "ready").wait()
+            worker.mesh.send(0, 1, "gradients", [np.array(label, "<u4"), b"ab"])
+        else:
+            worker.mesh.send(1, 1, "ready", [b"."])
+        with pytest.raises(PeerLost) as lost:
+            worker.mesh.pending()[0].wait()
+        return str(lost.value)
+
+    assert problem in on_workers(job_of(*llama()), layout_of([1, 1]), work, small_buckets=False)[0]

@@ -16,32 +16,33 @@ WORTH_OF_SUBTREES = {2: 1.0, 3: 1.15, 4: 1.3}
 
 
 class MicroBatch(NamedTuple):
-    """One micro-batch. Its gradient is added to the `addends` levels, and left at `level`."""
+    """One micro-batch of a `subtree`. Its gradient is added to the `addends` levels.
+
+    The sum is left at `level`, unless it `streams`: then it leaves while backward writes it.
+    """
 
     leaves: Span
+    subtree: Span
     level: int
     merges: int
-    last: bool
-    last_early: bool  # it finishes the replica's last subtree but one
+    streams: bool
 
     @property
     def addends(self) -> range:
         return range(self.level + self.merges - 1, self.level - 1, -1)
 
     @property
-    def alone_at_end(self) -> bool:
-        """Whether its gradient is finished as soon as it is written, and so needs no level."""
-        return self.last and not self.merges
+    def finishes(self) -> bool:
+        """Whether it is the last of its subtree."""
+        return self.leaves.hi == self.subtree.hi
 
 
 class Part(NamedTuple):
-    """A subtree whose finished gradient lies at `level` of the stack of `rank`."""
+    """A subtree that `rank` computes. It leaves the host within `node`, with its siblings there."""
 
     leaves: Span
     rank: int
-    level: int
-    alone_at_end: bool
-    early: bool  # its rank has another subtree still to compute
+    node: Span
 
 
 class BatchAssignment:
@@ -54,6 +55,7 @@ class BatchAssignment:
         self.layout = layout
         self.root = Span(0, leaves)
         self.subtrees: list[list[Span]] = [[] for _ in range(layout.replicas)]
+        self._shipped: dict[tuple[int, int], list[Span]] = {}
         homes = [
             ranks for host in range(len(layout.ranks)) if (ranks := layout.dp_group_on(host, 0))
         ]
@@ -83,42 +85,59 @@ class BatchAssignment:
         return [max((self.leaves_of(rank // tp) for rank in each), default=0) for each in hosts]
 
     def micro_batches(self, replica: int) -> list[MicroBatch]:
-        """The replica's micro-batches. Its nth subtree ends up at level n of the stack."""
+        """The replica's micro-batches, in order.
+
+        Backward waits for room for what streams. So a subtree that has to wait for another
+        replica's keeps its level instead, unless it is the last: or each could wait for the other.
+        """
         passes = []
         depth = 0
         for node in self.subtrees[replica]:
             spans = tree.split(node, self.layout.micro_batch)
+            last = node == self.subtrees[replica][-1]
+            # After the last one, nothing needs the level that its micro-batches have filled.
+            streams = len(spans) == 1 if last else self._leaves_alone(replica, node)
             for span, merges in zip(spans, tree.merges(node, spans), strict=True):
-                last = span.hi == self.subtrees[replica][-1].hi
-                last_early = span.hi == node.hi and [node] == self.subtrees[replica][-2:-1]
-                passes.append(MicroBatch(span, depth - merges, merges, last, last_early))
+                passes.append(
+                    MicroBatch(span, node, depth - merges, merges, streams and span == spans[-1])
+                )
                 depth += 1 - merges
+            depth -= streams
         return passes
+
+    def _leaves_alone(self, replica: int, node: Span) -> bool:
+        layout = self.layout
+        ranks = layout.group_of(replica * layout.tp)
+        return all(node in self.shipped_by(layout.host_of(r), r % layout.tp) for r in ranks)
 
     def depth(self) -> int:
         """The most stack levels that any replica needs."""
         replicas = range(self.layout.replicas)
         return 1 + max(each.level for replica in replicas for each in self.micro_batches(replica))
 
+    def _computed_on(self, host: int, tp_rank: int) -> list[tuple[Span, int]]:
+        ranks = self.layout.dp_group_on(host, tp_rank)
+        return [(node, rank) for rank in ranks for node in self.subtrees[rank // self.layout.tp]]
+
     def parts_on(self, host: int, tp_rank: int) -> list[Part]:
         """What one data-parallel group's ranks on `host` compute, from left to right."""
-        parts = []
-        for rank in self.layout.dp_group_on(host, tp_rank):
-            nodes = self.subtrees[rank // self.layout.tp]
-            for level, node in enumerate(nodes):
-                alone = node == nodes[-1] and node.size <= self.layout.micro_batch
-                parts.append(Part(node, rank, level, alone, node != nodes[-1]))
-        return sorted(parts)
+        nodes = self.shipped_by(host, tp_rank)
+        return [
+            Part(leaves, rank, next(node for node in nodes if leaves.hi <= node.hi))
+            for leaves, rank in sorted(self._computed_on(host, tp_rank))
+        ]
 
     def shipped_by(self, host: int, tp_rank: int) -> list[Span]:
         """What leaves `host` for that group's owners: its parts, with siblings merged."""
-        return tree.join(self.root, (part.leaves for part in self.parts_on(host, tp_rank)))
+        if (key := (host, tp_rank)) not in self._shipped:
+            self._shipped[key] = tree.join(self.root, (node for node, _ in self._computed_on(*key)))
+        return self._shipped[key]
 
     def shipped_early(self, host: int, tp_rank: int) -> list[Span]:
-        """Those of them that can leave while every replica is still at its final subtree."""
-        late = [part.leaves.lo for part in self.parts_on(host, tp_rank) if not part.early]
-        nodes = self.shipped_by(host, tp_rank)
-        return [node for node in nodes if not any(node.lo <= leaf < node.hi for leaf in late)]
+        """Those of them that leave before any replica begins its last subtree."""
+        tp, parts = self.layout.tp, self.parts_on(host, tp_rank)
+        late = {part.node for part in parts if part.leaves == self.subtrees[part.rank // tp][-1]}
+        return [node for node in self.shipped_by(host, tp_rank) if node not in late]
 
 
 def leaves_in(nodes: Iterable[Span]) -> int:

@@ -67,17 +67,19 @@ class _Fit(NamedTuple):
 
 
 def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
-    """Memory that is left over becomes spare levels, for taking over a slow host's leaves."""
+    """Memory that is left over becomes a backlog for the link, and then spare levels, for taking
+    over a slow host's leaves."""
     costs = CostModel(spec, layout)
     used = costs.hosts
     room = {host: _usable(hosts[host]) - costs.memory(host).total for host in used}
     spare = min(room[host] // max(1, costs.level_bytes(host)) for host in used)
-    spare = max(0, min(spare, SPARE_LEVELS)) if len(used) > 1 else 0
+    spare = max(0, min(spare, 1 + SPARE_LEVELS)) if len(used) > 1 else 0
+    layout = replace(layout, backlog=spare > 0, spare_levels=max(0, spare - 1))
     tightest = min(room, key=room.__getitem__)
     # Between hosts, no speed is traded: a smaller pass hides less of a link of unknown speed.
     needed = _usable(hosts[tightest]) - room[tightest]
     cost = seconds * (needed**WORTH_OF_MEMORY if len(used) == 1 else 1)
-    return _Fit(replace(layout, spare_levels=spare), tightest, room[tightest], cost)
+    return _Fit(layout, tightest, room[tightest], cost)
 
 
 def _usable(host: HostShape) -> int:

@@ -45,7 +45,7 @@ class Memory(NamedTuple):
     state: int  # owned master weights, moments and summed gradients
     snapshot: int  # shards being written; more are copied ahead only into memory that is free
     gradients: int  # the replicas' stacks and rings
-    exchange: int  # on the way to or from other hosts
+    exchange: int  # weights on their way out, and subtrees that wait for their siblings
     activations: int
     processes: int
 
@@ -79,6 +79,7 @@ class CostModel:
             for host, tp_ranks in enumerate(self._tp_ranks)
         ]
         self._subtrees = sum(len(nodes) for shipped in self._shipped for nodes in shipped)
+        self._waiting: dict[int, int] = {}
         self._dense = sum(dense_sizes(spec.graph, tp=1))
 
     def memory(self, host: int) -> Memory:
@@ -96,18 +97,12 @@ class CostModel:
         gradients = activations = 0
         for rank in ranks:
             passes = self.assignment.micro_batches(rank // layout.tp)
-            for place in set(map(buckets.place, passes)):
-                gradients += buckets.ring_size if place is None else buckets.dense_size
+            gradients += sum(buckets.written_by(passes).values())
             if passes:
                 leaves = max(each.leaves.size for each in passes)
                 activations += self._pass_bytes(leaves, rank in local)
-        merged = 0
-        for tp_rank, nodes in zip(self._tp_ranks[host], self._shipped[host], strict=True):
-            merged += len(
-                set(nodes) - {part.leaves for part in self.assignment.parts_on(host, tp_rank)}
-            )
-        received = self._subtrees - sum(map(len, self._shipped[host]))
-        exchange = 4 * self._dense / layout.tp * (merged * (1 - owned) + received * owned)
+        waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
+        exchange = buckets.dtype.itemsize * self._dense * owned * waiting
         if owned < 1:
             exchange += owned * sum(info.copy_bytes for info in spec.graph.parameters)
         being_written = len(ranks) * writers(max(1, len(ranks))) * SHARD_BYTES
@@ -115,7 +110,7 @@ class CostModel:
             weights=self._copy_bytes(host, trainable_only=False),
             state=int(4 * state * owned),
             snapshot=min(int(checkpoint_bytes(spec) * owned), being_written),
-            gradients=4 * gradients,
+            gradients=buckets.dtype.itemsize * gradients,
             exchange=int(exchange),
             activations=activations,
             processes=HOST_BYTES + RANK_BYTES * len(ranks),
@@ -123,7 +118,7 @@ class CostModel:
 
     def level_bytes(self, host: int) -> int:
         """What one more stack level for every replica would take."""
-        return 4 * self._buckets.dense_size * self.layout.ranks[host]
+        return self._buckets.dtype.itemsize * self._buckets.dense_size * self.layout.ranks[host]
 
     def traffic(self, host: int, *, early: bool = True) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
@@ -136,7 +131,7 @@ class CostModel:
                 len(self.assignment.shipped_early(host, each)) for each in self._tp_ranks[host]
             )
         owned = layout.ranks[host] / layout.size
-        gradients = 4 * self._dense / layout.tp * nodes * (1 - owned)
+        gradients = self._buckets.dtype.itemsize * self._dense / layout.tp * nodes * (1 - owned)
         others = (other for other in range(len(layout.ranks)) if other != host)
         weights = owned * sum(self._copy_bytes(other, trainable_only=True) for other in others)
         return int(gradients + weights)
@@ -169,6 +164,21 @@ class CostModel:
                 before = max(embeddings + weights / buckets, weights - sizes[0] * forward)
                 after = max(gradients / buckets, gradients - sizes[-1] * (leaf - forward))
                 yield before + sum(sizes) * leaf + after
+
+    def _most_waiting(self, tp_rank: int) -> int:
+        """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
+        in the worst way. Hosts that keep in step hold a few buckets of each."""
+        if tp_rank not in self._waiting:
+            nodes = {n for host in self.hosts for n in self.assignment.shipped_by(host, tp_rank)}
+
+            def unfinished(node: tree.Span) -> int:
+                if node in nodes:
+                    return 0
+                left, right = map(unfinished, node.halves())
+                return max(left + max(1, right), max(1, left) + right)
+
+            self._waiting[tp_rank] = unfinished(self.assignment.root)
+        return self._waiting[tp_rank]
 
     def _pass_bytes(self, leaves: int, pooled: bool) -> int:
         """One rank's arena, and its part of its group's memory, for a pass of so many leaves."""
@@ -234,7 +244,8 @@ def rough_seconds(
 def least_traffic(spec: Spec, hosts: int) -> int:
     """ZeRO's minimum for one of `hosts` equal hosts: others' gradients, and its own weights."""
     trained = [info for info in spec.graph.parameters if info.trainable]
-    return sum(4 * _size(info) + info.copy_bytes for info in trained) * (hosts - 1) // hosts
+    size = spec.graph.gradient_format.dtype.itemsize
+    return sum(size * _size(info) + info.copy_bytes for info in trained) * (hosts - 1) // hosts
 
 
 def checkpoint_bytes(spec: Spec) -> int:

@@ -29,6 +29,7 @@ class Layout(msgspec.Struct, frozen=True):
     recompute: bool = False
     isa: str | None = None
     spare_levels: int = 0  # gradient copies a replica may hold beyond an even assignment's
+    backlog: bool = False  # whether a whole gradient may wait for the link, and not just a part
 
     @property
     def size(self) -> int:

@@ -27,6 +27,8 @@ class GradientSink(Protocol):
 
 def add_sparse(left: Sparse, right: Sparse, sums: Format) -> Sparse:
     """The sum of two sparse gradients, each a pair of sorted rows and their values."""
+    if not len(left[0]) or not len(right[0]):
+        return left if len(left[0]) else right
     rows = np.union1d(left[0], right[0])
     values = np.zeros((len(rows), *left[1].shape[1:]), np.float32)
     values[np.searchsorted(rows, left[0])] = left[1]

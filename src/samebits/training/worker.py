@@ -35,8 +35,9 @@ from samebits.training.totals import Totals, TotalsAllReduce, in_decimal, merge
 from samebits.transport.mesh import Mesh
 from samebits.zero.accumulator import GradientAccumulator
 from samebits.zero.all_gather import WeightAllGather
-from samebits.zero.reduce_scatter import ReduceScatter, ReduceScatterPlan
+from samebits.zero.reduce_scatter import ReduceScatter
 from samebits.zero.sharded_optimizer import ShardedOptimizer
+from samebits.zero.shipments import Shipments
 from samebits.zero.snapshot import Snapshot
 
 
@@ -67,6 +68,8 @@ class Worker:
         self._balancer = LoadBalancer(memory.even_assignment, memory.levels)
         self._clock = Stopwatch(mesh.timeline)
         self._accumulator = GradientAccumulator(layout, rank, memory, self._clock)
+        graph = job.spec.graph
+        self._reduce_scatter = ReduceScatter(graph, layout, rank, memory, self.optimizer, mesh)
         self._thread = ThreadPoolExecutor(1, "gradients")
         self._programs: dict[int, Program] = {}
         self._scorers: dict[int, Scorer] = {}
@@ -118,7 +121,7 @@ class Worker:
 
         # 2. Reduce-scatter: each owner gets its shard of the whole batch's gradient.
         with self._span("reduce-scatter"):
-            squares = reducing.result() if reducing else self._reduce_scatter.run(step, self._steps)
+            squares = reducing.result() if reducing else self._reduce(step)
         with self._span("check"):
             self._check_weights()
 
@@ -178,9 +181,12 @@ class Worker:
         kernels.configure(self.layout.isa, self.layout.threads[self._memory.host])
         return digest.add(digests)
 
+    def _reduce(self, step: int) -> int | None:
+        return self._reduce_scatter.run(self._shipments, step, self._steps)
+
     def _reduce_scatter_behind(self, step: int) -> int | None:
         try:
-            return self._reduce_scatter.run(step, self._steps)
+            return self._reduce(step)
         except BaseException as error:
             self.mesh.fail(error)  # backward may be waiting for this thread, and would never ask
             raise
@@ -188,20 +194,18 @@ class Worker:
     def _forward_and_backward(self, step: int) -> Totals:
         """This replica's micro-batches, one after another."""
         subject = f"step {step}"
-        if not any(each.last_early for each in self._micro_batches):
-            self._accumulator.skip_early()
         if not self._micro_batches:
-            self._accumulator.skip()
             return Totals(subject, self.rank)
         leaf_rows = self._spec.graph.leaf_rows
         programs = [self._program(each.leaves.size * leaf_rows) for each in self._micro_batches]
+        self._accumulator.begin(self._shipments, self._steps)
         self._clock.restart()
         results = {}
         for each, program in zip(self._micro_batches, programs, strict=True):
-            self._accumulator.begin(each, self._steps)
+            sink = self._accumulator.sink(each)
             batch, first_row = self.job.batch(step, each.leaves), each.leaves.lo * leaf_rows
             results[each.leaves] = program.run(
-                batch, step, first_row, self._accumulator, self._before_use, self.mesh.timeline
+                batch, step, first_row, sink, self._before_use, self.mesh.timeline
             )
         compute = {self._memory.host: self._clock.seconds()}
         return replace(self._loss_totals(subject, results), compute=compute)
@@ -260,10 +264,8 @@ class Worker:
         self.assignment = assignment
         self._micro_batches = assignment.micro_batches(self.rank // self.layout.tp)
         self._memory.gradients[self.rank].will_use(self._micro_batches)
-        plan = ReduceScatterPlan(
-            self._spec.graph, assignment, self.rank, self._memory, self.optimizer
-        )
-        self._reduce_scatter = ReduceScatter(plan, self.mesh)
+        parts = assignment.parts_on(self._memory.host, self.rank % self.layout.tp)
+        self._shipments = Shipments([parts] * len(self._memory.buckets.buckets), self.rank)
 
     @cached_property
     def _arena(self) -> Arena:

@@ -20,6 +20,7 @@ from samebits.transport.link import Link, Listener, views
 from samebits.transport.window import Window
 
 Item = TypeVar("Item")
+Room = Callable[[int], tuple[Sequence[object], Callback]]
 # The lowest bit of a frame's operation asks for an ack, which is an empty frame of its own.
 _ASKS, _ACK = 1, 0
 
@@ -94,18 +95,26 @@ class Mesh:
         self._links: dict[int, Link] = {}
         self._posted: dict[tuple[int, Tag], deque[Transfer]] = {}
         self._early: dict[tuple[int, Tag], deque[bytearray]] = {}
+        self._listeners: dict[int, tuple[str, Room]] = {}
         self._pending: set[Transfer] = set()
         self._window = Window[tuple[Link, Tag, list[memoryview], Callback]]()
         self._failure: BaseException | None = None
         Listener(loop, listener, self._key(rank), timeout, self._welcome)
 
     def send(
-        self, peer: int, step: int, op: str, buffers: Sequence[object], bulk: bool = False
+        self,
+        peer: int,
+        step: int,
+        op: str,
+        buffers: Sequence[object],
+        bulk: bool = False,
+        then: Callback | None = None,
     ) -> Transfer:
         """A `bulk` frame waits its turn behind those for any peer. Others may pass it, so it
-        needs a step and operation of its own."""
+        needs a step and operation of its own, or one that is listened for. `then` runs once the
+        buffers are free, in any thread, and must not send."""
         parts = views(buffers)
-        transfer, size = Transfer(("send", op), parts), sum(map(len, parts))
+        transfer, size = Transfer(("send", op), parts, then), sum(map(len, parts))
         if self.timeline.on:
             transfer.began = time.perf_counter()
         tag, sent = self._tag(step, op), partial(self._finish, transfer)
@@ -146,6 +155,18 @@ class Mesh:
         self._deliver(peer, transfer, data)
         return transfer
 
+    def listen(self, op: str, room_for: Room) -> None:
+        """Take every frame of `op`, from any peer and step. Given a frame's size, `room_for` says
+        where its bytes go and what to call then. Both run in the loop's thread."""
+        self._listeners[self._tag(0, op).operation] = op, room_for
+
+    def pending(self) -> tuple[Transfer, Callback]:
+        """A wait for something else than one frame, and what ends it. A failure ends it too."""
+        transfer = Transfer(("", ""), None)
+        with self._lock:
+            self._admit(transfer)
+        return transfer, partial(self._end, transfer)
+
     @property
     def connections(self) -> int:
         """How many peers this rank has been connected to."""
@@ -181,6 +202,10 @@ class Mesh:
             parts = self._posted[key][0].parts if key in self._posted else None
             if parts is not None and sum(map(len, parts)) == size:
                 return parts, partial(self._finish, _take(self._posted, key))
+        if listener := self._listeners.get(key[1].operation):
+            buffers, arrived = listener[1](size)
+            parts = views(buffers)
+            return parts, partial(self._finish, Transfer(("receive", listener[0]), parts, arrived))
         data = bytearray(size)
         return views([data]), partial(self._arrived, key, data)
 
@@ -237,6 +262,9 @@ class Mesh:
             self.timeline.moved(*transfer.label, size, transfer.began)
         if transfer.then:
             transfer.then()
+        self._end(transfer)
+
+    def _end(self, transfer: Transfer) -> None:
         with self._lock:
             if transfer in self._pending:
                 self._pending.remove(transfer)

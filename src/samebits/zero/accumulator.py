@@ -1,73 +1,104 @@
-"""Where backward writes: it adds a replica's micro-batches by the tree, as they come."""
+"""Where backward writes: it adds a replica's micro-batches by the tree, as they come.
+
+A gradient that waits for a later micro-batch lies at a level of a stack. One that can leave at once
+goes to a ring buffer, whose buckets are written over as soon as they have left.
+"""
 
 from collections.abc import Callable
 
 from samebits.arithmetic.kernels import Array
+from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import MicroBatch
 from samebits.layout.layout import Layout
 from samebits.runtime.gradients import Writer, add_sparse
 from samebits.system.stopwatch import Stopwatch
-from samebits.zero.buckets import UNREAD_BUCKETS
 from samebits.zero.memory import ZeroMemory
+from samebits.zero.shipments import Shipment, Shipments
 
 
 class GradientAccumulator:
-    """Takes one rank's gradients. In a step's last micro-batch, it signals each full bucket."""
+    """Takes one rank's gradients, and queues each bucket of a subtree once it is finished."""
 
     def __init__(self, layout: Layout, rank: int, memory: ZeroMemory, clock: Stopwatch) -> None:
-        self._buffers = memory.gradients[rank]
-        self._early = memory.early_written[rank % layout.tp]
-        self._written = memory.gradients_written[rank % layout.tp]
-        self._read = memory.gradients_read[rank % layout.tp]
-        self._buckets = memory.buckets.buckets
-        self._bucket_of = [index for index, each in enumerate(self._buckets) for _ in each.uses]
-        self._place = memory.buckets.place
+        self.buffers, self.buckets = memory.gradients[rank], memory.buckets
+        self._queue = memory.queues[rank % layout.tp]
         self._clock = clock
-        self._sums = memory.buckets.sums
-        self._calls: dict[object, Callable[[], object]] = {}
+        self._shipments: Shipments | None = None
+        self.calls: dict[object, Callable[[], object]] = {}
 
-    def begin(self, micro_batch: MicroBatch, steps: int) -> None:
-        """Get ready for a micro-batch of this worker's nth step."""
-        self._micro_batch = micro_batch
+    def begin(self, shipments: Shipments, steps: int) -> None:
+        """Get ready for this worker's nth step. All that the last one shipped has arrived."""
+        if shipments is not self._shipments:
+            self._shipments, self._own, self._count = shipments, shipments.own, len(shipments.all)
+            self._ring_size = self.buckets.ring_for(len({leaves for _, leaves in self._own}))
+            self.calls.clear()
         self._steps = steps
-        self._levels = (self._place(micro_batch), *micro_batch.addends)
-        self._free = UNREAD_BUCKETS + 1
+        self._head = 0
+        self._in_ring: list[tuple[range, Shipment]] = []
 
-    def skip(self) -> None:
-        """Sit a step out: this rank's replica has no leaves."""
-        for bucket in range(len(self._buckets)):
-            self._written.arrive(bucket)
+    def sink(self, micro_batch: MicroBatch) -> "MicroBatchSink":
+        """Several may be in use at once, as long as each finishes a bucket that it has begun."""
+        return MicroBatchSink(self, micro_batch)
 
-    def skip_early(self) -> None:
-        """This rank's replica has no subtree before its final one in this step."""
-        for bucket in range(len(self._buckets)):
-            self._early.arrive(bucket)
+    def place(self, bucket: int, micro_batch: MicroBatch) -> int:
+        """Where the micro-batch writes this bucket. It may have to wait for room in the ring."""
+        uses, sparse = self.buckets.buckets[bucket]
+        if (level := self.buckets.level_of(micro_batch)) is not None:
+            return level if sparse else self.buffers.at_level(level)
+        shipment, _ = self._own[bucket, micro_batch.subtree]
+        if sparse:  # Its size depends on the data, so each has a place of its own, before the ring.
+            self._claim(range(-bucket - 1, -bucket), shipment)
+            return self.buffers.levels
+        size = self.buckets.size_of(bucket)
+        start = self._head if self._head + size <= self._ring_size else 0
+        self._head = start + size
+        self._claim(range(start, self._head), shipment)
+        return self.buffers.in_ring(start, uses[0])
+
+    def _claim(self, room: range, shipment: Shipment) -> None:
+        kept = [(room, shipment)]
+        for taken, earlier in self._in_ring:
+            if taken.stop <= room.start or room.stop <= taken.start:
+                kept.append((taken, earlier))
+            elif not self._queue.is_released(earlier, self._steps):
+                with self._clock.paused("gradient wait"):
+                    self._queue.wait_for_release(earlier, self._steps)
+        self._in_ring = kept
+
+    def finished(self, bucket: int, subtree: Span, place: int) -> None:
+        self._queue.written(*self._own[bucket, subtree], place, self._count, self._steps)
+
+
+class MicroBatchSink:
+    """The `GradientSink` of one micro-batch's backward pass."""
+
+    def __init__(self, accumulator: GradientAccumulator, micro_batch: MicroBatch) -> None:
+        self._accumulator, self._micro_batch = accumulator, micro_batch
+        self._buffers, self._buckets = accumulator.buffers, accumulator.buckets
+        self._addends = tuple(map(self._buffers.at_level, micro_batch.addends))
+        self._bucket = self._place = -1
 
     def dense(self, use: int, writer: Writer) -> None:
-        levels = self._levels
-        # A bucket overlaps none of the UNREAD_BUCKETS before it, and owners read buckets in order.
-        if levels[0] is None and (bucket := self._bucket_of[use]) >= self._free:
-            with self._clock.paused():
-                self._read.wait(bucket - UNREAD_BUCKETS - 1, self._steps)
-            self._free = bucket + 1
-        if (writer, levels) not in self._calls:
-            out, *addends = (self._buffers.dense(use, level) for level in levels)
-            self._calls[writer, levels] = writer(out, addends)
-        self._calls[writer, levels]()
+        calls, key = self._accumulator.calls, (writer, self._place_of(use), self._addends)
+        if key not in calls:
+            addends = [self._buffers.dense(use, place) for place in self._addends]
+            calls[key] = writer(self._buffers.dense(use, self._place), addends)
+        calls[key]()
         self._done(use)
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
         everything = slice(0, 2**31 - 1)
         for level in self._micro_batch.addends:
             earlier = self._buffers.read_sparse(use, level, everything)
-            rows, values = add_sparse(earlier, (rows, values), self._sums)
-        self._buffers.write_sparse(use, self._micro_batch.level, rows, values)
+            rows, values = add_sparse(earlier, (rows, values), self._buckets.sums)
+        self._buffers.write_sparse(use, self._place_of(use), rows, values)
         self._done(use)
 
+    def _place_of(self, use: int) -> int:
+        if (bucket := self._buckets.bucket_of[use]) != self._bucket:
+            self._bucket, self._place = bucket, self._accumulator.place(bucket, self._micro_batch)
+        return self._place
+
     def _done(self, use: int) -> None:
-        bucket = self._bucket_of[use]
-        if use == self._buckets[bucket].uses[-1]:
-            if self._micro_batch.last:
-                self._written.arrive(bucket)
-            elif self._micro_batch.last_early:
-                self._early.arrive(bucket)
+        if self._micro_batch.finishes and use == self._buckets.buckets[self._bucket].uses[-1]:
+            self._accumulator.finished(self._bucket, self._micro_batch.subtree, self._place)

@@ -1,11 +1,14 @@
 """Buckets: the runs of consecutive gradient uses that leave for their owners together."""
 
 import math
+from collections.abc import Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
+from samebits.arithmetic.precision import Format
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo, padded_size
-from samebits.layout.assignment import MicroBatch, Part
+from samebits.layout.assignment import MicroBatch
 from samebits.layout.layout import Layout
 
 # A bucket gives each owner about this many elements, so that a message is worth its overhead...
@@ -15,8 +18,11 @@ MOST_BUCKETS = 48
 # Between hosts it is cut up to this much finer, while a micro-batch has these FLOP a message.
 MOST_FINER = 16
 FLOPS_A_MESSAGE = 1 << 27
-# While backward writes a bucket to the ring, owners may still be reading this many before it.
-UNREAD_BUCKETS = 3
+# The ring buffer has room for this many buckets: the one that backward writes, and some being read.
+RING_BUCKETS = 4
+# Between hosts it also has this part of a gradient and this many elements, for the link's bursts.
+RING_FRACTION = 8
+RING_ELEMENTS = 1 << 23
 
 
 class Bucket(NamedTuple):
@@ -38,9 +44,8 @@ def dense_sizes(graph: Graph, tp: int) -> list[int]:
 class Buckets:
     """The buckets in the order that backward fills them, and where each use's gradient lies.
 
-    A rank has a buffer for each level of the tree, with room for every use, and a ring buffer. A
-    gradient that one micro-batch finishes needs no level: it goes to the ring buffer, whose buckets
-    are written over as soon as their owners have read them. Offsets and sizes count float32s.
+    A rank has a buffer for each level of its stack, with room for every use, and a ring buffer of a
+    few buckets. Offsets and sizes count elements of `dtype`, or for sparse uses, float32s.
     """
 
     def __init__(self, graph: Graph, layout: Layout) -> None:
@@ -48,43 +53,54 @@ class Buckets:
         self.shapes = [local_shape(infos[use.parameter], layout.tp) for use in graph.uses]
         dense = [_aligned(size) for size in dense_sizes(graph, layout.tp)]
         self.dense_size = sum(dense)
-        self.sums = graph.gradient_format
         one_host = max(layout.ranks) == layout.size
         elements = OWNER_ELEMENTS if one_host else _between_hosts(graph, layout, self.dense_size)
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
         self.buckets = _group(dense, target)
+        self.bucket_of = [index for index, each in enumerate(self.buckets) for _ in each.uses]
 
-        self.level_offsets = []
-        self.level_size = 0
-        for use, shape in zip(graph.uses, self.shapes, strict=True):
-            self.level_offsets.append(self.level_size)
-            self.level_size += _aligned(math.prod(shape)) + (
-                sparse_header(shape) if use.sparse else 0
-            )
+        self.offsets = list(accumulate(dense, initial=0))
+        sparse = (
+            sparse_header(shape) + _aligned(math.prod(shape)) if use.sparse else 0
+            for use, shape in zip(graph.uses, self.shapes, strict=True)
+        )
+        self.sparse_offsets = list(accumulate(sparse, initial=0))
 
-        self.ring_offsets = []
-        taken: list[tuple[int, int]] = []
-        for bucket in self.buckets:
-            size = sum(dense[index] for index in bucket.uses)
-            at = _first_fit(size, taken[-UNREAD_BUCKETS:])
-            taken.append((at, at + size))
-            for index in bucket.uses:
-                self.ring_offsets.append(at)
-                at += dense[index]
-        # Between hosts a bucket would stay in the ring for as long as the network takes.
-        alone = layout.replicas == 1
-        has_ring = one_host and not alone
-        self.ring_size = max((stop for _, stop in taken), default=0) if has_ring else 0
-        # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
-        self.move_early = not alone and (not one_host or len(self.buckets) > UNREAD_BUCKETS + 1)
         # A lone replica has nothing to merge. Its owners sum a parameter's gradient where its first
-        # use left it, at level 0, unless that is sparse.
+        # use left it, at level 0, unless that is sparse. So its buffers are float32.
+        self._alone = alone = layout.replicas == 1
         first = {use.parameter: index for index, use in reversed(list(enumerate(graph.uses)))}
         self.in_place = {name: use for name, use in first.items() if alone and dense[use]}
+        self.sums = graph.gradient_format
+        self.dtype = (Format.FP32 if alone else self.sums).dtype
 
-    def place(self, gradient: MicroBatch | Part) -> int | None:
-        """The level at which its dense uses lie, or None for the ring."""
-        return None if gradient.alone_at_end and self.ring_size else gradient.level
+        sizes = list(map(self.size_of, range(len(self.buckets))))
+        ring = max((sum(sizes[at : at + RING_BUCKETS]) for at in range(len(sizes))), default=0)
+        if not one_host:
+            ring = max(ring, self.dense_size // RING_FRACTION, RING_ELEMENTS)
+        self.ring_size = 0 if alone else min(ring, self.dense_size)
+        self._long_ring = self.dense_size if layout.backlog and not alone else self.ring_size
+        # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
+        self.move_early = not alone and (not one_host or len(self.buckets) > RING_BUCKETS)
+
+    def size_of(self, bucket: int) -> int:
+        uses = self.buckets[bucket].uses
+        return self.offsets[uses.stop] - self.offsets[uses.start]
+
+    def ring_for(self, subtrees: int) -> int:
+        """The ring of a rank that computes so many subtrees in a step. With a long one, a link that
+        is slower than backward can catch up during the next forward pass."""
+        return self._long_ring if subtrees > 1 else self.ring_size
+
+    def level_of(self, micro_batch: MicroBatch) -> int | None:
+        """The level that it writes, or None for the ring."""
+        return None if micro_batch.streams and not self._alone else micro_batch.level
+
+    def written_by(self, micro_batches: Sequence[MicroBatch]) -> dict[int | None, int]:
+        """How much of each level, and of the ring, a rank with these micro-batches uses."""
+        ring = self.ring_for(sum(each.finishes for each in micro_batches))
+        levels = map(self.level_of, micro_batches)
+        return {level: ring if level is None else self.dense_size for level in levels}
 
 
 def sparse_header(shape: tuple[int, ...]) -> int:
@@ -102,7 +118,7 @@ def _between_hosts(graph: Graph, layout: Layout, dense_size: int) -> int:
 
 def _aligned(elements: int) -> int:
     """Rounded up to whole cache lines."""
-    return padded_size(elements, 16)
+    return padded_size(elements, 32)
 
 
 def _group(sizes: list[int], target: int) -> list[Bucket]:
@@ -117,11 +133,3 @@ def _group(sizes: list[int], target: int) -> list[Bucket]:
             buckets.append(Bucket(range(use, use + 1), not size))
             filled = size
     return buckets
-
-
-def _first_fit(size: int, taken: list[tuple[int, int]]) -> int:
-    at = 0
-    for start, stop in sorted(taken):
-        if at + size > start:
-            at = max(at, stop)
-    return at

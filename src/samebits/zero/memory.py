@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Sequence
-from itertools import groupby
 
 import numpy as np
 
@@ -15,38 +14,37 @@ from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.zero.buckets import Buckets, sparse_header
 from samebits.zero.partition import Partition, relay_for
+from samebits.zero.shipments import ShipmentQueue
 
 
 class GradientBuffers:
-    """One rank's gradients, which its data-parallel peers on this host read."""
+    """One rank's gradients, which its data-parallel peers on this host read.
+
+    A dense use lies at its offset from a place. A sparse use's place is a level, and there is one
+    level more for those that leave at once.
+    """
 
     def __init__(self, buckets: Buckets, levels: int) -> None:
-        self._buckets = buckets
-        self._levels = shared.array((levels, max(1, buckets.level_size)), np.float32)
-        self._ring = shared.array((max(1, buckets.ring_size),), np.float32)
+        self._buckets, self.levels = buckets, levels
+        self._dense = shared.array(self.at_level(levels) + buckets.ring_for(2), buckets.dtype)
+        self._sparse_levels = shared.array((levels + 1, buckets.sparse_offsets[-1]), np.float32)
+
+    def at_level(self, level: int) -> int:
+        return level * self._buckets.dense_size
+
+    def in_ring(self, start: int, use: int) -> int:
+        """The place of a bucket whose first `use` lies at `start` of the ring."""
+        return self.at_level(self.levels) + start - self._buckets.offsets[use]
 
     def will_use(self, micro_batches: Sequence[MicroBatch]) -> None:
         """Ask for huge pages where these micro-batches write. Sparse uses stay mostly empty."""
-        buckets = self._buckets
-        levels = {buckets.place(each) for each in micro_batches}
-        edges = [*buckets.level_offsets, buckets.level_size]
-        for level in levels:
-            if level is None:
-                shared.will_use(self._ring)
-                continue
-            for sparse, run in groupby(buckets.buckets, lambda bucket: bucket.sparse):
-                uses = [use for bucket in run for use in bucket.uses]
-                if not sparse:
-                    shared.will_use(self._levels[level, edges[uses[0]] : edges[uses[-1] + 1]])
+        for level, size in self._buckets.written_by(micro_batches).items():
+            start = self.at_level(self.levels if level is None else level)
+            shared.will_use(self._dense[start : start + size])
 
-    def dense(self, use: int, level: int | None) -> Array:
-        """The gradient at `level`, or in the ring if that is None."""
-        shape = self._buckets.shapes[use]
-        if level is None:
-            space = self._ring[self._buckets.ring_offsets[use] :]
-        else:
-            space = self._levels[level, self._buckets.level_offsets[use] :]
-        return space[: math.prod(shape)].reshape(shape)
+    def dense(self, use: int, place: int) -> Array:
+        shape, start = self._buckets.shapes[use], place + self._buckets.offsets[use]
+        return self._dense[start : start + math.prod(shape)].reshape(shape)
 
     def write_sparse(self, use: int, level: int, rows: Array, values: Array) -> None:
         header, space = self._sparse(use, level)
@@ -63,13 +61,13 @@ class GradientBuffers:
 
     def _sparse(self, use: int, level: int) -> tuple[Array, Array]:
         shape = self._buckets.shapes[use]
-        space = self._levels[level, self._buckets.level_offsets[use] :]
+        space = self._sparse_levels[level, self._buckets.sparse_offsets[use] :]
         header = sparse_header(shape)
         return space[:header].view(np.int32), space[header:][: math.prod(shape)].reshape(shape)
 
 
 class ZeroMemory:
-    """Each set of barriers has one for each bucket. Those of gradients are kept by `tp_rank`."""
+    """Each set of barriers has one for each bucket. There is a queue for each `tp_rank`."""
 
     def __init__(self, graph: Graph, layout: Layout, host: int) -> None:
         graph.check_degree(layout.tp)
@@ -97,10 +95,9 @@ class ZeroMemory:
         self.weights_used = Barriers([len(ranks)])
 
         self.gradients = {rank: GradientBuffers(self.buckets, self.levels) for rank in ranks}
-        parties = {
-            tp_rank: [len(layout.dp_group_on(host, tp_rank))] * len(self.buckets.buckets)
+        self.queues = {
+            tp_rank: ShipmentQueue(
+                len(layout.dp_group_on(host, tp_rank)), len(self.buckets.buckets), graph.leaves
+            )
             for tp_rank in {rank % layout.tp for rank in ranks}
         }
-        self.early_written = {tp_rank: Barriers(each) for tp_rank, each in parties.items()}
-        self.gradients_written = {tp_rank: Barriers(each) for tp_rank, each in parties.items()}
-        self.gradients_read = {tp_rank: Barriers(each) for tp_rank, each in parties.items()}

@@ -1,0 +1,174 @@
+"""An owner's end of the reduce-scatter: it adds siblings of the batch's tree as they arrive.
+
+Subtrees may come in any order and from any host, and none is ever turned away, so no host waits for
+another's compute. Only a subtree whose sibling is still missing takes memory.
+"""
+
+import threading
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import lru_cache
+from itertools import accumulate
+from typing import NamedTuple, cast
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.kernels import Array
+from samebits.arithmetic.tree import Span
+from samebits.optim.clipping import add_squares
+from samebits.runtime.gradients import Sparse, add_sparse
+from samebits.system.loop import Callback
+from samebits.transport.mesh import Mesh
+from samebits.zero.buckets import Buckets
+from samebits.zero.partition import Piece
+from samebits.zero.sharded_optimizer import ShardedOptimizer
+
+# A dense bucket's is the owner's piece of each use, end to end, in an array from the pool.
+Value = Array | Sparse
+
+
+class Pool:
+    """Arrays that are used again, since fresh pages cost more than the addition that fills them."""
+
+    def __init__(self) -> None:
+        self._free: defaultdict[int, list[Array]] = defaultdict(list)
+
+    def take(self, nbytes: int) -> Array:
+        unit = 1 << max(6, nbytes.bit_length() - 4)  # so that buckets of about one size share
+        size = -(-nbytes // unit) * unit
+        try:
+            return self._free[size].pop()[:nbytes]
+        except IndexError:
+            return np.empty(size, np.uint8)[:nbytes]
+
+    def give(self, array: Array) -> None:
+        whole = cast(Array, array.base)
+        self._free[len(whole)].append(whole)
+
+
+class Target(NamedTuple):
+    """Where one use's gradient ends up."""
+
+    use: int
+    piece: Piece
+    out: Array  # the optimizer's gradient
+    within: slice  # of a dense bucket's value
+    after: int | None  # the bucket of the parameter's use before this one
+
+
+class OwnerSums:
+    """For any thread. A bucket is finished by the thread that brings its last subtree."""
+
+    def __init__(
+        self,
+        root: Span,
+        buckets: Buckets,
+        pieces: Sequence[Sequence[tuple[int, Piece]]],
+        optimizer: ShardedOptimizer,
+    ) -> None:
+        self.pool = Pool()
+        self.targets: dict[int, list[Target]] = {}
+        self._root, self._buckets, self._optimizer = root, buckets, optimizer
+        seen: dict[str, int] = {}
+        for bucket, owned in enumerate(pieces):
+            outs = [optimizer.gradients[piece.info.name] for _, piece in owned]
+            ends = accumulate(out.size for out in outs)
+            for (use, piece), out, end in zip(owned, outs, ends, strict=True):
+                target = Target(
+                    use, piece, out, slice(end - out.size, end), seen.get(piece.info.name)
+                )
+                self.targets.setdefault(bucket, []).append(target)
+                seen[piece.info.name] = bucket
+        self._lock = threading.Lock()
+        self._waiting: dict[tuple[int, Span], Value] = {}
+        self._whole: dict[int, Value] = {}
+        self._squares: dict[int, int | None] = {}
+        self._wake: Callback | None = None
+
+    def nbytes(self, bucket: int) -> int:
+        """The size of a dense bucket's value."""
+        return int(self.targets[bucket][-1].within.stop) * self._buckets.dtype.itemsize
+
+    def add(self, bucket: int, node: Span, value: Value) -> None:
+        """Take over a subtree's gradient. Raises ValueError if it can't be part of this step."""
+        with self._lock, np.errstate(all="ignore"):  # the step's totals report what isn't finite
+            if (bucket, node) in self._waiting or bucket in self._whole or bucket in self._squares:
+                raise ValueError(f"bucket {bucket} already has leaves {node.lo} to {node.hi - 1}")
+            terms = [value]
+            for sibling, parent in _way_up(self._root, node):
+                if (bucket, sibling) not in self._waiting:
+                    break
+                terms.append(self._waiting.pop((bucket, sibling)))
+                node = parent
+            value = self._sum(terms)
+            if node != self._root:
+                self._waiting[bucket, node] = value
+                return
+            self._whole[bucket] = value
+            self._finish_what_can_be()
+
+    def written(self, bucket: int) -> None:
+        """The caller had the whole tree, and has put it in the optimizer's gradients itself."""
+        with self._lock, np.errstate(all="ignore"):
+            self._squares[bucket] = self._optimizer.squares(bucket)
+            self._finish_what_can_be()
+
+    def wait(self, mesh: Mesh) -> int | None:
+        """End the step once every bucket is finished. Returns the gradients' sum of squares."""
+        pending = None
+        with self._lock:
+            if len(self._squares) < len(self.targets):
+                pending, self._wake = mesh.pending()
+        if pending:
+            pending.wait()
+        with self._lock:
+            squares, self._squares, self._wake = self._squares, {}, None
+        return add_squares(squares.values())
+
+    def _sum(self, terms: list[Value]) -> Value:
+        """A subtree and its siblings on the way up. Which one is on the left changes no sum."""
+        total, sums = terms[0], self._buckets.sums
+        if isinstance(total, tuple):
+            for term in terms[1:]:
+                total = add_sparse(total, cast(Sparse, term), sums)
+        elif len(arrays := cast(list[Array], terms)) > 1:
+            kernels.add(total, arrays, sums=sums)
+            for array in arrays[1:]:
+                self.pool.give(array)
+        return total
+
+    def _finish_what_can_be(self) -> None:
+        """A parameter's uses are added in the order of their buckets, whichever came first."""
+        for bucket in sorted(self._whole):
+            targets = self.targets[bucket]
+            if all(each.after in (None, bucket) or each.after in self._squares for each in targets):
+                self._write(targets, self._whole.pop(bucket))
+                self._squares[bucket] = self._optimizer.squares(bucket)
+        if self._wake and len(self._squares) == len(self.targets):
+            self._wake()
+
+    def _write(self, targets: list[Target], value: Value) -> None:
+        if isinstance(value, tuple):
+            (target,), (rows, values) = targets, value
+            if target.after is None:
+                target.out.fill(0)
+            target.out[rows] += values
+            return
+        for target in targets:
+            out = target.out.reshape(-1)
+            earlier = [] if target.after is None else [out]
+            kernels.add(out, [*earlier, value[target.within]])
+        self.pool.give(value)
+
+
+@lru_cache(4096)
+def _way_up(root: Span, node: Span) -> tuple[tuple[Span, Span], ...]:
+    """The sibling and the parent at each step from `node` up to `root`."""
+    if node == root:
+        return ()
+    if root.size == 1:
+        raise ValueError(f"leaves {node.lo} to {node.hi - 1} are no subtree of the batch")
+    left, right = root.halves()
+    inside, sibling = (left, right) if node.lo < left.hi else (right, left)
+    return (*_way_up(inside, node), (sibling, root))
