@@ -56,7 +56,10 @@ def test_weights_hide_only_behind_the_forward_pass(precision, least, most):
 
 
 def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():
-    often, rarely = (plan(overrides={"checkpoint.seconds": each}) for each in (60, 660))
+    often, rarely = (
+        plan(overrides={"checkpoint.seconds": each, "checkpoint.keep_every": 0})
+        for each in (60, 660)
+    )
     assert rarely.seconds_a_preemption - often.seconds_a_preemption == pytest.approx(300)
     assert rarely.kept[10] < often.kept[10] < often.kept[1] < 1
 
@@ -112,3 +115,17 @@ def test_the_links_speed_bears_on_the_layout_as_an_option_and_as_a_setting():
     slow = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH, rates={"link_gbit": 1})
     assert slow.now.layout.micro_batch > usual.now.layout.micro_batch
     assert slow == samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH | {"layout.link_gbit": 1})
+
+
+@pytest.mark.parametrize("store", [2, 20])
+def test_the_target_writes_little_when_failures_are_rare_and_keeps_its_time_when_not(store):
+    rates = {"core_gflops": 150, "store_gbytes": store}
+    overrides = {"train.batch": 63, "train.precision": "bf16"}
+    found = samebits.plan(TARGET, hosts=64, ranks=1024, memory=59, rates=rates, overrides=overrides)
+    rare, often = found.saving[1], found.saving[10]
+    assert 14 * rare.bytes_a_day < 0.12e15 and often.kept > 0.98
+    assert rare.bytes_a_day < often.bytes_a_day
+    assert rare.requests_a_day == pytest.approx(
+        2048 * rare.bytes_a_day / found.checkpoint_bytes, abs=1
+    )
+    assert found.stored_bytes == (99 + 3 + 1) * found.checkpoint_bytes

@@ -49,7 +49,8 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     hosts, rates = len(found.now.layout.ranks), found.rates
     yield "job", f"{found.parameters:,} parameters, {text.count(found.batch, 'row')} a step"
     yield "each host", f"{text.count(found.host.cores, 'core')}, {text.size(found.host.memory)}"
-    yield "checkpoint", text.size(found.checkpoint_bytes)
+    stored = f"the store will hold up to {text.size(found.stored_bytes)}"
+    yield "checkpoint", f"{text.size(found.checkpoint_bytes)}; {stored}"
     yield from _needs(found.now)
     if found.after_loss is not None:
         yield "slack", f"{text.count(found.spare_hosts, 'host')} can be lost at no cost in balance"
@@ -67,9 +68,12 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     yield "step", _speed(found.now)
     if isinstance(found.after_loss, Situation):
         yield "a host fewer", _speed(found.after_loss)
-    yield "saves", f"every {text.duration(found.checkpoint_interval)}"
-    yield "a preemption", f"costs {text.duration(found.seconds_a_preemption)}"
-    yield "time kept", ", ".join(f"{kept:.2%} at {n} a day" for n, kept in found.kept.items())
+    for count, saving in found.saving.items():
+        yield f"\nAt {text.count(count, 'preemption')} a day", ""
+        day = f"{text.size(saving.bytes_a_day)} and {text.count(saving.requests_a_day, 'request')}"
+        yield "saves", f"every {text.duration(saving.interval)}: {day} a day"
+        yield "a preemption", f"costs {text.duration(saving.seconds_a_preemption)}"
+        yield "time kept", f"{saving.kept:.2%}"
 
 
 def _needs(situation: Situation) -> Iterator[tuple[str, str]]:

@@ -3,6 +3,7 @@
 Layout, memory, traffic and balance are the trainer's own. Times are projections from `Rates`.
 """
 
+import math
 from collections.abc import Mapping
 from os import PathLike
 from typing import Annotated
@@ -18,7 +19,9 @@ from samebits.layout.choose import choose_layout
 from samebits.layout.costs import CostModel, checkpoint_bytes, leaf_seconds, least_traffic, slowdown
 from samebits.layout.layout import HostShape, Layout
 from samebits.spec import Spec
-from samebits.store.retention import save_interval
+from samebits.store.entries import Retention, RunState
+from samebits.store.retention import retention_for, save_interval
+from samebits.store.shards import SHARD_BYTES
 from samebits.system import machine
 
 PREEMPTIONS_A_DAY = (1, 10)
@@ -27,6 +30,7 @@ _MOST_RANKS = 16_384
 _DAY = 86_400
 _COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
 _RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
+_SAVES_A_PREEMPTION = 3  # when the new host joins, and at the start of each of two generations
 
 
 class Rates(Section, frozen=True):
@@ -71,12 +75,24 @@ class Situation(Struct, frozen=True):
     step_seconds: float
 
 
+class Saving(Struct, frozen=True):
+    """What saves cost, and what they keep, at some number of preemptions a day."""
+
+    interval: float
+    bytes_a_day: int
+    requests_a_day: int  # to write shards
+    seconds_a_preemption: float
+    kept: float
+
+
 class Plan(Struct, frozen=True):
     """`after_loss` is the job on one host fewer, or why it couldn't go on; None for one host.
 
     `spare_hosts` can be lost before any replica gets more rows. `batches_with_slack` are the
     nearest batch sizes for which that is at least one. `kept` maps preemptions a day to the
-    fraction of the time that is left for training.
+    fraction of the time that is left for training, and `saving` to the rest of that estimate.
+    `checkpoint_interval` and `seconds_a_preemption` are those of the most preemptions.
+    `stored_bytes` is the most that the store will hold.
     """
 
     parameters: int
@@ -91,6 +107,8 @@ class Plan(Struct, frozen=True):
     batches_with_slack: tuple[int, ...]
     seconds_a_preemption: float
     kept: dict[int, float]
+    saving: dict[int, Saving]
+    stored_bytes: int
 
 
 def plan(
@@ -126,19 +144,22 @@ def plan(
             after_loss = _situation(spec, smaller, shapes[0], rates)
         except Refused as refusal:
             after_loss = str(refusal)
-    interval, stalled, lost = _preemption(spec, settings, now, rates)
+    saving = {count: _saving(spec, settings, now, rates, count) for count in PREEMPTIONS_A_DAY}
+    worst = saving[max(saving)]
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
         spec.train.batch,
         shapes[0],
         rates,
         checkpoint_bytes(spec),
-        interval,
+        worst.interval,
         now,
         after_loss,
         *_slack(spec, now),
-        lost,
-        {count: (1 - stalled) * max(0, 1 - count * lost / _DAY) for count in PREEMPTIONS_A_DAY},
+        worst.seconds_a_preemption,
+        {count: each.kept for count, each in saving.items()},
+        saving,
+        _most_checkpoints(spec, settings) * checkpoint_bytes(spec),
     )
 
 
@@ -176,23 +197,33 @@ def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
     return spare, tuple(batches)
 
 
-def _preemption(
-    spec: Spec, settings: Settings, now: Situation, rates: Rates
-) -> tuple[float, float, float]:
-    """Seconds between checkpoints, the fraction of time that they stall, and a preemption's cost.
-
-    The host vanishes without a word, and a new one joins later.
-    """
-    policy, step = settings.checkpoint, now.step_seconds
-    move = checkpoint_bytes(spec) / (rates.store_gbytes * 1e9)
+def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day: int) -> Saving:
+    """At each preemption the host vanishes without a word, and a new one joins later."""
+    policy, step, size = settings.checkpoint, now.step_seconds, checkpoint_bytes(spec)
+    move = size / (rates.store_gbytes * 1e9)
     # Only what is still unwritten at the next update has to be copied.
-    unwritten = checkpoint_bytes(spec) / len(now.layout.ranks) * max(0, 1 - step / move)
-    stall = unwritten / _COPY_BYTES_A_SECOND
+    stall = size / len(now.layout.ranks) * max(0, 1 - step / move) / _COPY_BYTES_A_SECOND
     intervals = [] if policy.every is None else [policy.every * step]
-    if policy.seconds is not None or policy.every is None:
-        intervals.append(policy.seconds or save_interval(len(now.layout.ranks), move, stall))
+    if policy.seconds is not None or policy.every is None:  # counted from the last save's end
+        intervals.append(move + (policy.seconds or save_interval(move, stall, _DAY / a_day)))
+    if keep_every := _retention(settings).keep_every:
+        intervals.append(keep_every * step)
     interval = max(min(intervals), step, move)
     restart = _RESTART_SECONDS + move
     leaving = settings.cluster.timeout + restart + move + interval / 2
-    joining = move + restart
-    return interval, stall / (interval + stall), leaving + joining
+    lost = leaving + move + restart
+    saves = _DAY / interval + _SAVES_A_PREEMPTION * a_day
+    shards = now.layout.size * math.ceil(size / now.layout.size / SHARD_BYTES)
+    kept = interval / (interval + stall) * max(0, 1 - a_day * lost / _DAY)
+    return Saving(interval, int(saves * size), int(saves * shards), lost, kept)
+
+
+def _retention(settings: Settings) -> Retention:
+    return retention_for(RunState(), settings.checkpoint, until=0)
+
+
+def _most_checkpoints(spec: Spec, settings: Settings) -> int:
+    """Those kept for good before the last step, the newest, and one that is being written."""
+    retention = _retention(settings)
+    lasting = (spec.train.steps - 1) // retention.keep_every if retention.keep_every else 0
+    return min(spec.train.steps, lasting + retention.keep + 1)

@@ -93,7 +93,10 @@ class Retention(Struct, frozen=True):
 
 
 class Generation(Struct, frozen=True, tag="generation"):
-    """An election and a fence: from here on, no earlier generation can commit anything."""
+    """An election and a fence: from here on, no earlier generation can commit anything.
+
+    `streaks` has the steps that were trained between the latest failures, and since the last.
+    """
 
     number: Number
     leader: str
@@ -104,6 +107,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     versions: dict[str, str] = {}
     retention: Retention | None = None
     quarantined: tuple[Quarantined, ...] = ()
+    streaks: tuple[Number, ...] = ()
 
 
 class Steps(Struct, frozen=True, tag="steps"):

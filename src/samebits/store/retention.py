@@ -8,7 +8,10 @@ from samebits.config import Checkpoints
 from samebits.store.entries import Checkpoint, Retention, RunState
 
 SHORTEST_INTERVAL = 1.0
-STALLS_PER_INTERVAL = 200
+PRICE_OF_WRITING = 0.1  # seconds of training for each second: it takes cores, links and money
+NEGLIGIBLE_LOSS = 0.0025  # of the time, to redone steps
+LONGEST_UPTIME = 86_400.0  # however long a run has been lucky, it expects a failure a day
+STREAKS_KEPT = 8
 
 
 def retention_of(state: RunState) -> Retention:
@@ -39,14 +42,29 @@ def save_due(step: int, policy: Checkpoints) -> bool:
     return any(step % every == 0 for every in (policy.every, policy.keep_every) if every)
 
 
-def save_interval(hosts: int, write: float, stall: float) -> float:
-    """Seconds between saves that each `write` and `stall` training for so many seconds.
+def save_interval(write: float, stall: float, uptime: float) -> float:
+    """Seconds between saves, in a run that trains for `uptime` seconds between failures.
 
-    The store is busy for a tenth to a third of the time: more hosts fail more often, and the best
-    interval falls with the root of that rate.
+    A save takes `write` seconds, and holds training up for `stall`. Young's interval balances that
+    cost against the steps that a failure loses. A cheap save is still a paid one, so none is made
+    to avoid a loss that is negligible already.
     """
-    writes = min(10, max(3, 24 / math.sqrt(hosts)))
-    return max(SHORTEST_INTERVAL, writes * write, STALLS_PER_INTERVAL * stall)
+    uptime = min(uptime, LONGEST_UPTIME)
+    young = math.sqrt(2 * (stall + PRICE_OF_WRITING * write) * uptime)
+    return max(SHORTEST_INTERVAL, young, 2 * NEGLIGIBLE_LOSS * uptime)
+
+
+def streaks_after(state: RunState) -> tuple[int, ...]:
+    """What the next generation records: the steps trained between the latest failures.
+
+    The last streak is still going on. A failure is the end of a generation that had steps unsaved.
+    """
+    if (last := state.current) is None:
+        return ()
+    began, saved = (each.step if each else 0 for each in (last.checkpoint, state.latest))
+    *closed, going = last.streaks or (0,)
+    streaks = [*closed, going + max(0, state.position - began)] + [0] * (state.position > saved)
+    return tuple(streaks[-STREAKS_KEPT:])
 
 
 def kept_for_good(state: RunState) -> set[Checkpoint]:

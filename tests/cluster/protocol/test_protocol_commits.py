@@ -6,6 +6,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
+from samebits.state.record import StepRecord
 from samebits.store import Ended, Retired, Rewound, RunLog, Saved
 from samebits.store.lease import LEASES
 from tests.cluster.simulation import schedules
@@ -39,13 +40,38 @@ def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, mo
     assert least < 8 * most / saves < most
 
 
-@pytest.mark.parametrize(("hosts", "interval"), [(2, 20), (16, 12), (64, 6), (256, 6)])
-def test_many_hosts_save_more_often(hosts, interval):
-    peers = tuple(m.Peer(str(host), "", (1,)) for host in range(hosts))
-    plan = m.GenerationPlan(1, peers, (1,) * hosts, {}, None, 9, Checkpoints(), Evaluation(), "")
-    tracker = CommitTracker(plan, {}, [], 0.0)
-    tracker.on_saved([m.Written(1, 1, (), seconds=2.0)], 5.0)
-    assert tracker.interval == interval
+@pytest.mark.parametrize(
+    ("write", "stall", "streaks", "interval"),
+    [
+        (0.01, 0, (), 1),  # a new run, with cheap saves
+        (20, 0, (), 200),
+        (20, 0, (1,) * 8, 70.71068),  # it fails all the time
+        (20, 0, (1000, 798), 180),  # Young's, for a cost of 2 s and a failure every 8,100 s
+        (10, 1, (1000, 798), 180),
+        (0.01, 0, (3998,), 180),  # a negligible loss
+        (0.01, 0, (10**6,), 432),  # a failure a day is expected anyway
+    ],
+)
+def test_the_default_interval_follows_the_runs_failures(write, stall, streaks, interval):
+    peers = (m.Peer("a", "", (1,)),)
+    plan = m.GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
+    tracker = CommitTracker(plan, {}, [], 0.0, streaks)
+    for step in (1, 2):
+        tracker.add("a", m.Stepped(1, StepRecord(step, 1.0, 1.0, 1, 9.0, ""), bytes(64)), 0.0)
+    tracker.on_saved([m.Written(1, 1, (), stall=stall, seconds=write)], 5.0)
+    assert tracker.interval == pytest.approx(interval)
+
+
+def test_the_log_counts_lost_steps_as_a_failure_for_any_leader_and_a_resize_as_none():
+    world = training(4, checkpoint=Checkpoints(seconds=1000))
+    world.launch()
+    assert world.run(TIMEOUT, lambda: len(world.promises.generations) == 2)
+    resized = world.promises.generations[-1]
+    assert resized.streaks == (resized.checkpoint.step,)
+    world.run(10)
+    world.leader.kill()
+    assert world.run(2 * TIMEOUT, lambda: len(world.promises.generations) == 3)
+    assert world.promises.generations[-1].streaks == (world.promises.step, 0)
 
 
 def test_one_save_that_was_paused_does_not_stretch_the_interval():

@@ -13,17 +13,25 @@ from samebits.store.retention import SHORTEST_INTERVAL, save_interval
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
+WRITES_ASSUMED = 500  # A young run is taken to have lasted this long: ten writes between saves.
+
+SaveCost = tuple[float, float]  # seconds of writing, and of stalled training
 
 
 class CommitTracker:
     """A step or a checkpoint is whole once every host with ranks has reported its part.
 
     `logged` has the digests of the steps that earlier generations committed and this one redoes.
-    `costs` has the intervals that the last few saves called for, and outlasts the generation.
+    `costs` has the last few saves', and outlasts the generation. `streaks` are its log entry's.
     """
 
     def __init__(
-        self, plan: m.GenerationPlan, logged: dict[int, str], costs: list[float], now: float
+        self,
+        plan: m.GenerationPlan,
+        logged: dict[int, str],
+        costs: list[SaveCost],
+        now: float,
+        streaks: tuple[int, ...] = (),
     ) -> None:
         self.plan = plan
         self.workers = plan.workers
@@ -38,6 +46,8 @@ class CommitTracker:
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
         self._costs = costs
+        self._streaks = streaks or (0,)
+        self._trained = 0.0  # seconds
         self._save = 0
         self._reports: Counter[str] = Counter()
         self.loaded: set[str] = set()
@@ -122,9 +132,16 @@ class CommitTracker:
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
         write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
-        self._costs.append(save_interval(len(self.workers), write, stall))
+        self._costs.append((write, stall))
         del self._costs[:-COSTS_KEPT]
-        self.interval = self.plan.saving.seconds or min(self._costs)
+        intervals = (save_interval(*cost, self._uptime(write=cost[0])) for cost in self._costs)
+        self.interval = self.plan.saving.seconds or min(intervals)
+
+    def _uptime(self, write: float) -> float:
+        """The mean seconds of training between failures, as if the next one came now."""
+        step_seconds = self._trained / max(1, self.whole_step - self.plan.step)
+        trained = sum(self._streaks) * step_seconds + self._trained
+        return max(trained, WRITES_ASSUMED * write) / len(self._streaks)
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
         words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)
@@ -142,5 +159,6 @@ class CommitTracker:
             )
             return
         self.whole_step = record.step
+        self._trained += record.seconds
         self.digests[record.step] = digest
         self.steps.append(record)

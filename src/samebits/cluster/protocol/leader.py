@@ -10,7 +10,7 @@ from functools import partial
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.admission import Admission
-from samebits.cluster.protocol.commit_tracker import CommitTracker
+from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
@@ -19,7 +19,7 @@ from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose
 from samebits.store import entries as log
 from samebits.store.checkpoints import Manifest
-from samebits.store.retention import in_force, retention_for
+from samebits.store.retention import in_force, retention_for, streaks_after
 
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 
@@ -43,7 +43,7 @@ class Leader:
         self._log = LogWriter(context, partial(self.resign, fenced), self._on_store_failure)
         self._policy = FailurePolicy(context, self.membership)
         self._monitor: GenerationMonitor | None = None
-        self._save_costs: list[float] = []
+        self._save_costs: list[SaveCost] = []
         self._steps_down = False
         self._fruitless = 0
         self._start_at = self._log_at = self._leave_at = 0.0
@@ -230,7 +230,16 @@ class Leader:
         named = tuple(log.Host(h.name, len(h.ports), h.address, h.machine) for h in hosts)
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])
         entry = log.Generation(
-            number, setup.me.name, named, checkpoint, layout, cause, setup.versions, retention, out
+            number,
+            setup.me.name,
+            named,
+            checkpoint,
+            layout,
+            cause,
+            setup.versions,
+            retention,
+            out,
+            streaks_after(state),
         )
         begin = m.Begin(plan, self._admission.given())
         self._log.ask(
@@ -246,7 +255,8 @@ class Leader:
         if self._steps_down and self._setup.me not in plan.hosts:  # The log tells the next why.
             self.resign(self._cause)
             return
-        tracker = CommitTracker(plan, logged, self._save_costs, self._context.now)
+        streaks = self._log.state.current.streaks if self._log.state.current else ()
+        tracker = CommitTracker(plan, logged, self._save_costs, self._context.now, streaks)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.sweep_later()
         self._yielded = False
