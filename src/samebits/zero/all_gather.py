@@ -1,8 +1,11 @@
 """The all-gather of the weights into each host's working copy, and the checks on that copy.
 
-An owner writes its shard in place, and sends it to one relay rank on every other host.
+An owner writes its shard in place, and sends it to one relay rank on every other host. Those
+hosts hold the last step's copy, so for bfloat16 weights it sends only the differences.
 """
 
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import numpy as np
@@ -11,9 +14,13 @@ from xxhash import xxh3_64_intdigest
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
 from samebits.layout.layout import Layout
-from samebits.transport.mesh import Mesh
+from samebits.transport.mesh import Mesh, Transfer
+from samebits.zero.differences import Decoder, Encoder
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece, relay_for
+
+# Coding fewer weights than this in a message would take longer than sending them.
+FEWEST_CODED = 1 << 12
 
 
 class Checksum:
@@ -53,6 +60,35 @@ class WeightShard:
             self.buffers[name] = [memory.weights[name][piece.rows], stored]
 
 
+class Message:
+    """The pieces of a shard that some host needs, as they cross a link.
+
+    A message shorter than `size` has `plain` as it is, and then the differences of `words`. One of
+    that size has both as they are. Float32 weights are plain: their differences take 17 to 21 bits.
+    """
+
+    def __init__(self, shard: WeightShard, pieces: list[Piece]) -> None:
+        buffers = [buffer for piece in pieces for buffer in shard.buffers[piece.info.name]]
+        words = [buffer for buffer in buffers if buffer.itemsize == 2]
+        self.words = words if sum(each.size for each in words) >= FEWEST_CODED else []
+        self.plain = [buffer for buffer in buffers if not self.words or buffer.itemsize != 2]
+        self.size = sum(buffer.nbytes for buffer in buffers)
+
+    def encode(self, encoder: Encoder, old: list[Array]) -> list[Array | bytes]:
+        """A copy, so that a later flip here is blamed on this host, and not on a link."""
+        coded = encoder.encode(old, self.words) if self.words else b""
+        if 0 < len(coded) < sum(each.nbytes for each in self.words):
+            return [*(each.copy() for each in self.plain), coded]
+        return [each.copy() for each in (*self.plain, *self.words)]
+
+    def decode(self, decoder: Decoder, data: bytearray) -> None:
+        rest, coded = memoryview(data), len(data) < self.size
+        for buffer in self.plain if coded else (*self.plain, *self.words):
+            buffer.data.cast("B")[:], rest = rest[: buffer.nbytes], rest[buffer.nbytes :]
+        if coded:
+            decoder.apply(rest, self.words)
+
+
 class WeightAllGather:
     """One rank's part in keeping its host's copy current: as an owner, and as a relay."""
 
@@ -60,35 +96,33 @@ class WeightAllGather:
         self._memory, self._mesh = memory, mesh
         self._rounds = 0
         self._awaited: set[int] = set()
+        self._encoder, self._decoder = Encoder(), Decoder()
+        self._thread = ThreadPoolExecutor(1, "weights")
         partition = memory.partition
         self.own: list[WeightShard] = []
-        self._sends: list[list[tuple[int, list[Array]]]] = []
-        self._outboxes: list[dict[str, list[Array]]] = []
-        self._receives: list[tuple[int, int, list[Array]]] = []
+        self._sends: list[list[tuple[int, Message]]] = []
+        self._receives: list[list[tuple[int, Message]]] = []
+        self._old: dict[Message, list[Array]] = {}
         self._received: list[Checksum] = []
         owns = any(rank in runs for runs in partition.runs)
         others = layout.hosts_after(memory.host) if owns else []
         relays = {host: relay_for(layout, rank, host) for host in others}
         for bucket, runs in enumerate(partition.runs):
-            shard = WeightShard(list(runs.get(rank, {}).values()), memory)
-            self.own.append(shard)
-            outbox = {
-                name: [np.empty_like(buffer) for buffer in buffers]
-                for name, buffers in shard.buffers.items()
-                if relays
-            }
-            self._outboxes.append(outbox)
-            self._sends.append(
-                [
-                    (relay, _message(outbox, pieces))
-                    for host, relay in relays.items()
-                    if (pieces := partition.needed_on(host, bucket, rank))
-                ]
-            )
-            for owner in memory.relayed[rank]:
+            self.own.append(WeightShard(list(runs.get(rank, {}).values()), memory))
+            self._sends.append([])
+            self._receives.append([])
+            messages: dict[tuple[str, ...], Message] = {}  # hosts that need the same share one
+            for host, relay in relays.items():
+                if pieces := partition.needed_on(host, bucket, rank):
+                    names = tuple(piece.info.name for piece in pieces)
+                    if names not in messages:
+                        messages[names] = Message(self.own[bucket], pieces)
+                    self._sends[bucket].append((relay, messages[names]))
+            # The host before this one sends here first, and the one after it last.
+            for owner in reversed(memory.relayed[rank]):
                 if pieces := partition.needed_on(memory.host, bucket, owner):
                     shard = WeightShard(pieces, memory)
-                    self._receives.append((bucket, owner, _message(shard.buffers, pieces)))
+                    self._receives[bucket].append((owner, Message(shard, pieces)))
                     self._received += shard.checksums
 
     def expect(self, step: int) -> list[int]:
@@ -99,25 +133,50 @@ class WeightAllGather:
         frozen = len(self.own) - 1
         # Forward needs the last bucket first. Frozen weights are sent only once.
         buckets = list(reversed(range(frozen if self._rounds else frozen + 1)))
+        # Other hosts hold what this one does, or at first zeros. The update checks what is copied.
+        held = np.copy if self._rounds else np.zeros_like
         self._rounds += 1
         self._awaited = set(buckets)
-        arrive = self._memory.weights_arrived.arrive
-        for bucket, owner, buffers in self._receives:
-            if bucket in self._awaited:
-                then = partial(arrive, bucket)
-                self._mesh.receive(owner, step, f"weights {bucket}", buffers, then)
+        arriving: deque[tuple[int, Message, Transfer]] = deque()
+        for bucket in buckets:
+            for message in self._messages(bucket):
+                self._old[message] = [held(each) for each in message.words]
+            receive = partial(self._mesh.receive, step=step, op=f"weights {bucket}")
+            arrive = partial(self._memory.weights_arrived.arrive, bucket)
+            for owner, message in self._receives[bucket]:
+                if message.words:
+                    arriving.append((bucket, message, receive(owner)))
+                else:
+                    receive(owner, buffers=message.plain, then=arrive)
+        if arriving:
+            self._thread.submit(self._decode, arriving)
         return buckets
 
     def send(self, bucket: int, step: int) -> None:
         """Hand this rank's rows of a bucket, now written and checksummed, to every host."""
-        # Sent from a copy, so that a later flip here is blamed on this host, and not on a link.
-        for name, buffers in self._outboxes[bucket].items():
-            for buffer, source in zip(buffers, self.own[bucket].buffers[name], strict=True):
-                buffer[:] = source
+        encoded = {
+            message: message.encode(self._encoder, self._old.pop(message))
+            for message in self._messages(bucket)
+        }
         if self.own[bucket].checksums:
             self._memory.weights_arrived.arrive(bucket)
-        for relay, buffers in self._sends[bucket]:
-            self._mesh.send(relay, step, f"weights {bucket}", buffers, bulk=True)
+        for relay, message in self._sends[bucket]:
+            self._mesh.send(relay, step, f"weights {bucket}", encoded[message], bulk=True)
+
+    def _messages(self, bucket: int) -> set[Message]:
+        return {message for _, message in self._sends[bucket]}
+
+    def _decode(self, arriving: deque[tuple[int, Message, Transfer]]) -> None:
+        """In a thread of its own, so that the mesh's goes on reading."""
+        try:
+            while arriving:
+                bucket, message, transfer = arriving.popleft()
+                data = transfer.wait()
+                with self._mesh.timeline.span("decode", bucket=bucket, bytes=len(data)):
+                    message.decode(self._decoder, data)
+                self._memory.weights_arrived.arrive(bucket)
+        except BaseException as error:
+            self._mesh.fail(error)  # forward is waiting for these, and would never ask
 
     def is_awaited(self, parameter: str) -> bool:
         return self._memory.partition.bucket_of[parameter] in self._awaited
@@ -139,7 +198,3 @@ class WeightAllGather:
             self._memory.weights_used.wait(0, steps, self._mesh.spin)
         for checksum in self._received:
             checksum.check()
-
-
-def _message(buffers: dict[str, list[Array]], pieces: list[Piece]) -> list[Array]:
-    return [buffer for piece in pieces for buffer in buffers[piece.info.name]]

@@ -1,0 +1,107 @@
+"""Weights that cross a link as differences: any words come back exactly, in fewer bytes."""
+
+import numpy as np
+import pytest
+
+from samebits.arithmetic._native import add_differences, pack_differences
+from samebits.errors import Diverged
+from samebits.zero import all_gather
+from samebits.zero.differences import Decoder, Encoder
+from tests.training.harness import (
+    gather,
+    job_of,
+    layout_of,
+    llama,
+    on_workers,
+    reference,
+    sharded,
+    take_steps,
+)
+
+
+def round_trip(olds, news):
+    encoded, copies = Encoder().encode(olds, news), [old.copy() for old in olds]
+    Decoder().apply(memoryview(encoded), copies)
+    assert [each.tobytes() for each in copies] == [each.tobytes() for each in news]
+    return len(encoded)
+
+
+@pytest.mark.parametrize("reach", [0, 1, 9, 300, 2**15])
+def test_arrays_of_any_length_come_back(reach):
+    random = np.random.default_rng(reach)
+    olds = [random.integers(0, 2**16, n, np.uint16) for n in (1, 2, 63, 64, 65, 127, 70_001)]
+    moves = [random.integers(-reach, reach + 1, old.size).astype(np.uint16) for old in olds]
+    round_trip(olds, [old + move for old, move in zip(olds, moves, strict=True)])
+
+
+def test_every_difference_comes_back():
+    every = np.arange(2**16, dtype=np.uint16)
+    for old in (0, 7, 0x8000, 0xFFFF):
+        round_trip([np.full_like(every, old)], [every])
+
+
+def test_small_moves_take_about_their_entropy():
+    random = np.random.default_rng(0)
+    old = random.integers(0, 2**16, 1 << 18, np.uint16)
+    moves = random.choice([0, 1, -1, 40], old.size, p=[0.5, 0.25, 0.125, 0.125])  # 1.75 bits
+    assert 8 * round_trip([old], [old + moves.astype(np.uint16)]) / old.size < 1.9
+
+
+def test_streams_that_do_not_fit_are_refused():
+    words, escapes = np.zeros(10, np.uint16), memoryview(bytearray(64))
+    for codes, count in [(bytes(32), 64), (b"\0" + b"\x88" * 31, 1), (b"\x88" * 5, 0)]:
+        with pytest.raises(ValueError, match="don't fit"):
+            add_differences(words, memoryview(codes), escapes[:count], escapes[:count])
+    with pytest.raises(ValueError, match="don't fit"):
+        pack_differences(words, words, escapes[:32], escapes[:9], escapes[32:])
+
+
+@pytest.fixture
+def coded(monkeypatch):
+    monkeypatch.setattr(all_gather, "FEWEST_CODED", 1)
+
+
+def weight_bytes(job, layout):
+    """Each message's size in step 3, where the run has the reference's bits."""
+
+    def work(worker):
+        send, sizes = worker.mesh.send, {}
+
+        def noting(peer, step, op, buffers, bulk=False):
+            if step == 3 and op.startswith("weights"):
+                sizes[worker.rank, peer, op] = sum(memoryview(each).nbytes for each in buffers)
+            return send(peer, step, op, buffers, bulk)
+
+        worker.mesh.send = noting
+        return take_steps(worker, range(1, 5)), sizes
+
+    results, sizes = zip(*on_workers(job, layout, work), strict=True)
+    assert gather(results) == reference(job, 4)
+    return {key: size for each in sizes for key, size in each.items()}
+
+
+@pytest.mark.parametrize(("ranks", "tp"), [([2, 2, 2], 2), ([1, 3], 2), ([1] * 5, 1)])
+def test_no_message_grows_and_no_bit_moves(monkeypatch, ranks, tp):
+    job, layout = job_of(*llama(), precision="bf16"), layout_of(ranks, tp)
+    monkeypatch.setattr(all_gather, "FEWEST_CODED", 2**40)
+    whole = weight_bytes(job, layout)
+    monkeypatch.setattr(all_gather, "FEWEST_CODED", 1)
+    differences = weight_bytes(job, layout)
+    assert all(differences[key] <= size for key, size in whole.items())
+    assert sum(differences.values()) < 0.7 * sum(whole.values())
+
+
+def test_differences_that_are_no_shorter_are_not_sent(coded, monkeypatch):
+    monkeypatch.setattr(Encoder, "encode", lambda _, olds, news: bytes(2 * sum(map(np.size, olds))))
+    job = job_of(*llama(), precision="bf16")
+    assert sharded(job, layout_of([1, 1]), range(1, 4)) == reference(job, 3)
+
+
+def test_a_wrong_decoding_fails_the_owners_checksum(coded, monkeypatch):
+    def wrong(decoder, encoded, arrays, apply=Decoder.apply):
+        apply(decoder, encoded, arrays)
+        arrays[0].reshape(-1)[0] ^= 1
+
+    monkeypatch.setattr(Decoder, "apply", wrong)
+    with pytest.raises(Diverged, match="copy of"):
+        sharded(job_of(*llama(), precision="bf16"), layout_of([1, 1]), range(1, 3))
