@@ -7,9 +7,9 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { GROUP = 64, UNCHANGED = 8, BIAS = 128 }; // the bias leaves most high bytes zero
+enum { CODE_GROUP = 64, UNCHANGED = 8, BIAS = 128 }; // the bias leaves most high bytes zero
 
-static inline long code_bytes(long count) { return (count + GROUP - 1) / GROUP * (GROUP / 2); }
+static inline long code_bytes(long count) { return (count + CODE_GROUP - 1) / CODE_GROUP * (CODE_GROUP / 2); }
 
 // A bit for each escape in a group, so that the loop over them mispredicts once a group.
 static inline uint64_t escapes_in(const uint8_t *group) {
@@ -42,7 +42,7 @@ static long pack_differences(const uint16_t *restrict old, const uint16_t *restr
         codes[i] = code_of(old[2 * i], new[2 * i]) | code_of(old[2 * i + 1], new[2 * i + 1]) << 4;
     memset(codes + count / 2, UNCHANGED * 17, code_bytes(count) - count / 2);
     if (count % 2) codes[count / 2] = code_of(old[count - 1], new[count - 1]) | UNCHANGED << 4;
-    for (long first = 0; first < count; first += GROUP)
+    for (long first = 0; first < count; first += CODE_GROUP)
         for (uint64_t found = escapes_in(codes + first / 2); found; found &= found - 1) {
             const long i = first + word_of_escape(found);
             const uint16_t rest = new[i] - old[i] + UNCHANGED + BIAS;
@@ -61,7 +61,7 @@ static long add_differences(uint16_t *restrict words, long count, const uint8_t 
         words[2 * i + 1] += (codes[i] >> 4) - UNCHANGED;
     }
     if (count % 2) words[count - 1] += (codes[count / 2] & 15) - UNCHANGED;
-    for (long first = 0; first < count; first += GROUP)
+    for (long first = 0; first < count; first += CODE_GROUP)
         for (uint64_t found = escapes_in(codes + first / 2); found; found &= found - 1) {
             const long i = first + word_of_escape(found);
             if (i >= count || escapes == most) return -1;

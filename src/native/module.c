@@ -1,5 +1,6 @@
 // The Python module: binding a kernel to its arrays, the choice of instruction set, and waiting.
 #include "check.h"
+#include "differences.h"
 #include "thread_pool.h"
 
 enum { MAX_ARRAYS = 4100 }; // a thread copies their descriptions to its stack
@@ -267,6 +268,10 @@ static PyMethodDef functions[] = {
     {"wait", word_wait, METH_VARARGS,
      "wait(words, index, old, spins, timeout): spins, then sleeps, while the word is `old`. "
      "Returns the word, which may still be `old`."},
+    {"pack_differences", differences_pack, METH_VARARGS,
+     "pack_differences(old, new, codes, low, high): the number of escapes."},
+    {"add_differences", differences_add, METH_VARARGS,
+     "add_differences(words, codes, low, high): the number of escapes used."},
     {NULL},
 };
 
