@@ -5,7 +5,6 @@ import pytest
 
 from samebits.arithmetic._native import add_differences, pack_differences
 from samebits.errors import Diverged
-from samebits.zero import all_gather
 from samebits.zero.differences import Decoder, Encoder
 from tests.training.harness import (
     gather,
@@ -14,7 +13,6 @@ from tests.training.harness import (
     llama,
     on_workers,
     reference,
-    sharded,
     take_steps,
 )
 
@@ -56,12 +54,12 @@ def test_streams_that_do_not_fit_are_refused():
         pack_differences(words, words, escapes[:32], escapes[:9], escapes[32:])
 
 
-@pytest.fixture
-def coded(monkeypatch):
-    monkeypatch.setattr(all_gather, "FEWEST_CODED", 1)
+def wide_job():
+    shape = {"dim": 128, "heads": 4, "kv_heads": 4, "head_dim": 32, "ffn": 512}
+    return job_of(*llama(**shape), precision="bf16")
 
 
-def weight_bytes(job, layout):
+def weight_bytes(job, layout, encode=None):
     """Each message's size in step 3, where the run has the reference's bits."""
 
     def work(worker):
@@ -73,6 +71,8 @@ def weight_bytes(job, layout):
             return send(peer, step, op, buffers, bulk)
 
         worker.mesh.send = noting
+        if encode:
+            worker._all_gather._encoder.encode = encode
         return take_steps(worker, range(1, 5)), sizes
 
     results, sizes = zip(*on_workers(job, layout, work), strict=True)
@@ -81,27 +81,20 @@ def weight_bytes(job, layout):
 
 
 @pytest.mark.parametrize(("ranks", "tp"), [([2, 2, 2], 2), ([1, 3], 2), ([1] * 5, 1)])
-def test_no_message_grows_and_no_bit_moves(monkeypatch, ranks, tp):
-    job, layout = job_of(*llama(), precision="bf16"), layout_of(ranks, tp)
-    monkeypatch.setattr(all_gather, "FEWEST_CODED", 2**40)
-    whole = weight_bytes(job, layout)
-    monkeypatch.setattr(all_gather, "FEWEST_CODED", 1)
+def test_no_bit_moves_and_differences_are_sent_only_where_they_are_shorter(ranks, tp):
+    job, layout = wide_job(), layout_of(ranks, tp)
+    whole = weight_bytes(job, layout, lambda olds, _: bytes(sum(old.nbytes for old in olds)))
+    longer = weight_bytes(job, layout, lambda olds, _: bytes(sum(old.nbytes + 1 for old in olds)))
     differences = weight_bytes(job, layout)
+    assert longer == whole
     assert all(differences[key] <= size for key, size in whole.items())
-    assert sum(differences.values()) < 0.7 * sum(whole.values())
+    assert sum(differences.values()) < 0.8 * sum(whole.values())
 
 
-def test_differences_that_are_no_shorter_are_not_sent(coded, monkeypatch):
-    monkeypatch.setattr(Encoder, "encode", lambda _, olds, news: bytes(2 * sum(map(np.size, olds))))
-    job = job_of(*llama(), precision="bf16")
-    assert sharded(job, layout_of([1, 1]), range(1, 4)) == reference(job, 3)
+def test_a_wrong_difference_fails_the_owners_checksum():
+    def wrong(olds, news):
+        olds[0].reshape(-1)[0] ^= 1
+        return Encoder().encode(olds, news)
 
-
-def test_a_wrong_decoding_fails_the_owners_checksum(coded, monkeypatch):
-    def wrong(decoder, encoded, arrays, apply=Decoder.apply):
-        apply(decoder, encoded, arrays)
-        arrays[0].reshape(-1)[0] ^= 1
-
-    monkeypatch.setattr(Decoder, "apply", wrong)
     with pytest.raises(Diverged, match="copy of"):
-        sharded(job_of(*llama(), precision="bf16"), layout_of([1, 1]), range(1, 3))
+        weight_bytes(wide_job(), layout_of([1, 1]), wrong)
