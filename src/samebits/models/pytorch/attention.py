@@ -1,0 +1,222 @@
+"""Finds the attention that our kernel can do, with its masks, rotary steps and shared heads."""
+
+import math
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.models.pytorch.calls import ROWS, Call, behind, either_way, in_order, is_op, number
+from samebits.models.pytorch.folding import geometric
+
+_NEVER = -1e4  # A score that is lowered by this much gets no weight in float32.
+
+
+class _Unfit(Exception):
+    """The kernel can't do it, so it stays as separate operations."""
+
+
+@dataclass
+class _Mask:
+    """Which keys a query sees: a fixed pattern, and tensors that are true, or false, at padding."""
+
+    length: int
+    fixed: list[Array] = field(default_factory=list)
+    keys: list[Call] = field(default_factory=list)
+    padding: list[Call] = field(default_factory=list)
+
+    def allow(self, mask: Call, where: bool = True) -> None:
+        mask = behind(mask, "expand")
+        if mask.op == "constant":
+            self.fixed.append(mask["value"] == where)
+        elif mask.op == "not":
+            self.allow(mask[0], not where)
+        elif mask.op == ("and" if where else "or"):
+            self.allow(mask[0], where)
+            self.allow(mask[1], where)
+        else:
+            (self.keys if where else self.padding).append(self._by_key(mask))
+
+    def _by_key(self, mask: Call) -> Call:
+        if mask.shape != (ROWS, 1, 1, self.length) or mask.batch != 0:
+            raise _Unfit
+        return mask
+
+    def add(self, bias: Any) -> None:
+        if not isinstance(bias, Call):
+            raise _Unfit
+        source = behind(bias, "expand", "reshape")
+        if bias.op == "constant":
+            value = bias["value"]
+            if not ((value == 0) | (value <= _NEVER)).all():
+                raise _Unfit
+            self.fixed.append(value == 0)
+        elif source.op == "where" and _is_zero(source[1]) and _is_never(source[2]):
+            self.allow(self._as_seen(source[0], source, bias))
+        elif source.op == "masked_fill" and _is_zero(source[0]) and _is_never(source[2]):
+            self.allow(self._as_seen(source[1], source, bias), False)
+        else:
+            raise _Unfit
+
+    def _as_seen(self, condition: Call, source: Call, bias: Call) -> Call:
+        """The condition of `source`, which nn.MultiheadAttention spreads over the heads."""
+        if behind(bias, "expand") is source:
+            return condition
+        step, keys = bias, (ROWS, self.length)
+        while step is not source and step.batch == 0 and step.shape[-1] == self.length:
+            step = step[0]
+        if step is not source or (condition.shape, bias.shape[-2]) != (keys, 1):
+            raise _Unfit
+        return replace(condition, shape=(ROWS, 1, 1, self.length)).like("reshape", x=condition)
+
+    def pattern(self) -> tuple[bool, int | None]:
+        """Whether it is causal, and its window."""
+        seen = np.ones((self.length, self.length), bool)
+        for each in self.fixed:
+            each = np.broadcast_to(each, np.broadcast_shapes(each.shape, seen.shape))
+            first = each[(0,) * (each.ndim - 2)]
+            if (each != first).any():
+                raise _Unfit
+            seen &= first
+        if seen.all():
+            return False, None
+        window = int(seen[-1].sum())
+        band = np.tri(self.length, dtype=bool) & ~np.tri(self.length, k=-window, dtype=bool)
+        if not window or (seen != band).any():
+            raise _Unfit
+        return True, window if window < self.length else None
+
+
+def _is_zero(value: object) -> bool:
+    return number(value) == 0 or (isinstance(value, Call) and value.op == "constant" and not value["value"].any())
+
+
+def _is_never(value: object) -> bool:
+    return (number(value) or 0) <= _NEVER
+
+
+def _fused(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, float]:
+    if (given := call["attn_mask"]) is not None:
+        mask.allow(given) if given.dtype == "bool" else mask.add(given)
+    if call["is_causal"]:
+        mask.fixed.append(np.tri(mask.length, dtype=bool))
+    scale = 1 / math.sqrt(call[0].shape[-1]) if call["scale"] is None else call["scale"]
+    return call[0], call[1], call[2], scale, call["dropout_p"]
+
+
+def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, float]:
+    """softmax(q @ k.mT, scaled and masked) @ v"""
+    weights, rate, scale = call[0], 0.0, 1.0
+    if weights.op == "dropout":
+        weights, rate = weights[0], weights["p"]
+    if weights.op != "softmax" or weights["dim"] not in (-1, 3):
+        raise _Unfit
+    scores = weights[0]
+    while scores.op != "matmul":
+        if not isinstance(scores[0], Call):
+            raise _Unfit
+        if scores.op in ("mul", "div") and (factor := number(scores[1])) and factor > 0:
+            scale = scale * factor if scores.op == "mul" else scale / factor
+        elif scores.op == "masked_fill" and _is_never(scores[2]) and scale == 1:
+            mask.allow(scores[1], False)
+        elif scores.op == "where" and _is_never(scores[2]) and scale == 1 and is_op(scores[1], "matmul", "mul", "div"):
+            mask.allow(scores[0])
+            scores = scores[1]
+            continue
+        elif either_way(scores, "add") and scale == 1:
+            mask.add(scores[1])
+        else:
+            raise _Unfit
+        scores = scores[0]
+    turned = scores[1]
+    if len(turned.shape) != 4:
+        raise _Unfit
+    if turned.op == "permute" and turned["dims"] == [0, 1, 3, 2]:
+        keys = turned[0]
+    else:
+        shape = (*turned.shape[:2], turned.shape[3], turned.shape[2])
+        keys = replace(turned, shape=shape).like("permute", x=turned, dims=[0, 1, 3, 2])
+    return scores[0], keys, call[1], scale, rate
+
+
+def _shared(x: Call) -> Call:
+    """Keys or values, before their heads were repeated for the queries."""
+    if x.op == "repeat_interleave" and x["dim"] in (1, -3) and number(x[1]):
+        return x[0]  # type: ignore[no-any-return]
+    if x.op == "reshape" and is_op(x[0], "expand") and is_op(x[0][0], "reshape"):
+        spread, source = x[0][0], x[0][0][0]
+        if spread.shape == (*source.shape[:2], 1, *x.shape[2:]) and source.shape[2:] == x.shape[2:]:
+            if x[0].shape[:2] == source.shape[:2]:
+                return source  # type: ignore[no-any-return]
+    return x
+
+
+def _half(call: object, x: object) -> int | None:
+    """Which half of the last axis of `x` it is."""
+    if isinstance(call, Call) and call.op == "slice" and call[0] is x and call["step"] == 1:
+        size = call.shape[-1]
+        if call["dim"] == 3 and 2 * size == call[0].shape[-1] and call["start"] in (0, size):
+            return int(call["start"] // size)
+    return None
+
+
+def _rotated(call: Call) -> tuple[Call, Call, Call] | None:
+    """x, cos and sin in `x * cos + cat(-second half, first half) * sin`."""
+    for straight, crossed in either_way(call, "add"):
+        for x, cos in either_way(straight, "mul"):
+            for turned, sin in either_way(crossed, "mul"):
+                tables = is_op(cos, "constant") and is_op(sin, "constant")
+                if tables and is_op(turned, "cat") and turned["dim"] in (-1, 3):
+                    first, last = turned[0][0], turned[0][-1]
+                    halves = is_op(first, "neg") and (_half(first[0], x), _half(last, x))
+                    if halves == (1, 0) and x.shape == call.shape:
+                        return x, cos, sin
+    return None
+
+
+def _frequencies(cos: Array, sin: Array, shape: tuple[int, ...], known: list[Array]) -> Array | None:
+    """The frequencies that give these tables. NumPy's functions only choose among them."""
+    length, dim = shape[2:]
+    first = [np.broadcast_to(each, shape)[0, 0] for each in (cos, sin)]
+    if length < 2 or not first[0][0, 0] > 0 or (cos != first[0]).any() or (sin != first[1]).any():
+        return None
+    turns = first[0] + 1j * first[1].astype(np.float64)
+    step = np.angle(turns[1, : dim // 2])
+    for each in (*known, geometric(step)):
+        if each is not None and each.shape == step.shape and np.allclose(each, step, 1e-5, 0):
+            exact = np.exp(1j * np.outer(np.arange(length), np.tile(each, 2))) * turns[0, 0]
+            return each if np.allclose(turns, exact, 0, 1e-6 * length) else None
+    return None
+
+
+def recognize(root: Call, buffers: list[Array]) -> None:
+    """`buffers` are the module's own, among which its rotary frequencies may be."""
+    for call in in_order(root):
+        fused = call.op == "scaled_dot_product_attention"
+        if (fused or call.op == "matmul") and len(call.shape) == 4 and call.batch == 0:
+            mask = _Mask(call.shape[2])
+            try:
+                _rewrite(call, mask, buffers, *(_fused if fused else _written_out)(call, mask))
+            except _Unfit:
+                continue
+
+
+def _rewrite(
+    call: Call, mask: _Mask, buffers: list[Array], q: Call, k: Call, v: Call, scale: float, rate: float
+) -> None:
+    if _shared(k).shape == _shared(v).shape:
+        k, v = _shared(k), _shared(v)
+    alike = q.shape == call.shape and k.shape == v.shape and k.shape[2:] == q.shape[2:]
+    if not alike or scale <= 0 or any(x.batch != 0 or x.shape[0] != ROWS for x in (q, k, v)):
+        raise _Unfit
+    (causal, window), rotary = mask.pattern(), None
+    if (ours := _rotated(q)) and (theirs := _rotated(k)):
+        tables = [[each["value"] for each in found[1:]] for found in (ours, theirs)]
+        if all(map(np.array_equal, *tables)):
+            rotary = _frequencies(tables[0][0], tables[0][1], q.shape, buffers)
+        if rotary is not None:
+            gain = float(tables[0][0].flat[0])
+            q, k, scale = ours[0], theirs[0], scale * gain * gain
+    settings = {"causal": causal, "window": window, "rotary": rotary, "scale": scale, "rate": rate}
+    call.become("attention", q=q, k=k, v=v, keys=mask.keys, padding=mask.padding, **settings)

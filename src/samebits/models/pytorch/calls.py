@@ -1,0 +1,113 @@
+"""A captured forward pass as plain data, which is rewritten in place."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from samebits.errors import Refused
+from samebits.graph.nodes import DType, Shape
+
+ROWS = 2  # Shapes are those of a batch of this size.
+MIXES_ROWS = (
+    "It mixes rows of the batch, and a rank holds only some of them. Only the loss may add rows up."
+)
+
+
+@dataclass(eq=False, repr=False)
+class Call:
+    """An ATen operation with its arguments by name. `batch` is the axis that grows with the batch.
+
+    Every view is a `reshape`, a `permute` or a `slice`, and a `constant` has its `value`.
+    """
+
+    op: str
+    args: dict[str, Any]
+    shape: Shape
+    dtype: DType
+    batch: int | None
+    number: int = 0  # its place in the forward pass
+    layer: str = ""
+    line: str = ""
+
+    def __getitem__(self, key: int | str) -> Any:
+        return list(self.args.values())[key] if isinstance(key, int) else self.args.get(key)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def row_shape(self) -> Shape:
+        """The shape that a batch of one row would give it."""
+        return tuple(n // ROWS if axis == self.batch else n for axis, n in enumerate(self.shape))
+
+    def inputs(self) -> Iterator["Call"]:
+        for value in self.args.values():
+            for each in value if isinstance(value, list) else [value]:
+                if isinstance(each, Call):
+                    yield each
+
+    def become(self, op: str, /, **args: Any) -> None:
+        self.op, self.args = op, args
+
+    def like(self, op: str, /, **args: Any) -> "Call":
+        """Another call with this one's type and place."""
+        return replace(self, op=op, args=args)
+
+    def refusal(self, reason: object) -> Refused:
+        where = f" at {self.line}" if self.line else ""
+        return Refused(f"Can't import {self.op}{where}. {reason}")
+
+
+def is_op(value: object, *ops: str) -> bool:
+    return isinstance(value, Call) and value.op in ops
+
+
+def behind(call: Call, *ops: str) -> Call:
+    """What `call` was made from by such operations alone."""
+    while call.op in ops:
+        call = call[0]
+    return call
+
+
+def number(value: object) -> float | None:
+    """The one number that an argument holds, if it is known."""
+    if isinstance(value, Call):
+        return float(value["value"].item()) if value.op == "constant" and value.size == 1 else None
+    return float(value) if isinstance(value, int | float) else None
+
+
+def either_way(call: object, op: str) -> list[tuple[Any, Any]]:
+    """The operands of a plain sum or product, in both orders."""
+    if not isinstance(call, Call) or call.op != op or call["alpha"] not in (None, 1):
+        return []
+    return [(call[0], call[1]), (call[1], call[0])]
+
+
+def resized(shape: Sequence[int], axis: int, size: int) -> Shape:
+    return (*shape[:axis], size, *shape[axis + 1 :])
+
+
+def in_order(root: Call) -> list[Call]:
+    """The calls that `root` needs, in the order of the forward pass."""
+    done: list[Call] = []
+    seen, stack = {root}, [(root, root.inputs())]
+    while stack:
+        call, rest = stack[-1]
+        if (source := next((each for each in rest if each not in seen), None)) is None:
+            done.append(call)
+            stack.pop()
+        else:
+            seen.add(source)
+            stack.append((source, source.inputs()))
+    return sorted(done, key=lambda call: call.number)
+
+
+def readers(calls: Sequence[Call]) -> dict[Call, list[Call]]:
+    found: dict[Call, list[Call]] = defaultdict(list)
+    for call in calls:
+        for source in call.inputs():
+            found[source].append(call)
+    return found

@@ -1,0 +1,109 @@
+"""ATen's operations on each element alone, in terms of nn. Tensors stand in the call's arguments."""
+
+import math
+import operator
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from samebits import nn
+from samebits.graph.ops.base import require
+from samebits.models.pytorch.calls import Call
+from samebits.nn.tensor import as_tensor
+
+Rule = Callable[[Call], Any]
+
+
+def _cast(c: Call) -> Any:
+    x = c[0]
+    require(c.dtype != "int32" or x.dtype != "float32", "Floats can't become integers here.")
+    if c.dtype == "int32":
+        return nn.where(x, 1, 0) if x.dtype == "bool" else x
+    return x.float() if c.dtype == "float32" else x.bool()
+
+
+def _second(c: Call) -> Any:
+    return c[1] if c["alpha"] in (None, 1) else c[1] * c["alpha"]
+
+
+def _divide(c: Call) -> Any:
+    require(not c["rounding_mode"], "A division that rounds is not supported.")
+    return c[0] / c[1]
+
+
+def _logical(function: Callable[..., Any]) -> Rule:
+    def apply(c: Call) -> Any:
+        require(c.dtype == "bool", "Bitwise operations on integers are not supported.")
+        return function(*(as_tensor(each).bool() for each in c.args.values()))
+
+    return apply
+
+
+def _pair(function: Callable[[Any, Any], Any]) -> Rule:
+    return lambda c: function(c[0], c[1])
+
+
+def _single(function: Callable[[Any], Any]) -> Rule:
+    return lambda c: function(c[0])
+
+
+def _elu(c: Call) -> Any:
+    below = (c[0].clamp(None, 0) * c["input_scale"]).exp() - 1
+    return nn.where(c[0] > 0, c[0], below * c["alpha"]) * c["scale"]
+
+
+def _huber(c: Call, delta: float) -> Any:
+    error = (c[0] - c[1]).abs()
+    return nn.where(error < delta, 0.5 * error * error, delta * (error - 0.5 * delta))
+
+
+def _binary_cross_entropy(c: Call) -> Any:
+    gain = 1.0 if c["pos_weight"] is None else (c["pos_weight"] - 1.0) * c[1] + 1.0
+    values = (1.0 - c[1]) * c[0] + gain * nn.softplus(-c[0])
+    return values if c["weight"] is None else values * c["weight"]
+
+
+_METHODS = "exp log log1p sqrt rsqrt sin cos tanh sigmoid relu abs square detach"
+ELEMENTWISE: Mapping[str, Rule] = {
+    **{name: _single(getattr(nn.Tensor, name)) for name in _METHODS.split()},
+    **{name: _pair(getattr(operator, name)) for name in "mul pow eq ne lt le gt ge".split()},
+    "cast": _cast,
+    "add": lambda c: c[0] + _second(c),
+    "sub": lambda c: c[0] - _second(c),
+    "rsub": lambda c: c[1] - (c[0] if c["alpha"] == 1 else c[0] * c["alpha"]),
+    "div": _divide,
+    "neg": _single(operator.neg),
+    "reciprocal": lambda c: 1 / c[0],
+    "and": _logical(operator.and_),
+    "or": _logical(operator.or_),
+    "not": _logical(operator.invert),
+    "where": lambda c: nn.where(c[0], c[1], c[2]),
+    "masked_fill": lambda c: c[0].masked_fill(c[1], c[2]),
+    "maximum": _pair(nn.maximum),
+    "minimum": _pair(nn.minimum),
+    "clamp": lambda c: c[0].clamp(c["min"], c["max"]),
+    "clamp_min": lambda c: c[0].clamp(c[1]),
+    "clamp_max": lambda c: c[0].clamp(None, c[1]),
+    "hardtanh": lambda c: c[0].clamp(c[1], c[2]),
+    "relu6": lambda c: c[0].relu().clamp(None, 6.0),
+    "lerp": lambda c: c[0] + c[2] * (c[1] - c[0]),
+    "addcmul": lambda c: c[0] + c["value"] * c[1] * c[2],
+    "isnan": lambda c: c[0] != c[0],
+    "isinf": lambda c: c[0].abs() == math.inf,
+    "sign": lambda c: (c[0] > 0).float() - (c[0] < 0).float(),
+    "gelu": lambda c: nn.gelu(c[0], c["approximate"]),
+    "silu": _single(nn.silu),
+    "swiglu": _pair(nn.swiglu),
+    "mish": lambda c: c[0] * nn.softplus(c[0]).tanh(),
+    "softplus": lambda c: nn.softplus(c[0] * c["beta"]) / c["beta"],
+    "log_sigmoid": _single(nn.logsigmoid),
+    "leaky_relu": lambda c: nn.where(c[0] > 0, c[0], c[0] * c[1]),
+    "elu": _elu,
+}
+# The value for each element, before the reduction.
+LOSSES: Mapping[str, Rule] = {
+    "mse_loss": lambda c: (c[0] - c[1]).square(),
+    "l1_loss": lambda c: (c[0] - c[1]).abs(),
+    "huber_loss": lambda c: _huber(c, c["delta"]),
+    "smooth_l1_loss": lambda c: _huber(c, c["beta"]) / c["beta"],
+    "binary_cross_entropy_with_logits": _binary_cross_entropy,
+}

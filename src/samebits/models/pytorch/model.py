@@ -1,0 +1,165 @@
+"""A PyTorch module as an `nn.Module`, whose forward records the module's captured calls."""
+
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+from samebits import nn
+from samebits.errors import Refused
+from samebits.graph.nodes import Field
+from samebits.graph.ops.base import require
+from samebits.models.arrays import FromArrays, Part, Placed
+from samebits.models.pytorch import attention, losses, patterns, splits
+from samebits.models.pytorch.calls import MIXES_ROWS, Call, in_order
+from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES
+from samebits.models.pytorch.folding import fold, numbers_rows
+from samebits.models.pytorch.layers import LAYERS
+from samebits.models.pytorch.losses import Total
+from samebits.models.pytorch.moves import MOVES
+from samebits.models.pytorch.scope import Scope
+from samebits.models.pytorch.values import Value
+from samebits.nn import tape
+
+_RULES = {**MOVES, **LAYERS}
+_KNOWN = {*_RULES, *ELEMENTWISE, *LOSSES, "input", "parameter", "constant"}
+_RANDOM = ("rand", "bernoulli", "normal", "uniform", "multinomial")
+
+
+def from_torch(
+    module: Any,
+    *,
+    splits: Mapping[str, str] | None = None,
+    arguments: Mapping[str, str] | None = None,
+) -> tuple["Imported", FromArrays]:
+    """A PyTorch module as a model for `Job`, and a copy of its weights.
+
+    Its `forward` gets the batch's fields by name, and returns a loss or an output that has one.
+    `arguments` gives the field for an argument of another name. `splits` maps patterns of layer
+    names to "column", "row", "vocabulary" or "whole", in place of what `print(model)` shows.
+    """
+    torch = sys.modules.get("torch")
+    if torch is None or not isinstance(module, torch.nn.Module):
+        raise Refused(f"from_torch takes a torch.nn.Module, not a {type(module).__name__}.")
+    model = Imported(module, splits or {}, arguments or {})
+    return model, FromArrays(module.state_dict(), model.aliases)
+
+
+class Imported(Placed):
+    """It is captured when a `Job` gives it its data's shapes. `splits` then shows the choice."""
+
+    def __init__(self, module: Any, wishes: Mapping[str, str], arguments: Mapping[str, str]) -> None:
+        self._module, self._wishes, self._arguments = module, dict(wishes), dict(arguments)
+        self._calls: list[Call] = []
+        self._parameters: dict[str, nn.Parameter] = {}
+        self.splits: dict[str, splits.Split] = {}
+        self.places = {}
+        first = {id(value): name for name, value in module.named_parameters()}
+        every = module.named_parameters(remove_duplicate=False)
+        self.aliases = {name: first[id(p)] for name, p in every if name != first[id(p)]}
+        self.buffers = {name for name, _ in module.named_buffers(remove_duplicate=False)}
+
+    def __repr__(self) -> str:
+        title = f"{type(self._module).__name__}, from PyTorch"
+        if not self._calls:
+            return f"{title}. Its splits are chosen when a Job is made of it."
+        width = max(map(len, self.splits), default=0)
+        return "\n".join([title, *(f"  {k:{width}}  {split}" for k, split in self.splits.items())])
+
+    def prepare(self, fields: Mapping[str, Field], batch: int) -> dict[str, Any]:
+        from samebits.models.pytorch.capture import capture
+
+        root = capture(self._module, fields, batch, self._arguments)
+        buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
+        fold(root)
+        patterns.recognize(root)
+        attention.recognize(root, buffers)
+        splits.cut_fused(root)
+        self._calls = in_order(root)
+        for call in self._calls:
+            _require_known(call)
+        self.splits = splits.choose(self._calls, self._wishes)
+        self._declare()
+        libraries = [name for name in ("torch", "transformers") if name in sys.modules]
+        return {"captured_with": {name: str(sys.modules[name].__version__) for name in libraries}}
+
+    def _declare(self) -> None:
+        """Makes each parameter as it is stored, with its split axis first."""
+        layers = [call for call in self._calls if call.op == "dense"]
+        flipped = {call["weight"]["name"]: call["flipped"] for call in layers}
+        tables = {call[0]["name"] for call in self._calls if call.op == "embedding"}
+        chosen: dict[str, str] = dict(self.splits)
+        for call in layers:
+            name = call["weight"]["name"]
+            if call["flipped"] != flipped[name] or (call["flipped"] and name in tables):
+                raise call.refusal(f"{name} is multiplied from both sides. Use one way for it.")
+            if call["bias"] and chosen[name] != "row":
+                chosen[call["bias"]["name"]] = chosen[name]
+        trainable = {name: p.requires_grad for name, p in self._module.named_parameters()}
+        self._parameters, self.places = {}, {}
+        for call in self._calls:
+            if call.op == "parameter":
+                name, source = call["name"], call["of"] or call["name"]
+                split = chosen.get(name, "whole")
+                transposed = flipped.get(name, False) != (split == "row")
+                self.places[name] = Part(source, transposed, call["start"] or 0)
+                parameter = self._parameters[name] = nn.Parameter(
+                    (call.shape[::-1] if transposed else call.shape) or 1,
+                    split=split != "whole",
+                    padded=split == "vocabulary",
+                    requires_grad=trainable[source],
+                )
+                parameter.kept_name = name
+
+    def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
+        require(self._calls, "A model from from_torch can only be given to a Job, as it is.")
+        scope, on = Scope(batch, self._parameters, self.splits), tape.current()
+        for call in self._calls:
+            if call.op != "constant" and not numbers_rows(call):
+                on.layer = call.layer
+                try:
+                    scope.made[call] = self._translated(scope, call)
+                except Refused as error:
+                    raise call.refusal(error) from None
+        on.layer = ""
+        total = scope.made.get(self._calls[-1])
+        if not isinstance(total, Total) or total.factor != total.factor:
+            raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
+        return total.whole()
+
+    def _translated(self, scope: Scope, call: Call) -> Value | Total:
+        axes = range(len(call.shape))
+        if call.op == "input":
+            return Value.of(scope.batch[call["name"]], axes, call)
+        if call.op == "parameter":
+            turned = self.places[call["name"]].transposed
+            return Value.of(self._parameters[call["name"]], axes[::-1] if turned else axes, call)
+        if any(isinstance(scope.made.get(each), Total) for each in call.inputs()):
+            x, y = (*call.args.values(), None)[:2]
+            return losses.combined(call, scope.scalar(x), scope.scalar(y))
+        if call.op in _RULES:
+            return _RULES[call.op](scope, call)
+        if call.op in ELEMENTWISE:
+            tensor, order, outer = scope.each(call, ELEMENTWISE[call.op])
+            return Value.of(tensor, order, call, outer)
+        whole = max(call[0], call[1], key=lambda operand: operand.size)
+
+        def of_each(laid: Call) -> Any:
+            if tape.current().output is None and laid[0].type.batch:
+                nn.output(laid[0])
+            return LOSSES[call.op](laid)
+
+        return losses.finished(call, *scope.each(whole.like(call.op, **call.args), of_each))
+
+
+def _require_known(call: Call) -> None:
+    if call["flaw"] == "mixed" or (call.op == "arange" and not numbers_rows(call)):
+        raise call.refusal(MIXES_ROWS)
+    if call["flaw"]:
+        raise call.refusal(
+            "Its result is complex, or has a shape that depends on the data. Every shape must be "
+            "known before the run: use torch.where or a mask."
+        )
+    if call.op.startswith(_RANDOM):
+        raise call.refusal("Only dropout draws in a model. Put the noise in the dataset.")
+    if call.op not in _KNOWN:
+        raise call.refusal("samebits has no such operation. Write it with other operations.")

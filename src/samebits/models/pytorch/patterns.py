@@ -1,0 +1,112 @@
+"""Finds linear layers, norms and activations that were written out of smaller operations."""
+
+import math
+from dataclasses import replace
+
+from samebits.models.pytorch.calls import Call, either_way, in_order, is_op, number
+
+
+def recognize(root: Call) -> None:
+    for call in in_order(root):
+        if not call["flaw"]:
+            for pattern in (_linear, _rms_norm, _gain, _gelu, _gated, _log_likelihood):
+                pattern(call)
+
+
+def _is_matrix(value: object) -> bool:
+    return isinstance(value, Call) and value.op == "parameter" and len(value.shape) == 2
+
+
+def _linear(call: Call) -> None:
+    """A `dense` call's weight is a parameter: [outputs, inputs], or the other way if `flipped`."""
+    if call.op == "linear":
+        x, weight, bias, flipped = call[0], call[1], call[2], False
+    elif call.op == "addmm" and call["beta"] == call["alpha"] == 1 and len(call[0].shape) == 1:
+        bias, x, weight, flipped = call[0], call[1], call[2], True
+    elif call.op == "matmul":
+        x, weight, bias, flipped = call[0], call[1], None, True
+    else:
+        return
+    if weight.op == "permute" and weight["dims"] == [1, 0]:
+        weight, flipped = weight[0], not flipped
+    if _is_matrix(weight) and x.shape:
+        if bias is None or bias.op == "parameter":
+            call.become("dense", x=x, weight=weight, bias=bias, flipped=flipped)
+        else:
+            product = call.like("dense", x=x, weight=weight, bias=None, flipped=flipped)
+            call.become("add", x=product, y=bias)
+
+
+def _power_of(call: object, exponent: float) -> Call | None:
+    if not isinstance(call, Call):
+        return None
+    named = {2: "square", -0.5: "rsqrt", 0.5: "sqrt"}.get(exponent, "")
+    squared = exponent == 2 and call.op == "mul" and call[0] is call[1]
+    matches = call.op == named or squared or (call.op == "pow" and number(call[1]) == exponent)
+    return call[0] if matches and isinstance(call[0], Call) else None
+
+
+def _rms_norm(call: Call) -> None:
+    if call.op in ("layer_norm", "rms_norm") and len(call["normalized_shape"]) == 1:
+        eps = 2.0**-23 if call["eps"] is None else call["eps"]
+        kind = call.op.removesuffix("_norm")
+        call.become("norm_", x=call[0], weight=call["weight"], bias=call["bias"], eps=eps, kind=kind)
+        return
+    forms = [(x, _power_of(factor, -0.5)) for x, factor in either_way(call, "mul")]
+    if call.op == "div" and not call["rounding_mode"]:
+        forms.append((call[0], _power_of(call[1], 0.5)))
+    for x, inside in forms:
+        for mean, eps in either_way(inside, "add"):
+            over_last = is_op(mean, "mean") and mean["dim"] in ([-1], [len(call.shape) - 1])
+            if over_last and mean["keepdim"] and _power_of(mean[0], 2) is x and number(eps):
+                call.become("norm_", x=x, weight=None, bias=None, eps=number(eps), kind="rms")
+                return
+
+
+def _gain(call: Call) -> None:
+    for norm, weight in either_way(call, "mul"):
+        bare = is_op(norm, "norm_") and norm["weight"] is None and norm["bias"] is None
+        if bare and is_op(weight, "parameter") and weight.shape == norm.shape[-1:]:
+            call.become("norm_", **norm.args | {"weight": weight})
+            return
+
+
+def _scaled(value: object, factor: float) -> list[Call]:
+    """What `value` is a product of, besides that number."""
+    return [
+        x
+        for x, by in either_way(value, "mul")
+        if isinstance(x, Call) and math.isclose(number(by) or 0, factor, rel_tol=1e-7)
+    ]
+
+
+def _gelu(call: Call) -> None:
+    """0.5 * x * (1 + tanh(sqrt(2 / pi) * (x + 0.044715 * x ** 3)))"""
+    for half, rest in either_way(call, "mul"):
+        for x in _scaled(half, 0.5):
+            curves = [t for t, one in either_way(rest, "add") if number(one) == 1]
+            inner = [_scaled(t[0], math.sqrt(2 / math.pi)) for t in curves if is_op(t, "tanh")]
+            for same, cubic in either_way(inner[0][0], "add") if inner and inner[0] else ():
+                if same is x and any(_power_of(c, 3) is x for c in _scaled(cubic, 0.044715)):
+                    call.become("gelu", x=x, approximate="tanh")
+                    return
+
+
+def _gated(call: Call) -> None:
+    for gate, up in either_way(call, "mul"):
+        if is_op(gate, "silu") and isinstance(up, Call) and gate.shape == up.shape:
+            call.become("swiglu", gate=gate[0], up=up)
+            return
+
+
+def _log_likelihood(call: Call) -> None:
+    """Both ways to write cross-entropy, with the classes moved last."""
+    if call.op in ("nll_loss", "nll_loss_nd") and is_op(logs := call[0], "log_softmax"):
+        if logs["dim"] % len(logs.shape) == min(1, len(logs.shape) - 1):
+            call.become("cross_entropy_loss", **call.args | {"self": logs[0]})
+    if call.op == "cross_entropy_loss" and len(call[0].shape) > 2:
+        x = call[0]
+        dims = [0, *range(2, len(x.shape)), 1]
+        batch = None if x.batch is None else dims.index(x.batch)
+        moved = replace(x, shape=tuple(x.shape[dim] for dim in dims), batch=batch)
+        call.args["self"] = moved.like("permute", x=x, dims=dims)

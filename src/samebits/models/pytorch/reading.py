@@ -1,0 +1,291 @@
+"""Reads two exported graphs side by side into calls, with three kinds of view and no mutation."""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from itertools import accumulate, pairwise
+from typing import Any
+
+import numpy as np
+
+from samebits.errors import Refused
+from samebits.graph.nodes import DType
+from samebits.models.pytorch.calls import ROWS, Call, resized
+
+_NAMES = {
+    "reshape": "view reshape _unsafe_view view_as reshape_as unsqueeze squeeze flatten unflatten",
+    "permute": "transpose swapaxes t numpy_T mT permute movedim",
+    "expand": "expand expand_as broadcast_to",
+    "cast": "to _to_copy type_as clone contiguous alias lift_fresh_copy",
+    "split": "split split_with_sizes chunk unbind",
+    "and": "__and__ __iand__ bitwise_and logical_and",
+    "or": "__or__ __ior__ bitwise_or logical_or",
+    "not": "bitwise_not logical_not",
+    "matmul": "mm bmm",
+    "cat": "concat concatenate",
+    "clamp": "clip",
+    "softmax": "_softmax",
+    "div": "true_divide divide",
+    "mul": "multiply",
+    "gather": "take_along_dim",
+}
+_CANONICAL = {name: op for op, names in _NAMES.items() for name in names.split()}
+_FILLED = {"zeros": 0, "zero": 0, "empty": 0, "ones": 1, "full": None, "scalar_tensor": None}
+_SIZED = ("arange", "slice", "narrow", "split")  # Their numbers follow from their shapes.
+_NUMPY = {"float32": np.float32, "int32": np.int64, "bool": np.bool_}
+
+
+@dataclass
+class _Slot:
+    """A tensor's memory. If it is a view, `seen` is what its parent held when it was last read."""
+
+    call: Call
+    parent: "_Slot | None" = None
+    seen: Call | None = None
+
+
+class Reader:
+    def __init__(self, batch: int, line_of: Callable[[str], str]) -> None:
+        self._batch, self._line_of = batch, line_of
+        self._here = Call("", {}, (), "float32", None)
+        self._gradients = True
+
+    def read(self, small: Any, large: Any, sources: Sequence[tuple[str, dict[str, Any]]]) -> Call:
+        made: dict[str, _Slot] = {}
+        slots = []
+        for node, twin, (op, args) in zip(
+            small.graph.nodes, large.graph.nodes, sources, strict=False
+        ):
+            slot = _Slot(self._typed(node.meta["val"], twin.meta["val"]).like(op, **args))
+            tied = op == "parameter" and made.setdefault(args["name"], slot)
+            slots.append(tied or slot)
+        return self._current(self._graph(small, large, slots)[0])
+
+    def _graph(self, small: Any, large: Any, inputs: Sequence[Any]) -> Any:
+        held: dict[Any, Any] = dict(zip(small.graph.nodes, inputs, strict=False))
+
+        def given(value: Any, twin: Any) -> Any:
+            if isinstance(value, list | tuple):
+                return [given(*pair) for pair in zip(value, twin, strict=True)]
+            return held[value] if hasattr(value, "meta") else value
+
+        nodes, twins = (
+            [node for node in each.graph.nodes if not _is_noise(node)] for each in (small, large)
+        )
+        for node, twin in zip(nodes, twins, strict=False):
+            self._visit(node)
+            if node.op == "call_function" and _name(node) != _name(twin):
+                raise Refused(
+                    f"The module's operations depend on the size of the batch, at {self._here.line}"
+                    ". Work on all rows at once, without a loop over them."
+                )
+            if node.op == "output":
+                return given(node.args[0], twin.args[0])
+            if node.op == "get_attr":
+                held[node] = getattr(small, node.target), getattr(large, twin.target)
+            elif node.op == "call_function":
+                held[node] = self._function(node, twin, given)
+        raise Refused("The module's operations depend on the size of the batch.")
+
+    def _visit(self, node: Any) -> None:
+        paths = [path for path, _ in node.meta.get("nn_module_stack", {}).values()]
+        layer = paths[-1].removeprefix("module").lstrip(".") if paths else self._here.layer
+        line = self._line_of(node.meta.get("stack_trace") or "") or self._here.line
+        self._here = Call("", {}, (), "float32", None, self._here.number + 1, layer, line)
+
+    def _function(self, node: Any, twin: Any, given: Callable[[Any, Any], Any]) -> Any:
+        name = _name(node)
+        if not hasattr(node.target, "_schema"):
+            return self._python(name, given(node.args, twin.args))
+        args, others = _by_name(node), _by_name(twin)
+        in_place = node.target._schema.is_mutable
+        op = name if name.startswith("__") else name.removesuffix("_")
+        op = _CANONICAL.get(op, op)
+        for key, value in args.items():
+            args[key] = given(value, others[key])
+            if isinstance(value, int | float) and op not in _SIZED:
+                args[key] = self._for_the_batch(op, value, others[key])
+        result, larger = node.meta.get("val"), twin.meta.get("val")
+        first = next(iter(args.values()), None)
+        if isinstance(result, list | tuple):
+            parts = [self._typed(*pair) for pair in zip(result, larger, strict=True)]
+            if op == "split":
+                return self._parts(name, first, args["dim"], parts)
+            return [self._plain(op, args | {"result": i}, part) for i, part in enumerate(parts)]
+        out = self._typed(result, larger)
+        source = getattr(node.args[0], "meta", {}).get("val") if node.args else None
+        shared = op in ("reshape", "cast") and _shares_memory(result, source)
+        slot = self._view(name, op, first, args, out, shared) or self._plain(op, args, out)
+        if in_place and op not in ("reshape", "permute"):
+            self._write(first, self._current(slot))
+            return first
+        return slot
+
+    def _python(self, name: str, args: list[Any]) -> Any:
+        if name == "getitem" and isinstance(args[0], list):
+            return args[0][args[1]]
+        if not name.startswith(("wrap_with_set_grad_enabled", "wrap_with_autocast")):
+            return _Slot(self._here.like(name, inputs=self._values(args)))
+        at, outer = (1 if "grad" in name else 4), self._gradients
+        self._gradients = args[0] if "grad" in name else outer
+        results = self._graph(*args[at], args[at + 1 :])
+        self._gradients = outer
+        return results
+
+    def _for_the_batch(self, op: str, small: float, large: float) -> float:
+        """A number that the module worked out from its batch's size, for the real batch."""
+        if small == large or math.isnan(small):
+            return small
+        for power in (1, -1):
+            if math.isclose(small * (1 + 1 / ROWS) ** power, large, rel_tol=1e-12):
+                return small / ROWS * self._batch if power == 1 else small * ROWS / self._batch
+        raise self._here.like(op).refusal("It takes a number that depends on the batch's size.")
+
+    def _typed(self, small: Any, large: Any) -> Call:
+        """A call with no operation yet, for a result of these types."""
+        shape = tuple(getattr(small, "shape", ()))
+        if not hasattr(small, "shape") or not all(isinstance(size, int) for size in shape):
+            return replace(self._here, op="?")
+        dtype: DType = "bool" if str(small.dtype) == "torch.bool" else "int32"
+        grown = [axis for axis, size in enumerate(shape) if size != large.shape[axis]]
+        even = all(shape[axis] * (ROWS + 1) == large.shape[axis] * ROWS for axis in grown)
+        return replace(
+            self._here,
+            op="?" if small.is_complex() else "" if len(grown) < 2 and even else "mixed",
+            shape=shape,
+            dtype="float32" if small.is_floating_point() else dtype,
+            batch=grown[0] if grown else None,
+        )
+
+    def _values(self, value: Any) -> Any:
+        if isinstance(value, list):
+            return [self._values(each) for each in value]
+        return self._current(value) if isinstance(value, _Slot) else value
+
+    def _plain(self, op: str, args: dict[str, Any], out: Call) -> _Slot:
+        args = {key: self._values(value) for key, value in args.items()}
+        kind = op.removeprefix("new_").removesuffix("_like")
+        if out.op:
+            return _Slot(out.like(op, **args, flaw=out.op))
+        if kind in _FILLED:
+            fill = args.get("fill_value", args.get("s", _FILLED[kind]))
+            value = np.broadcast_to(np.array(fill).astype(_NUMPY[out.dtype]), out.shape)
+            return _Slot(out.like("constant", value=value))
+        if op in ("copy", "fill"):
+            source = list(args.values())[1]
+            if not isinstance(source, Call):
+                return self._plain("full", {"fill_value": source}, out)
+            cast = replace(out, op="cast", args={"x": source}, shape=source.shape)
+            return _Slot(out.like("expand", x=replace(cast, batch=source.batch)))
+        if op == "cat":
+            parts = [part for part in args["tensors"] if part.size]
+            if len(parts) == 1 and parts[0].dtype == out.dtype:
+                return _Slot(parts[0])
+            args["tensors"] = parts
+        if op == "dropout" and not (args["p"] and args["train"]):
+            return _Slot(args["input"])
+        call = out.like(op, **args)
+        return _Slot(call if self._gradients else out.like("detach", x=call))
+
+    def _view(
+        self, name: str, op: str, slot: Any, args: dict[str, Any], out: Call, shared: bool
+    ) -> _Slot | None:
+        if not isinstance(slot, _Slot) or out.op:
+            return None
+        x = self._current(slot)
+        if op in ("reshape", "cast", "expand", "slice", "narrow"):
+            if (x.shape, x.dtype, x.batch) == (out.shape, out.dtype, out.batch) and self._gradients:
+                return slot if shared or op not in ("reshape", "cast") else _Slot(x)
+        if op in ("cast", "expand"):
+            return self._plain(op, {"x": x}, out)
+        if op == "reshape":
+            return self._viewed(slot if shared else _Slot(x), out.like(op))
+        if op == "permute":
+            return self._viewed(slot, out.like(op, dims=_permutation(name, args, len(x.shape))))
+        if op not in ("slice", "narrow", "select"):
+            return None
+        dim = args["dim"] % len(x.shape)
+        start = slice(args.get("index", args.get("start")), None).indices(x.shape[dim])[0]
+        if op == "select":
+            return self._selected(slot, dim, start, out)
+        return self._viewed(slot, out.like("slice", dim=dim, start=start, step=args.get("step", 1)))
+
+    def _selected(self, slot: _Slot, dim: int, index: int, out: Call) -> _Slot:
+        x = self._current(slot)
+        kept = replace(out, shape=resized(x.shape, dim, 1), batch=None if x.batch == dim else x.batch)
+        part = self._viewed(slot, kept.like("slice", dim=dim, start=index, step=1))
+        return self._viewed(part, out.like("reshape"))
+
+    def _parts(self, name: str, slot: _Slot, dim: int, parts: list[Call]) -> list[_Slot]:
+        dim %= len(slot.call.shape)
+        if name == "unbind":
+            return [self._selected(slot, dim, index, part) for index, part in enumerate(parts)]
+        starts = accumulate((part.shape[dim] for part in parts), initial=0)
+        return [
+            self._viewed(slot, part.like("slice", dim=dim, start=start, step=1))
+            for part, (start, _) in zip(parts, pairwise(starts), strict=True)
+        ]
+
+    def _viewed(self, slot: _Slot, view: Call) -> _Slot:
+        x = self._current(slot)
+        view.args = {"x": x, **view.args}
+        return _Slot(view, slot, x)
+
+    def _current(self, slot: _Slot) -> Call:
+        if slot.parent and (x := self._current(slot.parent)) is not slot.seen:
+            slot.call = replace(slot.call, args=slot.call.args | {"x": x}, number=self._here.number)
+            slot.seen = x
+        return slot.call
+
+    def _write(self, slot: _Slot, value: Call) -> None:
+        """Changes a tensor in place, and with it whatever it is a view of."""
+        view = self._current(slot)
+        if slot.parent is None:
+            if view.op == "parameter" or (view.op == "constant" and not view.number):
+                raise self._here.like("a change of a buffer or parameter").refusal(
+                    "Only the optimizer carries anything from one step to the next."
+                )
+            slot.call = value
+            return
+        old = replace(view["x"], number=self._here.number, line=self._here.line)
+        if view.op == "slice":
+            whole = old.like("slice_scatter", **view.args, source=value)
+        elif view.op == "permute":
+            whole = old.like("permute", x=value, dims=np.argsort(view["dims"]).tolist())
+        else:
+            whole = old.like("reshape", x=value)
+        self._write(slot.parent, whole)
+
+
+def _name(node: Any) -> str:
+    schema = getattr(node.target, "_schema", None)
+    return str(schema.name.rpartition("::")[2] if schema else getattr(node.target, "__name__", ""))
+
+
+def _is_noise(node: Any) -> bool:
+    return node.op == "call_function" and _name(node).startswith(("_assert", "sym_constrain"))
+
+
+def _by_name(node: Any) -> dict[str, Any]:
+    declared = node.target._schema.arguments
+    given = {each.name: value for each, value in zip(declared, node.args, strict=False)}
+    given |= node.kwargs
+    return {each.name: given.get(each.name, each.default_value) for each in declared}
+
+
+def _shares_memory(a: Any, b: Any) -> bool:
+    return bool(a.untyped_storage()._cdata == b.untyped_storage()._cdata)
+
+
+def _permutation(name: str, args: dict[str, Any], rank: int) -> list[int]:
+    order = list(range(rank))
+    if name == "permute":
+        return [dim % rank for dim in args["dims"]]
+    if name == "movedim":
+        marked = np.empty(order)
+        return list(np.moveaxis(marked, args["source"], args["destination"]).shape)
+    if name in ("t", "numpy_T"):
+        return order[::-1]
+    first, second = (-2, -1) if name == "mT" else list(args.values())[1:]
+    order[first], order[second] = order[second], order[first]
+    return order
