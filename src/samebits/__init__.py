@@ -28,9 +28,10 @@ _HOMES = {
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
     "inference": ["evaluate", "generate", "predict"],
     "inference.exporting": ["export"],
+    "inference.naming": ["state_dict"],
     "job": ["Job"],
     "layout.plan": ["plan"],
-    "models": ["pretrained"],
+    "models": ["from_torch", "pretrained"],
     "state.record": ["StepRecord"],
 }
 __all__ = sorted(name for names in _HOMES.values() for name in names)

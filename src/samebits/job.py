@@ -20,6 +20,8 @@ from samebits.data.formats import require_apart
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.models.arrays import FromArrays, Placed
+from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
@@ -27,13 +29,16 @@ from samebits.spec import ARITHMETIC, Spec, model_table
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
 Recorded = Callable[[], config.Table]
+# Gives that run's spec, and its own copy of its starting weights if it has one.
+Stored = Callable[[], tuple[Spec, models.Weights | None]]
 
 
 class Job:
     """What to train, on what, and how. The model is traced at once, and its code isn't kept.
 
     `model(batch)` returns an `nn.Loss`. `data` is a `Dataset`, a dict of arrays, or any object
-    with `__len__` and `__getitem__`. `weights` come from `pretrained`.
+    with `__len__` and `__getitem__`. `weights` come from `pretrained` or `from_torch`, or are a
+    dict of arrays by parameter name.
     """
 
     held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
@@ -48,18 +53,24 @@ class Job:
         optimizer: Optimizer | None = None,
         schedule: Schedule | None = None,
         *,
-        weights: models.Weights | None = None,
+        weights: models.Weights | Mapping[str, Any] | None = None,
         held_out: Any = None,
         sources: dict[str, Any] | None = None,
     ) -> None:
+        if isinstance(weights, Mapping):
+            weights = FromArrays(weights)
         if weights is not None and not hasattr(weights, "fitted"):
-            raise Refused(f"weights come from samebits.pretrained, not a {type(weights).__name__}.")
+            raise Refused(
+                "weights come from samebits.pretrained or from_torch, or are a dict of arrays, "
+                f"not a {type(weights).__name__}."
+            )
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
+        train = config.convert(train, Train, "train")
+        captured = model.prepare(self.data.fields, train.batch) if isinstance(model, Placed) else {}
         weights = weights and weights.meant_for(model)
         sources = sources or ({"model": weights.origin} if weights else {})
-        self.sources = sources | {"edition": editions.LATEST}
-        train = config.convert(train, Train, "train")
+        self.sources = sources | captured | {"edition": editions.LATEST}
         self._graphs, refusal = editions.in_each(lambda: nn.trace(model, self.data.fields, train))
         self.outdated = str(refusal) if refusal else None
         self._spec = Spec(
@@ -75,8 +86,9 @@ class Job:
         self._sealed = False
         self._check(model)
         if self.weights and (unused := self.weights.unused):
+            kind = "given" if isinstance(self.weights, FromArrays) else "published"
             warnings.warn(
-                f"{len(unused)} published tensors are not used, because their layers were replaced "
+                f"{len(unused)} {kind} tensors are not used, because their layers were replaced "
                 f"or the loss doesn't depend on them: {', '.join(unused[:5])}"
                 + ", ..."
                 * (len(unused) > 5),
@@ -102,7 +114,11 @@ class Job:
         """
         spec = msgspec.structs.replace(self.seal(), start=stored.start)
         if self.outdated or self.graph != stored.graph:
-            edition = sources().get("edition", 1)
+            edition, libraries = sources().get("edition", 1), sources().get("captured_with")
+            upgraded = libraries and libraries != self.sources.get("captured_with", libraries)
+            if upgraded and self.graph.parameters == stored.graph.parameters:
+                # Another PyTorch captures other operations, and an edit can't be told from that.
+                return self.with_spec(msgspec.structs.replace(spec, graph=stored.graph))
             for number, graph in self._graphs.items():
                 if number == edition:
                     job = self.with_spec(msgspec.structs.replace(spec, graph=graph))
@@ -149,7 +165,9 @@ class Job:
 
     def _continuing(self, recorded: Recorded) -> "Job":
         """This job, with its published weights found as the run first found them."""
-        if self.weights is None or not (earlier := recorded()):
+        if self.weights is None or "captured_with" in self.sources:
+            return self
+        if "pretrained" not in self.weights.origin or not (earlier := recorded()):
             return self
         origin = models.as_recorded(self.weights.origin, earlier.get("model", {}))
         if earlier.get("edition", 1) == 1:  # Then a replaced layer took the published values.
@@ -204,7 +222,10 @@ class Job:
                 "before you add new ones, and use the new ones in forward."
             )
         for name, parameter in model.named_parameters():
-            if parameter.kept_name and name in names and name not in (self.weights or ()):
+            lacking = name in names and name not in (self.weights or ())
+            if lacking and isinstance(model, Imported):
+                raise Refused(f"{name} has no starting values. Pass Job from_torch's weights.")
+            if lacking and parameter.kept_name:
                 raise Refused(
                     f"{name} is a published parameter, but would start from random values. Pass "
                     "Job the weights that pretrained returned, and keep the model's embed layer "
@@ -233,19 +254,55 @@ class _File(Settings, frozen=True, kw_only=True):
     schedule: Schedule = Schedule()
 
 
+def vocab_of(spec: Spec) -> int:
+    """How many tokens a run's model has, or 0 if nothing says."""
+    if spec.model is not None:
+        return int(spec.model["vocab"])
+    return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
+
+
+def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
+    """Whether a run can stand in for this `[model]` table, so that no PyTorch is needed."""
+    if table == {"kind": "stored"}:
+        return bool(earlier)
+    first = earlier.get("model", {})
+    return "captured_with" in earlier and models.as_recorded(table, first) == first
+
+
+def _with_stored_model(
+    file: _File, base: Path, sources: config.Table, spec: Spec, weights: models.Weights | None
+) -> Job:
+    if weights is None and spec.weights is not None:
+        weights = models.from_table(sources["model"], base)[1]
+    data, held_out = datasets.from_table(sources["data"], base, vocab_of(spec))
+    asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
+    job = Job.stored(msgspec.structs.replace(spec, **asked), data, weights)
+    job.held_out, job.sources, job._sealed = held_out, sources, False
+    return job
+
+
 def load(
-    path: str | PathLike[str], overrides: config.Overrides = (), recorded: Recorded = dict
+    path: str | PathLike[str],
+    overrides: config.Overrides = (),
+    recorded: Recorded = dict,
+    stored: Stored | None = None,
 ) -> tuple[Job, Settings]:
     """The job and settings of a TOML config. Paths in it are relative to its folder."""
     file = config.convert(config.read_tables(Path(path), overrides), _File)
     base = Path(path).absolute().parent
     table = models.resolve(file.model, base)
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
-    earlier = recorded() if "pretrained" in table or "tokenizer" in data_table else {}
+    pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
+    earlier = recorded() if pinned else {}
+    settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
+    if stored and _holds_the_model(earlier, table):
+        data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
+        return _with_stored_model(file, base, earlier | {"data": data_table}, *stored()), settings
     model, weights = models.from_table(models.as_recorded(table, earlier.get("model", {})), base)
     sources = {"model": weights.origin if weights else table}
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
-    data, held_out = datasets.from_table(sources["data"], base, model.config.vocab)
+    vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
+    data, held_out = datasets.from_table(sources["data"], base, vocab)
     job = Job(
         model,
         data,
@@ -256,15 +313,18 @@ def load(
         held_out=held_out,
         sources=sources,
     )
-    return job, Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
+    return job, settings
 
 
 def resolve(
-    job: Job | str | PathLike[str], overrides: config.Overrides = (), recorded: Recorded = dict
+    job: Job | str | PathLike[str],
+    overrides: config.Overrides = (),
+    recorded: Recorded = dict,
+    stored: Stored | None = None,
 ) -> tuple[Job, Settings]:
     """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
     if isinstance(job, str | PathLike):
-        return load(job, overrides, recorded)
+        return load(job, overrides, recorded, stored)
     if not isinstance(job, Job):
         raise Refused(
             f"A job is a config's path or a Job(model, data, train), not a {type(job).__name__}."

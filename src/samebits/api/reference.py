@@ -16,15 +16,15 @@ from samebits.api.training import (
     OnStep,
     job_for,
     listener,
-    recorded_sources,
     require_counts,
+    resolve_for,
 )
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome
 from samebits.config import Checkpoints, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
-from samebits.job import Job, resolve
+from samebits.job import Job
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
@@ -56,7 +56,7 @@ def train_reference(
     A stop signal takes its usual effect once a checkpoint is saved, and a second Ctrl-C at once.
     """
     require_counts(threads=threads, until=until)
-    job, settings = resolve(job, overrides, partial(recorded_sources, run))
+    job, settings = resolve_for(run, job, overrides)
     place, deliver = store.open_store(run), listener(on_step, on_event)
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event)

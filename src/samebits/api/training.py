@@ -1,5 +1,6 @@
 """Training on this machine's processes, alone or as one host of many."""
 
+import copy
 from collections.abc import Callable, Iterator
 from functools import partial
 from os import PathLike, fspath
@@ -14,10 +15,12 @@ from samebits.cluster.host.launch import Outcome, run_hosts
 from samebits.config import Overrides, Settings
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
+from samebits.models import Weights
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import RunLog, Store, open_store
 from samebits.store.memo import StoreMemo
+from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
 
@@ -27,6 +30,11 @@ OnEvent = Callable[[Event], object]
 _RETRACED = (
     "This release traces the model differently from the one that began the run. The run goes on "
     "with its stored graph, and keeps its bits. To take the changelog's fixes, fork it."
+)
+_RECAPTURED = (
+    "The module gives other operations than when the run began, and samebits, PyTorch or "
+    "transformers has changed since. The run goes on with its stored graph, and keeps its bits. "
+    "If you edited the module, fork the run."
 )
 
 
@@ -124,6 +132,19 @@ def require_counts(**counts: int | None) -> None:
             raise Refused(f"{name} must be an int from 1 up, not {count!r}.")
 
 
+def resolve_for(
+    run: str | PathLike[str], job: Job | str | PathLike[str], overrides: Overrides
+) -> tuple[Job, Settings]:
+    """A job and its settings, with whatever the run has fixed since it began."""
+
+    def stored() -> tuple[Spec, Weights | None]:
+        log = RunLog.open(run)
+        spec = Spec.decode(log.spec())
+        return spec, stored_weights(log.store, spec.weights)
+
+    return resolve(job, overrides, partial(recorded_sources, run), stored)
+
+
 def recorded_sources(run: str | PathLike[str]) -> config.Table:
     """Where the run found its inputs when it began. Damage is for its start to report."""
     try:
@@ -151,7 +172,7 @@ def _prepare(
     on_event: OnEvent | None,
     **layout_keys: int | None,
 ) -> tuple[Job, Settings]:
-    job, settings = resolve(job, overrides, partial(recorded_sources, run))
+    job, settings = resolve_for(run, job, overrides)
     given = {name: value for name, value in layout_keys.items() if value is not None}
     layout = config.convert(replace(settings.layout, **given), config.LayoutWishes, "layout")
     if layout.tp is not None:
@@ -165,9 +186,17 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     log = RunLog(store)
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
-        return job
+        return _with_kept_weights(store, job)
     resumed = job.resuming(Spec.decode(log.spec()), log.sources)
     retraced = job.outdated or resumed.graph != job.graph
     if resumed.spec.hash == log.state.start.spec and retraced and on_event:
-        on_event(Notice(_RETRACED))
-    return resumed
+        on_event(Notice(_RECAPTURED if "captured_with" in job.sources else _RETRACED))
+    same = resumed.seal().hash == log.state.start.spec
+    return _with_kept_weights(store, resumed) if same else resumed
+
+
+def _with_kept_weights(store: Store, job: Job) -> Job:
+    """Ranks then read the run's copy of weights from memory, and get none from this process."""
+    kept = copy.copy(job)
+    kept.weights = keep_weights(store, job.weights)
+    return kept

@@ -34,6 +34,7 @@ from samebits.store.checkpoints import manifest_name
 from samebits.store.contents import Contents
 from samebits.store.entries import FOLDER_NAME
 from samebits.store.reading import read_whole
+from samebits.store.starting import keep_weights
 from samebits.text import printable
 
 
@@ -109,6 +110,7 @@ def fork(
         raise taken
     _require_no_orphans(target.store)
     probe(target.store)
+    keep_weights(target.store, job.weights)
 
     def copy(checkpoint: Checkpoint, head: str) -> tuple[Manifest, str]:
         _require_steps_after(checkpoint, new)

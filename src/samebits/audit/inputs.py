@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from samebits import config, models
 from samebits import data as datasets
 from samebits.errors import Refused
-from samebits.job import Job
+from samebits.job import Job, vocab_of
 from samebits.spec import Place, Spec, differences
 from samebits.store import RunLog
+from samebits.store.starting import stored_weights
 
 Kind = Literal["data", "model code", "spec", "state"]
 Input = TypeVar("Input", datasets.Dataset, models.Weights)
@@ -53,13 +54,13 @@ class Inputs:
 
     def job(self, log: RunLog, spec: Spec, from_start: bool, ancestor: bool) -> Job:
         """A job that computes `spec`. Every byte of its data is hashed anew."""
-        build = partial(_training_set, (spec.model or {}).get("vocab", 0))
+        build = partial(_training_set, vocab_of(spec))
         data = self._find(log, "data", self.data, build, spec.data if ancestor else None)
         if (found := data.seal()) != spec.data:
             raise Mismatch("data", f"Its fingerprint is {found}, and the run's is {spec.data}.")
         if not from_start or spec.weights is None:
             return Job.stored(spec, data)
-        weights = self._find(
+        weights = stored_weights(log.store, spec.weights) or self._find(
             log, "model", self.weights, _weights, spec.weights if ancestor else None
         )
         if (found := weights.seal()) != spec.weights:

@@ -26,6 +26,7 @@ from samebits.store.description import read_sources, read_spec
 from samebits.store.log import last_good_state, survey
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
+from samebits.store.starting import StoredWeights, kept_in_the_run
 
 
 class Verification(Struct, frozen=True):
@@ -74,7 +75,9 @@ def check_run(
         with _noted(problems):
             spec = Spec.decode(read_spec(store, state.start))
         with _noted(problems):
-            read_sources(store, state.start)
+            sources = read_sources(store, state.start)
+            if spec and spec.weights and kept_in_the_run(sources):
+                StoredWeights(store, spec.weights).check()
     sound = []
     for step in _sound_steps(store, spec, state, problems) if spec else ():
         sound.append(step)

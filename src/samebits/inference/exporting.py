@@ -13,12 +13,14 @@ from samebits.config import Table
 from samebits.data import hub
 from samebits.data.tokenizer import BYTES, Named, find_tokenizer
 from samebits.errors import Refused, SamebitsError
+from samebits.inference import naming
 from samebits.inference.trained import Trained
 from samebits.models import LanguageModel
+from samebits.models.arrays import Part, published_places
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import folder, gpt2, llama, tensors
-from samebits.models.hf.common import SPECIAL_TOKENS, Place
-from samebits.models.hf.load import WEIGHTS, published_shape
+from samebits.models.hf.common import SPECIAL_TOKENS
+from samebits.models.hf.load import WEIGHTS
 from samebits.userfiles import expanded, written
 
 
@@ -66,19 +68,26 @@ def export(
     zeros: dict[str, tuple[int, ...]] = {}
     notes: list[str] = []
     extras: dict[str, bytes] = {}
-    names = [info.name for info in trained.graph.parameters]
-    if model is None:
-        places = {name: Place(name) for name in names}
+    config: Table | None = None
+    if model is None and trained.starting:
+        named = naming.source_tensors(trained)
+        if config := trained.sources.get("transformers"):
+            beside = _tokenizer_files(trained, tokenizer, config["model_type"], notes)
+            extras = beside.files if beside else {}
+    elif model is None:
+        names = [info.name for info in trained.graph.parameters]
+        named = naming.tensors_at(trained, {name: Part(name) for name in names})
         notes.append("This is a user's own model, so its tensors keep their names and shapes.")
     else:
-        places = {name: (gpt2 if isinstance(model, GPT2) else llama).place(name) for name in names}
+        named = naming.tensors_at(trained, published_places(model))
         config, extras = _describe(model, trained, tokenizer, notes)
         if config.get("attention_bias") and not isinstance(model, GPT2):
             zeros = llama.zero_biases(model.config)
+    if config:
         # It goes last: transformers takes a folder without it for no model at all.
         extras[folder.CONFIG] = folder.encoded(config | {"dtype": dtype, "torch_dtype": dtype})
     with written(out / WEIGHTS) as file:
-        _write_weights(file, trained, places, zeros, dtype, on_progress)
+        _write_weights(file, named, zeros, dtype, on_progress)
         # Only now that the new weights are whole, but before they take the old ones' place.
         old = folder.model_files(out)
         for path in old:
@@ -115,28 +124,34 @@ def _source_folder(trained: Trained) -> Path | None:
 
 def _write_weights(
     file: BinaryIO,
-    trained: Trained,
-    places: Mapping[str, Place],
+    named: Mapping[str, naming.Named],
     zeros: Mapping[str, tuple[int, ...]],
     dtype: tensors.FloatName,
     on_progress: Callable[[int, int], None],
 ) -> None:
-    infos = {info.name: info for info in trained.graph.parameters}
-    parts: dict[str, list[str]] = {}
-    shapes = {}
-    for name in sorted(places, key=places.__getitem__):
-        place, info = places[name], infos[name]
-        parts.setdefault(place.tensor, []).append(name)
-        shapes[place.tensor] = published_shape(place, info.real_shape)
-    file.write(tensors.header(shapes | dict(zeros), dtype))
-    for done, names in enumerate(parts.values(), 1):
-        rows = [trained.weights.read(name, 0, infos[name].rows) for name in names]
-        whole = np.concatenate(rows) if len(rows) > 1 else rows[0]
-        whole = tensors.transposed(whole) if places[names[0]].transposed else whole
-        file.write(tensors.downcast(whole, dtype).data)
-        on_progress(done, len(parts))
+    file.write(
+        tensors.header({name: each.shape for name, each in named.items()} | dict(zeros), dtype)
+    )
+    for done, each in enumerate(named.values(), 1):
+        file.write(tensors.downcast(each.read().astype(np.float32, copy=False), dtype).data)
+        on_progress(done, len(named))
     for shape in zeros.values():
         file.write(tensors.downcast(np.zeros(shape, np.float32), dtype).data)
+
+
+def _tokenizer_files(
+    trained: Trained, chosen: str | os.PathLike[str] | None, kind: str, notes: list[str]
+) -> folder.TokenizerFiles | None:
+    if not (named := Named(chosen) if chosen else trained.tokenizer):
+        notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
+        return None
+    try:
+        return folder.tokenizer_files(named, kind)
+    except SamebitsError as error:
+        if chosen:
+            raise
+        notes.append(f"The tokenizer is left out. {error}")
+        return None
 
 
 def _describe(
@@ -152,15 +167,7 @@ def _describe(
     kind = "gpt2" if isinstance(model, GPT2) else "qwen2" if model.config.qkv_bias else "llama"
     bare = "llama" if kind == "qwen2" != original.get("model_type") else kind
     beside = folder.TokenizerFiles({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
-    if named := Named(chosen) if chosen else trained.tokenizer:
-        try:
-            beside = folder.tokenizer_files(named, kind)
-        except SamebitsError as error:
-            if chosen:
-                raise
-            notes.append(f"The tokenizer is left out. {error}")
-    else:
-        notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
+    beside = _tokenizer_files(trained, chosen, kind, notes) or beside
     if isinstance(model, GPT2):
         ours = gpt2.write(model.config)
     else:

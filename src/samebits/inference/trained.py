@@ -1,5 +1,6 @@
 """A model to run or export: a checkpoint of a run, or published weights."""
 
+import dataclasses
 import math
 import os
 from collections.abc import Mapping
@@ -12,11 +13,13 @@ import msgspec
 from samebits import job as jobs
 from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
-from samebits.data import Memo, token_fields, tokenizer_of
+from samebits.data import Memo, Zipf, token_fields, tokenizer_of
 from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field, ParameterInfo
+from samebits.models.arrays import FromArrays
+from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
@@ -25,6 +28,7 @@ from samebits.store.masters import open_masters
 from samebits.store.memo import StoreMemo
 from samebits.store.reading import read_whole
 from samebits.store.records import entry_name
+from samebits.store.starting import StoredWeights, stored_weights
 from samebits.userfiles import expanded
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)
@@ -49,6 +53,7 @@ class Trained:
     weights: Rows
     data: str = ""  # the fingerprint of a run's training data
     memo: Memo | None = None
+    starting: StoredWeights | FromArrays | None = None  # the arrays that it began with
 
     @staticmethod
     def open(source: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -59,6 +64,12 @@ class Trained:
         if step is not None:
             raise Refused(f"{name} is not a run, so it has no step {step}.")
         model, weights = models.pretrained(source)
+        if isinstance(model, Imported):
+            seq = min(_PUBLISHED_SEQ, model.positions or _PUBLISHED_SEQ)
+            rows = Zipf(seq=seq, vocab=model.vocab)  # Only their shape matters.
+            job = jobs.Job(model, rows, _PUBLISHED_TRAIN, weights=weights)
+            start = Trained._at_start(name, job.draft, job.sources, job.weights)
+            return dataclasses.replace(start, step=None)
         seq = min(_PUBLISHED_SEQ, getattr(model.config, "positions", _PUBLISHED_SEQ))
         graph = nn.trace(model, token_fields(seq), _PUBLISHED_TRAIN)
         table, sources = models.to_table(model), {"model": weights.origin}
@@ -69,17 +80,19 @@ class Trained:
         """The kept checkpoint of `step`, or the last one."""
         log = RunLog.open(run)
         spec = Spec.decode(log.spec())
+        starting = stored_weights(log.store, spec.weights)
         if not log.state.first_step and (log.state.step if step is None else step) == 0:
             sources = log.sources()
-            return Trained._at_start(run, spec, sources, _starting_weights(spec, sources))
+            return Trained._at_start(
+                run, spec, sources, starting or _starting_weights(spec, sources)
+            )
         checkpoint, weights = read_whole(
             log, step, lambda log, found: (found, open_masters(log, spec, found))
         )
         sources = log.sources()
         known = checkpoint.step, spec.train, spec.graph, _built_in(spec), sources
-        return Trained(
-            os.fspath(run), *known, weights, spec.data, StoreMemo(log.store, read_only=True)
-        )
+        memo = StoreMemo(log.store, read_only=True)
+        return Trained(os.fspath(run), *known, weights, spec.data, memo, starting)
 
     @staticmethod
     def from_config(path: str | os.PathLike[str]) -> "Trained":
@@ -93,10 +106,12 @@ class Trained:
     ) -> "Trained":
         rows = _Initial({info.name: info for info in spec.graph.parameters}, spec.train, weights)
         known = spec.train, spec.graph, _built_in(spec), sources
-        return Trained(os.fspath(name), 0, *known, rows, spec.data)
+        starting = weights if isinstance(weights, StoredWeights | FromArrays) else None
+        return Trained(os.fspath(name), 0, *known, rows, spec.data, None, starting)
 
     def model(self) -> models.LanguageModel | None:
-        return None if self.table is None else models.from_table(self.table, Path())[0]
+        model = None if self.table is None else models.from_table(self.table, Path())[0]
+        return None if isinstance(model, Imported) else model
 
     def graph_for(self, fields: Mapping[str, Field], precision: PrecisionName | None) -> Graph:
         """The graph for such rows. Only a built-in model can be traced again for other ones."""

@@ -1,5 +1,6 @@
-"""Llama and GPT-2, and their published weights."""
+"""Llama and GPT-2, models from PyTorch, and their starting weights."""
 
+from samebits.models.pytorch.model import from_torch
 from samebits.models.table import (
     LanguageModel,
     as_recorded,
@@ -15,6 +16,7 @@ __all__ = [
     "Weights",
     "as_recorded",
     "from_table",
+    "from_torch",
     "pretrained",
     "resolve",
     "to_table",

@@ -2,6 +2,7 @@
 
 import copy
 import math
+import warnings
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Any
@@ -122,7 +123,6 @@ class FromArrays:
         self._places: dict[str, Part] = {}
         self._rows: dict[str, int] = {}
         self._buffers: Collection[str] = ()
-        self.missing: list[str] = []
 
     def __contains__(self, name: str) -> bool:
         return name in self._rows
@@ -145,19 +145,28 @@ class FromArrays:
     def fitted(self, parameters: Sequence[ParameterInfo]) -> "FromArrays":
         fitted = self._copy()
         places = {info.name: self._places.get(info.name, Part(info.name)) for info in parameters}
-        fitted._places = {name: part for name, part in places.items() if part.tensor in self._arrays}
+        fitted._places = {
+            name: part for name, part in places.items() if part.tensor in self._arrays
+        }
         fitted._rows = {info.name: info.rows for info in parameters if info.name in fitted._places}
-        fitted.missing = [part.tensor for name, part in places.items() if name not in fitted._rows]
+        missing = [part.tensor for name, part in places.items() if name not in fitted._rows]
         if not fitted._rows:
             raise Refused(
                 f"None of the model's parameters is in the weights. It has names like "
-                f"{', '.join(fitted.missing[:3])}, and they have {', '.join(list(self._arrays)[:3])}."
+                f"{', '.join(missing[:3])}, and they have {', '.join(list(self._arrays)[:3])}."
+            )
+        if missing:
+            warnings.warn(
+                f"{len(missing)} parameters are missing from the weights, and start from their "
+                f"initializers: {', '.join(missing[:5])}{', ...' * (len(missing) > 5)}",
+                stacklevel=3,
             )
         totals: dict[str, int] = {}
         for name, part in fitted._places.items():
             totals[part.tensor] = totals.get(part.tensor, 0) + fitted._rows[name]
         for info in parameters:
-            if part := fitted._places.get(info.name):  # type: ignore[assignment]
+            if info.name in fitted:
+                part = places[info.name]
                 shape = (totals[part.tensor], *info.shape[1:])[:: -1 if part.transposed else 1]
                 if (found := self._arrays[part.tensor].shape or (1,)) != shape:
                     raise Refused(
@@ -169,6 +178,10 @@ class FromArrays:
     def _rest(self) -> dict[str, NDArray[Any]]:
         taken = {part.tensor for part in self._places.values()}
         return {name: array for name, array in self._arrays.items() if name not in taken}
+
+    def rest(self, name: str) -> NDArray[Any]:
+        """One of the source's tensors that no parameter takes."""
+        return self._arrays[name]
 
     @property
     def unused(self) -> list[str]:

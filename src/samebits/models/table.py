@@ -12,6 +12,8 @@ from samebits.data import hub
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.models.pytorch import published
+from samebits.models.pytorch.model import Imported
 from samebits.models.weights import Weights
 
 LanguageModel = Llama | GPT2
@@ -24,7 +26,7 @@ class _Found(Section, frozen=True):
     fresh: tuple[str, ...] = ()
 
 
-def from_table(table: Table, base: Path) -> tuple[LanguageModel, Weights | None]:
+def from_table(table: Table, base: Path) -> tuple[LanguageModel | Imported, Weights | None]:
     """The model, and the weights that it starts from if it is pretrained."""
     keys = resolve(table, base)
     if "pretrained" in keys:
@@ -32,9 +34,10 @@ def from_table(table: Table, base: Path) -> tuple[LanguageModel, Weights | None]
     return _build(keys), None
 
 
-def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[LanguageModel, Weights]:
+def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Weights]:
     """A Llama, Qwen2 or GPT-2 model and its weights, from a Hugging Face name or folder.
 
+    Any other kind is loaded by transformers, and goes through `from_torch`.
     `keys` replace settings of the model, such as `dropout`. Two are special: `revision` picks a
     commit on the hub, and `ignore` lists keys of `config.json` that are known not to matter.
     `weights.origin` adds `commits` and `fresh`, with which a run finds the same weights again.
@@ -53,7 +56,10 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Language
     if commits := hub.pin(source, revision, found.commits):
         origin["commits"] = commits
     folder = load.Folder(source, hub.pinned(source, revision, commits))
-    table = folder.table(ignore)
+    try:
+        table = folder.table(ignore)
+    except load.NotNative as refusal:
+        return published.load(*published.libraries(refusal), folder.download(), origin, keys)
     if keys.get("kind", table["kind"]) != table["kind"]:
         raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")
     model = _build(table | keys).keep_names()
@@ -98,5 +104,7 @@ def _build(table: Table) -> LanguageModel:
         return Llama(convert(keys, LlamaConfig, "model"))
     if kind == "gpt2":
         return GPT2(convert(keys, GPT2Config, "model"))
+    if kind == "stored":
+        raise Refused('model.kind = "stored" only resumes a run, with the graph that it holds.')
     given = "The config needs model.kind" if kind is None else f"model.kind can't be {kind!r}"
     raise Refused(f'{given}. Set it to "llama" or "gpt2", or set model.pretrained.')

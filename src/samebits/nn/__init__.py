@@ -38,6 +38,7 @@ from samebits.nn.functional import (
     tanh,
     zeros_like,
 )
+from samebits.nn.indexing import argmax, conv2d, cumsum, take_along_dim, topk
 from samebits.nn.loss import Loss
 from samebits.nn.modules import (
     GELU,
@@ -82,12 +83,15 @@ __all__ = [
     "Sigmoid",
     "Tanh",
     "Tensor",
+    "argmax",
     "attention",
     "binary_cross_entropy_with_logits",
     "cat",
     "constant",
+    "conv2d",
     "cos",
     "cross_entropy",
+    "cumsum",
     "dropout",
     "embedding",
     "exp",
@@ -117,7 +121,9 @@ __all__ = [
     "sqrt",
     "stack",
     "swiglu",
+    "take_along_dim",
     "tanh",
+    "topk",
     "trace",
     "uniform",
     "where",

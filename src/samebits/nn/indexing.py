@@ -66,7 +66,9 @@ def conv2d(
         "conv2d takes [batch, channels, height, width] and a weight of [outputs, channels, height, "
         f"width], not {x.shape} and {weight.shape}.",
     )
-    (down, right), edges, gaps = (np.broadcast_to(n, 2).tolist() for n in (stride, padding, dilation))
+    (down, right), edges, gaps = (
+        np.broadcast_to(n, 2).tolist() for n in (stride, padding, dilation)
+    )
     x = _zero_padded(_zero_padded(x.float(), 2, edges[0]), 3, edges[1])
     tall, wide = weight.shape[2:]
     height = (x.shape[2] - gaps[0] * (tall - 1) - 1) // down + 1

@@ -1,6 +1,6 @@
 """A run's own copy of starting weights that came from memory, in files named by their hashes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import islice
 from typing import Any
 
@@ -16,7 +16,7 @@ from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
 from samebits.models.arrays import Entry, FromArrays, Index
-from samebits.store.files import THREADS, Store, in_threads
+from samebits.store.files import THREADS, Buffer, Store, in_threads
 
 _MOST_BYTES = 1 << 32
 
@@ -32,7 +32,9 @@ class StoredWeights:
         try:
             self.index = msgspec.json.decode(self._file(fingerprint), type=Index)
         except msgspec.DecodeError as error:
-            raise Damaged(f"{store.path(f'weights/{fingerprint}')} is malformed: {error}.") from None
+            raise Damaged(
+                f"{store.path(f'weights/{fingerprint}')} is malformed: {error}."
+            ) from None
 
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_last": ("", b"")}
@@ -59,7 +61,11 @@ class StoredWeights:
             return np.zeros(entry.shape, entry.dtype)
         return self._rows(entry, 0, (entry.shape or (1,))[0]).reshape(entry.shape)
 
-    def pieces(self) -> Any:
+    def check(self) -> None:
+        for _ in self.pieces():
+            pass
+
+    def pieces(self) -> Iterator[tuple[str, bytes]]:
         """Every piece with its hash. Raises `Damaged` at a bad one."""
         entries = (*self.index.parameters.values(), *self.index.rest.values())
         return ((hash, self._file(hash)) for entry in entries for hash in entry.pieces)
@@ -85,6 +91,11 @@ class StoredWeights:
         return data
 
 
+def kept_in_the_run(sources: Table) -> bool:
+    """Whether a run with these sources has its own copy of its starting weights."""
+    return "captured_with" in sources or sources.get("model") == {"kind": "stored"}
+
+
 def stored_weights(store: Store, fingerprint: str | None) -> StoredWeights | None:
     """The run's copy of the starting weights with this fingerprint, if it has one."""
     if fingerprint is None or store.size(f"weights/{fingerprint}") is None:
@@ -97,9 +108,10 @@ def keep_weights(store: Store, weights: Weights | None) -> Weights | None:
     if not isinstance(weights, FromArrays | StoredWeights):
         return weights
     if store.size(f"weights/{weights.fingerprint}") is None:
-        there, pieces = set(store.files("weights")), weights.pieces()
+        there = set(store.files("weights"))
+        pieces: Iterator[tuple[str, Buffer]] = weights.pieces()
         while some := dict(islice(pieces, THREADS)):
-            new = [hash for hash in some if hash not in there]
-            in_threads(lambda hash: store.create(f"weights/{hash}", [some[hash]]), new)
+            new = [(f"weights/{hash}", [data]) for hash, data in some.items() if hash not in there]
+            in_threads(lambda file: store.create(*file), new)
         store.claim(f"weights/{weights.fingerprint}", weights.index.encode())
     return StoredWeights(store, weights.fingerprint)

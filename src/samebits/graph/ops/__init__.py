@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from types import MappingProxyType
 
 from samebits.graph.nodes import MAX_AXES, MAX_ELEMENTS, Node, Type
-from samebits.graph.ops import attention, elementwise, products, reductions, shapes
+from samebits.graph.ops import attention, elementwise, indexing, products, reductions, shapes
 from samebits.graph.ops.base import Op, require
 
 OPS: Mapping[str, Op] = MappingProxyType(
@@ -30,6 +30,9 @@ OPS: Mapping[str, Op] = MappingProxyType(
         "gather": shapes.Gather(),
         "split": shapes.Split(),
         "positions": shapes.Positions(),
+        "take": indexing.Take(),
+        "cumsum": indexing.Cumsum(),
+        "top": indexing.Top(),
         "sum": reductions.Sum(),
         "max": reductions.Max(),
         "softmax": reductions.Softmax(),

@@ -31,6 +31,10 @@ _COMPARED_ROWS = 1024
 _LINEAR = nn.Linear | nn.ColumnLinear | nn.RowLinear
 
 
+class NotNative(Refused):
+    """We have no code of our own for this kind of model."""
+
+
 class Folder:
     """A published model. Its weights are downloaded only once its settings have been accepted."""
 
@@ -43,15 +47,18 @@ class Folder:
         settings = Settings(hub.read_json(self._config), self._config, ignore)
         model_type = settings.take("model_type")
         if model_type not in ("llama", "qwen2", "gpt2"):
-            raise settings.refusal("model_type", model_type, "Supported: llama, qwen2, gpt2.")
+            supported = "Supported: llama, qwen2, gpt2."
+            raise NotNative(str(settings.refusal("model_type", model_type, supported)))
         table: Table = (gpt2 if model_type == "gpt2" else llama).read(settings, model_type)
         settings.finish()
         return table
 
-    def weights(self, model: Llama | GPT2, origin: Table) -> "Published":
+    def download(self) -> Path:
         wanted = ["model*.safetensors", INDEX, *hub.TOKENIZER_FILES]
-        folder = hub.fetch(self._source, wanted, self._revision)
-        return Published(_weight_files(folder), model, origin)
+        return hub.fetch(self._source, wanted, self._revision)
+
+    def weights(self, model: Llama | GPT2, origin: Table) -> "Published":
+        return Published(_weight_files(self.download()), model, origin)
 
 
 class Published:

@@ -89,7 +89,9 @@ class _Mask:
 
 
 def _is_zero(value: object) -> bool:
-    return number(value) == 0 or (isinstance(value, Call) and value.op == "constant" and not value["value"].any())
+    return number(value) == 0 or (
+        isinstance(value, Call) and value.op == "constant" and not value["value"].any()
+    )
 
 
 def _is_never(value: object) -> bool:
@@ -120,7 +122,12 @@ def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, floa
             scale = scale * factor if scores.op == "mul" else scale / factor
         elif scores.op == "masked_fill" and _is_never(scores[2]) and scale == 1:
             mask.allow(scores[1], False)
-        elif scores.op == "where" and _is_never(scores[2]) and scale == 1 and is_op(scores[1], "matmul", "mul", "div"):
+        elif (
+            scores.op == "where"
+            and _is_never(scores[2])
+            and scale == 1
+            and is_op(scores[1], "matmul", "mul", "div")
+        ):
             mask.allow(scores[0])
             scores = scores[1]
             continue
@@ -175,7 +182,9 @@ def _rotated(call: Call) -> tuple[Call, Call, Call] | None:
     return None
 
 
-def _frequencies(cos: Array, sin: Array, shape: tuple[int, ...], known: list[Array]) -> Array | None:
+def _frequencies(
+    cos: Array, sin: Array, shape: tuple[int, ...], known: list[Array]
+) -> Array | None:
     """The frequencies that give these tables. NumPy's functions only choose among them."""
     length, dim = shape[2:]
     first = [np.broadcast_to(each, shape)[0, 0] for each in (cos, sin)]
@@ -203,7 +212,14 @@ def recognize(root: Call, buffers: list[Array]) -> None:
 
 
 def _rewrite(
-    call: Call, mask: _Mask, buffers: list[Array], q: Call, k: Call, v: Call, scale: float, rate: float
+    call: Call,
+    mask: _Mask,
+    buffers: list[Array],
+    q: Call,
+    k: Call,
+    v: Call,
+    scale: float,
+    rate: float,
 ) -> None:
     if _shared(k).shape == _shared(v).shape:
         k, v = _shared(k), _shared(v)

@@ -39,7 +39,9 @@ class _WithLoss(torch.nn.Module):  # type: ignore[misc]
 
 def _loss_in(output: Any) -> Any:
     named = output.get("loss") if isinstance(output, Mapping) else getattr(output, "loss", None)
-    given = [named] if named is not None else output if isinstance(output, tuple | list) else [output]
+    given = (
+        [named] if named is not None else output if isinstance(output, tuple | list) else [output]
+    )
     scalars = [x for x in given if isinstance(x, torch.Tensor) and x.numel() == 1]
     if len(scalars) != 1:
         raise Refused(

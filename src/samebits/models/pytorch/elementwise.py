@@ -65,7 +65,10 @@ def _binary_cross_entropy(c: Call) -> Any:
 _METHODS = "exp log log1p sqrt rsqrt sin cos tanh sigmoid relu abs square detach"
 ELEMENTWISE: Mapping[str, Rule] = {
     **{name: _single(getattr(nn.Tensor, name)) for name in _METHODS.split()},
-    **{name: _pair(getattr(operator, name)) for name in "mul pow eq ne lt le gt ge".split()},
+    **{
+        name: _pair(getattr(operator, name))
+        for name in ["mul", "pow", "eq", "ne", "lt", "le", "gt", "ge"]
+    },
     "cast": _cast,
     "add": lambda c: c[0] + _second(c),
     "sub": lambda c: c[0] - _second(c),

@@ -122,11 +122,23 @@ _RULES: Mapping[str, Callable[[Call], Any]] = {
         name: _pair(getattr(np, function or name))
         for name, _, function in (
             each.partition(":")
-            for each in (
-                "add sub:subtract mul:multiply floor_divide remainder maximum minimum eq:equal "
-                "ne:not_equal lt:less le:less_equal gt:greater ge:greater_equal and:bitwise_and "
-                "or:bitwise_or"
-            ).split()
+            for each in [
+                "add",
+                "sub:subtract",
+                "mul:multiply",
+                "floor_divide",
+                "remainder",
+                "maximum",
+                "minimum",
+                "eq:equal",
+                "ne:not_equal",
+                "lt:less",
+                "le:less_equal",
+                "gt:greater",
+                "ge:greater_equal",
+                "and:bitwise_and",
+                "or:bitwise_or",
+            ]
         )
     },
 }

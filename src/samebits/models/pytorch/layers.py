@@ -37,14 +37,18 @@ def _contracted(c: Call, operands: list[tuple[Value, list[Any]]], result: list[A
     rows = {(labels[x.batch], x.outer) for x, labels in operands if x.batch is not None}
     require(len(rows) <= 1 and all(label in result for label, _ in rows), MIXES_ROWS)
     sizes = [{names[axis]: x.shape[axis] for axis in x.order} for x, names in operands]
-    require(all(len(set(names)) == len(names) for _, names in operands), "Diagonals are not supported.")
+    require(
+        all(len(set(names)) == len(names) for _, names in operands), "Diagonals are not supported."
+    )
     left, right = sizes
     summed = [label for label in left if label not in result]
     require(set(summed) == right.keys() - set(result), "Sum the other axes apart from the product.")
     both = [label for label in result if label in left and label in right]
     own = [[label for label in each if label in result and label not in both] for each in sizes]
     tensors = []
-    for (x, names), size, groups in zip(operands, sizes, ([own[0], summed], [summed, own[1]]), strict=True):
+    for (x, names), size, groups in zip(
+        operands, sizes, ([own[0], summed], [summed, own[1]]), strict=True
+    ):
         order = [names.index(label) for label in (*both, *groups[0], *groups[1])]
         merged = [math.prod(size[label] for label in group) for group in groups]
         tensors.append(x.laid(order, *(size[label] for label in both), *merged))
@@ -70,17 +74,22 @@ def _einsum(s: Scope, c: Call) -> Value:
         before, dots, after = text.partition("...")
         return [*before, *range(len(before + after) - rank if dots else 0, 0), *after]
 
-    operands = [(s[x], labels(text, len(x.shape))) for x, text in zip(c[1], given.split(","), strict=True)]
+    operands = [
+        (s[x], labels(text, len(x.shape))) for x, text in zip(c[1], given.split(","), strict=True)
+    ]
     return _contracted(c, operands, labels(result, len(c.shape)))
 
 
 def _plus(s: Scope, c: Call, product: Value, addend: Call | None) -> Value:
-    if addend is None or c["beta"] == 0 and c["alpha"] == 1:
+    if addend is None or (c["beta"] == 0 and c["alpha"] == 1):
         return product
     s.made[term := c.like("product")] = product
 
     def add(both: Call) -> Any:
-        x, y = (each if by in (None, 1) else each * by for each, by in ((both[0], c["alpha"]), (both[1], c["beta"])))
+        x, y = (
+            each if by in (None, 1) else each * by
+            for each, by in ((both[0], c["alpha"]), (both[1], c["beta"]))
+        )
         return x if c["beta"] == 0 else x + y
 
     tensor, order, outer = s.each(c.like("add", x=term, y=addend), add)
@@ -131,7 +140,11 @@ def _any_attention(s: Scope, c: Call) -> Value:
 def _vector(s: Scope, c: Call | None) -> nn.Tensor | None:
     if c is None:
         return None
-    return s.parameters[c["name"]] if c.op == "parameter" and len(c.shape) == 1 else s[c].laid(s[c].axes).reshape(-1)
+    return (
+        s.parameters[c["name"]]
+        if c.op == "parameter" and len(c.shape) == 1
+        else s[c].laid(s[c].axes).reshape(-1)
+    )
 
 
 def _norm(s: Scope, c: Call) -> Value:
@@ -165,7 +178,9 @@ def _by_channel(s: Scope, c: Call) -> Value:
 def _image(s: Scope, c: Call) -> nn.Tensor:
     """The input of a convolution or a pooling, as [rows, channels, height, width]."""
     x = s[c[0]]
-    require(x.batch in (0, None) and x.shape[0] == 1, "Axis 0 of its input must be the batch alone.")
+    require(
+        x.batch in (0, None) and x.shape[0] == 1, "Axis 0 of its input must be the batch alone."
+    )
     return x.laid(x.axes, x.shape[1], *(1, *x.shape[2:])[-2:])
 
 
@@ -178,13 +193,19 @@ def _convolution(s: Scope, c: Call) -> Value:
     require(c["groups"] == 1, "Groups are not supported.")
     kernel, dilation = (1, *c[1].shape[2:])[-2:], _pairs(c, "dilation", 1)
     if isinstance(c["padding"], str):
-        require(c["padding"] == "valid" or all(n % 2 for n in kernel), "Give the padding as numbers.")
-        height, width = (d * (n // 2) * (c["padding"] == "same") for d, n in zip(dilation, kernel, strict=True))
+        require(
+            c["padding"] == "valid" or all(n % 2 for n in kernel), "Give the padding as numbers."
+        )
+        height, width = (
+            d * (n // 2) * (c["padding"] == "same") for d, n in zip(dilation, kernel, strict=True)
+        )
         padding = height, width
     else:
         padding = _pairs(c, "padding", 0)
     weight = s[c[1]].laid(s[c[1]].axes).reshape(*c[1].shape[:2], *kernel)
-    y = nn.conv2d(_image(s, c), weight, _vector(s, c["bias"]), _pairs(c, "stride", 1), padding, dilation)
+    y = nn.conv2d(
+        _image(s, c), weight, _vector(s, c["bias"]), _pairs(c, "stride", 1), padding, dilation
+    )
     return Value.of(y, range(len(c.shape)), c)
 
 
@@ -292,7 +313,9 @@ LAYERS: Mapping[str, Callable[[Scope, Call], Value | Total]] = {
     "dense": _dense,
     "linear": _linear,
     "matmul": lambda s, c: _product(c, s[c[0]], s[c[1]]),
-    **dict.fromkeys(("addmm", "baddbmm"), lambda s, c: _plus(s, c, _product(c, s[c[1]], s[c[2]]), c[0])),
+    **dict.fromkeys(
+        ("addmm", "baddbmm"), lambda s, c: _plus(s, c, _product(c, s[c[1]], s[c[2]]), c[0])
+    ),
     "einsum": _einsum,
     "attention": _attention,
     "scaled_dot_product_attention": _any_attention,

@@ -94,8 +94,12 @@ def combined(call: Call, x: Any, y: Any) -> Total:
         return x.scaled(-1)  # type: ignore[no-any-return]
     if call.op == "div" and isinstance(x, Total) and isinstance(y, Total):
         return _masked_mean(call, x, y)
-    require(call.op in ("add", "sub", "rsub", "mul", "div") and call["alpha"] in (None, 1), MIXES_ROWS)
-    require(all(each.factor == each.factor for each in (x, y) if isinstance(each, Total)), MIXES_ROWS)
+    require(
+        call.op in ("add", "sub", "rsub", "mul", "div") and call["alpha"] in (None, 1), MIXES_ROWS
+    )
+    require(
+        all(each.factor == each.factor for each in (x, y) if isinstance(each, Total)), MIXES_ROWS
+    )
     if call.op == "mul" and isinstance(y, Total):
         x, y = y, x
     if call.op in ("mul", "div"):
@@ -113,5 +117,7 @@ def combined(call: Call, x: Any, y: Any) -> Total:
         loss = total(False)
     except Refused:  # Their masks differ. Then a label that would be ignored ends the job.
         return Total(total(True))
-    lenient = any(isinstance(e, Total) and e.loss.mask is not None and e.strict is None for e in (x, y))
+    lenient = any(
+        isinstance(e, Total) and e.loss.mask is not None and e.strict is None for e in (x, y)
+    )
     return Total(loss, strict=None if lenient else total(True))

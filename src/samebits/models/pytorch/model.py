@@ -1,5 +1,6 @@
 """A PyTorch module as an `nn.Module`, whose forward records the module's captured calls."""
 
+import json
 import sys
 from collections.abc import Mapping
 from typing import Any
@@ -47,7 +48,9 @@ def from_torch(
 class Imported(Placed):
     """It is captured when a `Job` gives it its data's shapes. `splits` then shows the choice."""
 
-    def __init__(self, module: Any, wishes: Mapping[str, str], arguments: Mapping[str, str]) -> None:
+    def __init__(
+        self, module: Any, wishes: Mapping[str, str], arguments: Mapping[str, str]
+    ) -> None:
         self._module, self._wishes, self._arguments = module, dict(wishes), dict(arguments)
         self._calls: list[Call] = []
         self._parameters: dict[str, nn.Parameter] = {}
@@ -80,7 +83,23 @@ class Imported(Placed):
         self.splits = splits.choose(self._calls, self._wishes)
         self._declare()
         libraries = [name for name in ("torch", "transformers") if name in sys.modules]
-        return {"captured_with": {name: str(sys.modules[name].__version__) for name in libraries}}
+        versions = {name: str(sys.modules[name].__version__) for name in libraries}
+        if not hasattr(config := getattr(self._module, "config", None), "to_json_string"):
+            return {"captured_with": versions}
+        keys = json.loads(config.to_json_string()) | {
+            "architectures": [type(self._module).__name__]
+        }
+        return {"captured_with": versions, "transformers": keys}
+
+    @property
+    def positions(self) -> int | None:
+        """The longest row that a transformers model takes, if it says."""
+        return getattr(self._module.config.get_text_config(), "max_position_embeddings", None)
+
+    @property
+    def vocab(self) -> int:
+        """How many tokens a transformers model has."""
+        return int(getattr(self._module.config.get_text_config(), "vocab_size", 0))
 
     def _declare(self) -> None:
         """Makes each parameter as it is stored, with its split axis first."""

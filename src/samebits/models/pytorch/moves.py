@@ -21,7 +21,9 @@ def _cut(x: nn.Tensor, axis: int, start: int, stop: int | None, step: int = 1) -
 
 def _slice(s: Scope, c: Call) -> Value:
     where = sliced(c, c.shape[c["dim"]])[-1]
-    return s[c[0]].along(c["dim"], c, lambda x, at: _cut(x, at, where.start, where.stop, where.step))
+    return s[c[0]].along(
+        c["dim"], c, lambda x, at: _cut(x, at, where.start, where.stop, where.step)
+    )
 
 
 def _slice_scatter(s: Scope, c: Call) -> Value:
@@ -43,11 +45,15 @@ def _expand(s: Scope, c: Call) -> Value:
 def _repeat(s: Scope, c: Call) -> Value:
     x, shape = s[c[0]].widened(len(c.shape)), c.row_shape
     require(x.batch is None or shape[x.batch] == x.shape[x.batch], MIXES_ROWS)
-    require(x.batch == c.batch or c[1][c.batch] == c.shape[c.batch] // shape[c.batch or 0], MIXES_ROWS)
+    require(
+        x.batch == c.batch or c[1][c.batch] == c.shape[c.batch] // shape[c.batch or 0], MIXES_ROWS
+    )
     tensor = x.laid(x.axes)
     for axis, (old, new) in enumerate(zip(x.shape, shape, strict=True), 1):
         if new != old:
-            tensor = tensor.unsqueeze(axis).repeat_interleave(new // old, axis).flatten(axis, axis + 1)
+            tensor = (
+                tensor.unsqueeze(axis).repeat_interleave(new // old, axis).flatten(axis, axis + 1)
+            )
     return Value.of(tensor, x.axes, c, x.outer)
 
 
@@ -73,7 +79,9 @@ def padded(x: nn.Tensor, axis: int, before: int, after: int, value: float) -> nn
     edge = _cut(x, axis, 0, 1)
     fill = nn.constant(np.array(value).astype(x.dtype)).expand_as(edge)
     x = _cut(x, axis, max(-before, 0), after if after < 0 else None)
-    left, right = ([spread(fill, resized(x.shape, axis, n)[1:])] if n > 0 else [] for n in (before, after))
+    left, right = (
+        [spread(fill, resized(x.shape, axis, n)[1:])] if n > 0 else [] for n in (before, after)
+    )
     return nn.cat([*left, x, *right], axis) if left or right else x
 
 
@@ -125,7 +133,10 @@ def _diff(s: Scope, c: Call) -> Value:
 def _gather(s: Scope, c: Call) -> Value:
     x, index = s[c[0]], s[c[2] if c["index"] else c[1]]
     axis = x.axis(c["dim"])
-    require((x.batch, x.outer) == (index.batch, index.outer) or None in (x.batch, index.batch), MIXES_ROWS)
+    require(
+        (x.batch, x.outer) == (index.batch, index.outer) or None in (x.batch, index.batch),
+        MIXES_ROWS,
+    )
     order = sorted({axis, *x.order, *index.order})
     source = x.laid(order)
     for at, each in enumerate(order, 1):
@@ -196,7 +207,9 @@ def _scatter(s: Scope, c: Call) -> Value:
     """One pass over the axis for each index, which suits the few that topk gives."""
     x, index = s[c[0]], s[c["index"]]
     order = x.ending(axis := x.axis(c["dim"]))
-    require(resized(index.shape, axis, 1) == resized(x.shape, axis, 1), "The other axes must agree.")
+    require(
+        resized(index.shape, axis, 1) == resized(x.shape, axis, 1), "The other axes must agree."
+    )
     out, places = x.laid(order), index.laid(order)
     for i in range(index.shape[axis]):
         new = s[c["src"]].laid(order)[..., i : i + 1] if c["src"] else c["value"]

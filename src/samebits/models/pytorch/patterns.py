@@ -50,7 +50,9 @@ def _rms_norm(call: Call) -> None:
     if call.op in ("layer_norm", "rms_norm") and len(call["normalized_shape"]) == 1:
         eps = 2.0**-23 if call["eps"] is None else call["eps"]
         kind = call.op.removesuffix("_norm")
-        call.become("norm_", x=call[0], weight=call["weight"], bias=call["bias"], eps=eps, kind=kind)
+        call.become(
+            "norm_", x=call[0], weight=call["weight"], bias=call["bias"], eps=eps, kind=kind
+        )
         return
     forms = [(x, _power_of(factor, -0.5)) for x, factor in either_way(call, "mul")]
     if call.op == "div" and not call["rounding_mode"]:

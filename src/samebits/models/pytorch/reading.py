@@ -212,7 +212,9 @@ class Reader:
 
     def _selected(self, slot: _Slot, dim: int, index: int, out: Call) -> _Slot:
         x = self._current(slot)
-        kept = replace(out, shape=resized(x.shape, dim, 1), batch=None if x.batch == dim else x.batch)
+        kept = replace(
+            out, shape=resized(x.shape, dim, 1), batch=None if x.batch == dim else x.batch
+        )
         part = self._viewed(slot, kept.like("slice", dim=dim, start=index, step=1))
         return self._viewed(part, out.like("reshape"))
 

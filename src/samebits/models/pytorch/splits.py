@@ -98,7 +98,9 @@ def _by_rule(calls: Sequence[Call]) -> dict[str, Split]:
             sources, behind_norm = sources | behind_norm, set()
         elif call.op == "norm_" and any(each.shape[-1] == call.shape[-1] for each in sources):
             sources, behind_norm = set(), sources
-        elif call.op == "add" and any(_is_stream(x, call) and not local[x] | normed[x] for x in inputs):
+        elif call.op == "add" and any(
+            _is_stream(x, call) and not local[x] | normed[x] for x in inputs
+        ):
             sources, behind_norm = set(), set()
         local[call], normed[call] = sources, behind_norm
     return chosen | _vocabularies(calls, chosen, local)
@@ -133,11 +135,13 @@ def choose(calls: Sequence[Call], wishes: Mapping[str, str]) -> dict[str, Split]
     for pattern, wish in wishes.items():
         if (split := next((each for each in get_args(Split) if each == wish), None)) is None:
             raise Refused(f"A split is one of {', '.join(get_args(Split))}, not {wish!r}.")
-        sources = {name: name in layers and layers[name]["of"] or name for name in chosen}
+        sources = {name: (name in layers and layers[name]["of"]) or name for name in chosen}
         matched = [
             name
             for name, source in sources.items()
-            if any(fnmatchcase(n, p) for n in (name, source) for p in (pattern, f"{pattern}.weight"))
+            if any(
+                fnmatchcase(n, p) for n in (name, source) for p in (pattern, f"{pattern}.weight")
+            )
         ]
         if not matched:
             raise Refused(
@@ -146,6 +150,8 @@ def choose(calls: Sequence[Call], wishes: Mapping[str, str]) -> dict[str, Split]
             )
         for name in matched:
             if split == "row" and (name in tables or sources[name] != name):
-                raise Refused(f"{name} is an embedding or part of a fused layer, so it can't be a row.")
+                raise Refused(
+                    f"{name} is an embedding or part of a fused layer, so it can't be a row."
+                )
             chosen[name] = split
     return chosen

@@ -88,7 +88,9 @@ class Value:
         tensor = self.tensor if list(self.order) == old else self.laid(old)
         return Value(tensor, shape, tuple(new), batch, outer)
 
-    def along(self, dim: int, call: Call, function: Callable[[nn.Tensor, int], nn.Tensor]) -> "Value":
+    def along(
+        self, dim: int, call: Call, function: Callable[[nn.Tensor, int], nn.Tensor]
+    ) -> "Value":
         """Applies a function that changes at most the size of one axis."""
         order = self.having(axis := self.axis(dim))
         return Value.of(function(self.laid(order), order.index(axis) + 1), order, call, self.outer)

@@ -10,7 +10,7 @@ import numpy as np
 from samebits.arithmetic.floats import F32, Array
 from samebits.arithmetic.precision import PRECISIONS
 from samebits.graph.graph import Graph
-from samebits.reference.plain import layers, operations
+from samebits.reference.plain import indexing, layers, operations
 from samebits.reference.plain.primitives import (
     joint_product,
     pad,
@@ -44,6 +44,9 @@ RULES: Mapping[str, Rule] = MappingProxyType(
         "detach": operations.detach,
         "activation": operations.activation,
         "function": operations.function,
+        "take": indexing.take,
+        "cumsum": indexing.cumsum,
+        "top": indexing.top,
         "sum": operations.sum_,
         "max": operations.max_,
         "softmax": operations.softmax,

@@ -8,7 +8,15 @@ from collections.abc import Callable, Mapping
 from types import MappingProxyType
 
 from samebits.runtime.builder import Builder
-from samebits.runtime.ops import attention, elementwise, numbers, products, reductions, shapes
+from samebits.runtime.ops import (
+    attention,
+    elementwise,
+    indexing,
+    numbers,
+    products,
+    reductions,
+    shapes,
+)
 from samebits.runtime.site import Lowered, Site
 from samebits.tensor_parallel import cross_entropy, embedding, linear
 
@@ -31,6 +39,9 @@ LOWERINGS: Mapping[str, Callable[[Builder, Site], Lowered]] = MappingProxyType(
         "gather": shapes.gather,
         "split": shapes.split,
         "positions": shapes.positions,
+        "take": indexing.take,
+        "cumsum": indexing.cumsum,
+        "top": indexing.top,
         "sum": reductions.sum_,
         "max": reductions.max_,
         "softmax": reductions.softmax,
