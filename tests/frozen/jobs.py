@@ -88,8 +88,29 @@ def gradients():
     return Job(GPT2(config), Zipf(seq=11, vocab=101), train, Optimizer(lr=3e-3))
 
 
+class Picking(nn.Module):
+    """Indexing, running sums and the largest elements, as in a router."""
+
+    def __init__(self):
+        self.up, self.down = nn.ColumnLinear(7, 24), nn.RowLinear(24, 8)
+        self.table = nn.Parameter((1, 8), nn.normal(0.5))
+
+    def forward(self, batch):
+        y = nn.cumsum(self.down(nn.gelu(self.up(batch["x"]))), 1)
+        values, index = nn.topk(y, 3)
+        again = nn.cumsum(batch["x"] > 0, 1)[:, :3]  # with equal indices, whose gradients add up
+        picked = nn.take_along_dim(y, again, 1) + nn.take_along_dim(self.table, index, 1)
+        return nn.cross_entropy(values + picked - nn.topk(y, 3, largest=False)[0], batch["label"])
+
+
+def picking():
+    x = random.normal(6, "x", 0, 0, 100 * 7).reshape(100, 7)
+    train = Train(STEPS, 8, seed=6, leaf_rows=2)
+    return Job(Picking(), {"x": x, "label": x[:, :3].argmax(-1)}, train, Optimizer(lr=5e-3))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
     for precision in ("fp32", "bf16")
-} | {"gradients-bf16": gradients}
+} | {"picking-fp32": picking, "gradients-bf16": gradients}

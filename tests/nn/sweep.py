@@ -89,11 +89,17 @@ def _row_linear(*args, **options):
     return layer
 
 
+def _topk(x, k, dim=-1, largest=True):
+    """PyTorch's own leaves the order of equal elements open."""
+    return [each.narrow(dim, 0, k) for each in x.sort(dim=dim, descending=largest, stable=True)]
+
+
 # Where own-models.md gives a name other arguments than PyTorch does, or PyTorch lacks it.
 _DIFFERENT = {
     "ColumnLinear": torch.nn.Linear,
     "RowLinear": _row_linear,
     "RMSNorm": lambda dim, eps=1e-5: torch.nn.RMSNorm(dim, eps),
+    "argmax": lambda x, *rest: (x * 1).argmax(*rest),
     "attention": _attention,
     "binary_cross_entropy_with_logits": _loss(F.binary_cross_entropy_with_logits),
     "constant": torch.tensor,
@@ -106,6 +112,7 @@ _DIFFERENT = {
     "rms_norm": lambda x, weight=None, eps=1e-5: F.rms_norm(x, x.shape[-1:], weight, eps),
     "rotary_frequencies": lambda size, theta=1e4: theta ** -(torch.arange(0, size, 2) / size),
     "swiglu": lambda gate, up: F.silu(gate) * up,
+    "topk": _topk,
 }
 
 

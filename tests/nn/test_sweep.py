@@ -79,6 +79,7 @@ BY_ROW = [
     "nn.cross_entropy(x, labels, ignore_index=-100).values",
     "nn.cross_entropy(x, labels, ignore_index=-100, label_smoothing=0.2).values",
     "nn.cross_entropy(x, ids, ignore_index=3).values",
+    *("nn.topk(x, 3)[0]", "nn.topk(x, C, 2, False)[1]", "nn.topk(x, C)[1]", "nn.argmax(x, -1)"),
     "nn.binary_cross_entropy_with_logits(x, m.float()).values",
     "nn.binary_cross_entropy_with_logits(x, y.sigmoid()).values",
 ]
@@ -140,6 +141,10 @@ PLAIN = [
     "a = x.mean(); x += y; a + x.mean()",
     *("t = ids + 1_700_000_001; t.amax(1, True) - t", "(ids + 2**24).sum(1) - T * 2**24"),
     *("t = ids + 2**30; t.gather(1, ids.clamp(0, 3)) - t", "x.gather(2, m.sum(2, True))"),
+    *("nn.cumsum(x, 1)", "nn.cumsum(x, -1)", "nn.topk(x, 2, 1)[0]", "nn.argmax(x, 1, True)"),
+    *("nn.take_along_dim(x, ids[:, None], 2)", "nn.take_along_dim(w[None], ids[..., None], 1)"),
+    "nn.conv2d(x.view(B, 3, -1, C), w.view(12, 3, 2, 8), v[:12], (2, 8))",
+    "nn.conv2d(x.view(B, 3, -1, C), w.view(32, 3, 3, 2), None, (1, 2), 1, (2, 1))",
     "t = ids[..., None] + 2**30; (t * m + m).relu().abs() - t * m",
 ]
 

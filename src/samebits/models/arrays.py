@@ -114,7 +114,7 @@ def _entry(array: NDArray[Any]) -> Entry:
 
 
 class FromArrays:
-    """Arrays by name. A linear layer's weight is [outputs, inputs], as in PyTorch, however split."""
+    """Arrays by name. A linear layer's weight is [outputs, inputs], as in PyTorch."""
 
     def __init__(self, arrays: Mapping[str, Any], aliases: Mapping[str, str] | None = None) -> None:
         self.origin: Table = {"kind": "stored"}

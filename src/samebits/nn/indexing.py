@@ -35,7 +35,7 @@ def cumsum(x: Tensor, dim: int) -> Tensor:
 
 
 def topk(x: Tensor, k: int, dim: int = -1, largest: bool = True) -> tuple[Tensor, Tensor]:
-    """The `k` largest elements in order, and their indices. Of equal ones, the first comes first."""
+    """The `k` largest elements in order, and their indices. Equal ones keep their order."""
     index = record("top", x._counted(), ints=(x.axis(dim), k, largest))
     return record("take", x, index, ints=(x.axis(dim),)), index
 

@@ -110,10 +110,21 @@ class Decoder:
 
 
 def position_limit(graph: Graph) -> int | None:
-    """How many positions the model has learned vectors for, or None if it has no such table."""
-    lookups = (node.inputs for node in graph.nodes if node.op == "embedding")
-    tables = [table for ids, table in lookups if graph.nodes[ids].op == "positions"]
-    return min((graph.types[table].shape[0] for table in tables), default=None)
+    """How many positions the model has a table of vectors for, or None if it has no such table."""
+    nodes, limits = graph.nodes, []
+    for node in nodes:
+        if node.op not in ("embedding", "index"):
+            continue
+        ids, first = nodes[node.inputs[0]], 0
+        if ids.op == "reshape":
+            ids = nodes[ids.inputs[0]]
+        elif (ids.op, ids.name) == ("integer", "add") and nodes[ids.inputs[1]].op == "constant":
+            first = int(graph.constants[nodes[ids.inputs[1]].ints[0]].array().max())
+            ids = nodes[ids.inputs[0]]
+        if ids.op == "positions":
+            count = node.ints[0] if node.op == "index" else graph.types[node.inputs[1]].shape[0]
+            limits.append(count - first)
+    return min(limits, default=None)
 
 
 def _lower(graph: Graph, path: Sequence[int], rank: GroupRank, decoding: Decoding) -> Builder:

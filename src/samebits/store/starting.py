@@ -104,7 +104,7 @@ def stored_weights(store: Store, fingerprint: str | None) -> StoredWeights | Non
 
 
 def keep_weights(store: Store, weights: Weights | None) -> Weights | None:
-    """Weights that exist nowhere else are copied to the run. The index goes last, to commit them."""
+    """Copies weights that no file holds to the run. The index goes last, which commits them."""
     if not isinstance(weights, FromArrays | StoredWeights):
         return weights
     if store.size(f"weights/{weights.fingerprint}") is None:

@@ -153,13 +153,13 @@ def _shared(x: Call) -> Call:
         return x[0]  # type: ignore[no-any-return]
     if x.op == "reshape" and is_op(x[0], "expand") and is_op(x[0][0], "reshape"):
         spread, source = x[0][0], x[0][0][0]
-        if spread.shape == (*source.shape[:2], 1, *x.shape[2:]) and source.shape[2:] == x.shape[2:]:
-            if x[0].shape[:2] == source.shape[:2]:
-                return source  # type: ignore[no-any-return]
+        heads, rest = x[0].shape[:2], x.shape[2:]
+        if (source.shape, spread.shape) == ((*heads, *rest), (*heads, 1, *rest)):
+            return source  # type: ignore[no-any-return]
     return x
 
 
-def _half(call: object, x: object) -> int | None:
+def _half(call: object, x: Call) -> int | None:
     """Which half of the last axis of `x` it is."""
     if isinstance(call, Call) and call.op == "slice" and call[0] is x and call["step"] == 1:
         size = call.shape[-1]

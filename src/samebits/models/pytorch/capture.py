@@ -57,9 +57,9 @@ def _arguments(
 ) -> dict[str, str] | None:
     """The field for each argument of forward. None is for a transformers model on `Tokens`."""
     accepted = inspect.signature(module.forward).parameters
-    if "input_ids" in accepted.keys() - fields.keys() - renamed.keys() and "inputs" in fields:
-        if "targets" in fields and hasattr(module, "config"):
-            return None
+    unfed = "input_ids" in accepted.keys() - fields.keys() - renamed.keys()
+    if unfed and {"inputs", "targets"} <= fields.keys() and hasattr(module, "config"):
+        return None
     takes_any = any(each.kind is each.VAR_KEYWORD for each in accepted.values())
     rest = [name for name in fields if name not in renamed.values()]
     arguments = {name: name for name in rest if takes_any or name in accepted} | dict(renamed)

@@ -1,4 +1,4 @@
-"""ATen's operations on each element alone, in terms of nn. Tensors stand in the call's arguments."""
+"""ATen's operations on each element alone, in terms of nn. A call's arguments are tensors."""
 
 import math
 import operator

@@ -80,7 +80,7 @@ def _of_integers(function: Callable[[Call], Any]) -> Callable[[Call], Any]:
 
 _RULES: Mapping[str, Callable[[Call], Any]] = {
     "arange": lambda c: (c["start"] or 0) + (c["step"] or 1) * np.arange(c.shape[0]),
-    "eye": lambda c: np.eye(*c.shape),
+    "eye": lambda c: np.eye(c.shape[0], c.shape[1]),
     "reshape": lambda c: c[0].reshape(c.shape),
     "permute": lambda c: c[0].transpose(c["dims"]),
     "slice": lambda c: c[0][sliced(c, c.shape[c["dim"]])],

@@ -99,6 +99,8 @@ def _plus(s: Scope, c: Call, product: Value, addend: Call | None) -> Value:
 def _attention(s: Scope, c: Call) -> Value:
     order, length = (2, 1, 3), c.shape[2]
     q, k, v = (s.with_rows(s[c[name]].laid(order, length, -1)) for name in "qkv")
+    if v.type.even_split == 2 and q.type.split is None:  # as after a norm over all the heads
+        q = record("split", q, ints=(2,))
     keys = [s[each].laid([3]) for each in c["keys"]] + [~s[each].laid([3]) for each in c["padding"]]
     out = nn.attention(
         q,

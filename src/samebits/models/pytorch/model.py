@@ -22,7 +22,7 @@ from samebits.models.pytorch.values import Value
 from samebits.nn import tape
 
 _RULES = {**MOVES, **LAYERS}
-_KNOWN = {*_RULES, *ELEMENTWISE, *LOSSES, "input", "parameter", "constant"}
+_KNOWN = {*_RULES, *ELEMENTWISE, *LOSSES, "input", "parameter", "constant", "arange"}
 _RANDOM = ("rand", "bernoulli", "normal", "uniform", "multinomial")
 
 
@@ -84,7 +84,8 @@ class Imported(Placed):
         self._declare()
         libraries = [name for name in ("torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
-        if not hasattr(config := getattr(self._module, "config", None), "to_json_string"):
+        config: Any = getattr(self._module, "config", None)
+        if not hasattr(config, "to_json_string"):
             return {"captured_with": versions}
         keys = json.loads(config.to_json_string()) | {
             "architectures": [type(self._module).__name__]

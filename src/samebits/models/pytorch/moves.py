@@ -45,9 +45,6 @@ def _expand(s: Scope, c: Call) -> Value:
 def _repeat(s: Scope, c: Call) -> Value:
     x, shape = s[c[0]].widened(len(c.shape)), c.row_shape
     require(x.batch is None or shape[x.batch] == x.shape[x.batch], MIXES_ROWS)
-    require(
-        x.batch == c.batch or c[1][c.batch] == c.shape[c.batch] // shape[c.batch or 0], MIXES_ROWS
-    )
     tensor = x.laid(x.axes)
     for axis, (old, new) in enumerate(zip(x.shape, shape, strict=True), 1):
         if new != old:

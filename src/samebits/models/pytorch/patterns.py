@@ -103,9 +103,9 @@ def _gated(call: Call) -> None:
 
 def _log_likelihood(call: Call) -> None:
     """Both ways to write cross-entropy, with the classes moved last."""
-    if call.op in ("nll_loss", "nll_loss_nd") and is_op(logs := call[0], "log_softmax"):
-        if logs["dim"] % len(logs.shape) == min(1, len(logs.shape) - 1):
-            call.become("cross_entropy_loss", **call.args | {"self": logs[0]})
+    logs = call[0] if call.op in ("nll_loss", "nll_loss_nd") else call
+    if logs is not call and logs.op == "log_softmax" and logs["dim"] % len(logs.shape) == 1:
+        call.become("cross_entropy_loss", **call.args | {"self": logs[0]})
     if call.op == "cross_entropy_loss" and len(call[0].shape) > 2:
         x = call[0]
         dims = [0, *range(2, len(x.shape)), 1]

@@ -106,7 +106,7 @@ class Reader:
             if isinstance(value, int | float) and op not in _SIZED:
                 args[key] = self._for_the_batch(op, value, others[key])
         result, larger = node.meta.get("val"), twin.meta.get("val")
-        first = next(iter(args.values()), None)
+        first: Any = next(iter(args.values()), None)
         if isinstance(result, list | tuple):
             parts = [self._typed(*pair) for pair in zip(result, larger, strict=True)]
             if op == "split":
@@ -116,7 +116,8 @@ class Reader:
         source = getattr(node.args[0], "meta", {}).get("val") if node.args else None
         shared = op in ("reshape", "cast") and _shares_memory(result, source)
         slot = self._view(name, op, first, args, out, shared) or self._plain(op, args, out)
-        if in_place and op not in ("reshape", "permute"):
+        lasting = op == "detach" and self._current(first).op == "constant"
+        if in_place and op not in ("reshape", "permute") and not lasting:
             self._write(first, self._current(slot))
             return first
         return slot
@@ -128,7 +129,7 @@ class Reader:
             return _Slot(self._here.like(name, inputs=self._values(args)))
         at, outer = (1 if "grad" in name else 4), self._gradients
         self._gradients = args[0] if "grad" in name else outer
-        results = self._graph(*args[at], args[at + 1 :])
+        results = self._graph(args[at][0], args[at][1], args[at + 1 :])
         self._gradients = outer
         return results
 
@@ -169,7 +170,7 @@ class Reader:
             return _Slot(out.like(op, **args, flaw=out.op))
         if kind in _FILLED:
             fill = args.get("fill_value", args.get("s", _FILLED[kind]))
-            value = np.broadcast_to(np.array(fill).astype(_NUMPY[out.dtype]), out.shape)
+            value: Any = np.broadcast_to(np.array(fill).astype(_NUMPY[out.dtype]), out.shape)
             return _Slot(out.like("constant", value=value))
         if op in ("copy", "fill"):
             source = list(args.values())[1]
@@ -193,9 +194,9 @@ class Reader:
         if not isinstance(slot, _Slot) or out.op:
             return None
         x = self._current(slot)
-        if op in ("reshape", "cast", "expand", "slice", "narrow"):
-            if (x.shape, x.dtype, x.batch) == (out.shape, out.dtype, out.batch) and self._gradients:
-                return slot if shared or op not in ("reshape", "cast") else _Slot(x)
+        same = (x.shape, x.dtype, x.batch) == (out.shape, out.dtype, out.batch) and self._gradients
+        if same and op in ("reshape", "cast", "expand", "slice", "narrow"):
+            return slot if shared or op not in ("reshape", "cast") else _Slot(x)
         if op in ("cast", "expand"):
             return self._plain(op, {"x": x}, out)
         if op == "reshape":

@@ -78,7 +78,7 @@ def _cut(part: Call, index: int, chain: Sequence[tuple[Call, int]]) -> None:
 def _by_rule(calls: Sequence[Call]) -> dict[str, Split]:
     """Megatron's pairs: a layer is a row if it reads only columns, through local operations."""
     chosen: dict[str, Split] = {}
-    # The layers whose outputs could still be split here, and those that attention would split again.
+    # The layers whose outputs could still be split here, and those that attention can split.
     local: dict[Call, set[Call]] = {}
     normed: dict[Call, set[Call]] = {}
     for call in calls:

@@ -85,8 +85,12 @@ class Value:
         if [self.shape[axis] for axis in old] == [shape[axis] for axis in new]:
             order = tuple(new[old.index(axis)] for axis in self.order)
             return Value(self.tensor, shape, order, batch, outer)
-        tensor = self.tensor if list(self.order) == old else self.laid(old)
-        return Value(tensor, shape, tuple(new), batch, outer)
+        # The axes before the first that changes can stay where they are.
+        same = next(i for i, (a, b) in enumerate(zip(self.shape, shape, strict=False)) if a != b)
+        kept = [axis for axis in self.order if axis < same]
+        moved = [*kept, *old[len(kept) :]]
+        tensor = self.tensor if list(self.order) == moved else self.laid(moved)
+        return Value(tensor, shape, (*kept, *new[len(kept) :]), batch, outer)
 
     def along(
         self, dim: int, call: Call, function: Callable[[nn.Tensor, int], nn.Tensor]
@@ -123,14 +127,14 @@ def constant(call: Call) -> Value:
 
 def _stored(array: Any) -> nn.Tensor:
     """A large mask is kept as its diagonals, since the spec has little room for constants."""
-    if array.ndim > 2 and min(array.shape[-2:]) > 256:
-        if (array[..., 1:, 1:] == array[..., :-1, :-1]).all():
-            rows, columns = array.shape[-2:]
-            diagonals = np.concatenate([array[..., :0:-1, 0], array[..., 0, :]], -1)
-            index = nn.constant(np.arange(columns)) + np.arange(rows)[::-1, None]
-            index = index.reshape(*[1] * (array.ndim - 2), -1)
-            return nn.take_along_dim(nn.constant(diagonals), index, -1).reshape(array.shape)
-    return nn.constant(array)
+    large = array.ndim > 2 and min(array.shape[-2:]) > 256
+    if not large or (array[..., 1:, 1:] != array[..., :-1, :-1]).any():
+        return nn.constant(array)
+    rows, columns = array.shape[-2:]
+    diagonals = np.concatenate([array[..., :0:-1, 0], array[..., 0, :]], -1)
+    index = nn.constant(np.arange(columns)) + np.arange(rows)[::-1, None]
+    index = index.reshape(*[1] * (array.ndim - 2), -1)
+    return nn.take_along_dim(nn.constant(diagonals), index, -1).reshape(array.shape)
 
 
 def common(call: Call, values: Sequence[Value]) -> tuple[list[Value], list[int], int]:

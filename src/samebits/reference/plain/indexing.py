@@ -5,7 +5,7 @@ from itertools import accumulate
 import numpy as np
 
 from samebits.arithmetic.floats import F32, Array
-from samebits.reference.plain.operations import _as_int32
+from samebits.reference.plain.operations import as_int32
 from samebits.reference.plain.rule import Context, Gradient, Result
 
 
@@ -29,7 +29,7 @@ def cumsum(c: Context, x: Array) -> Result:
         return np.stack(list(accumulate(np.moveaxis(x, axis, 0))), axis)
 
     if x.dtype != F32:
-        return _as_int32(c, running(x.astype(np.int64))), None
+        return as_int32(c, running(x.astype(np.int64))), None
     return running(x), lambda dy: [np.flip(running(np.flip(dy, axis)), axis)]
 
 

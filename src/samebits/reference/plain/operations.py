@@ -54,7 +54,7 @@ def power(c: Context, a: Array, b: Array) -> Result:
     return _pow(a, b).astype(F32), backward
 
 
-def _as_int32(c: Context, exact: Array) -> Array:
+def as_int32(c: Context, exact: Array) -> Array:
     narrow = exact.astype(np.int32)
     if (lost := narrow != exact).any():
         raise Refused(
@@ -66,7 +66,7 @@ def _as_int32(c: Context, exact: Array) -> Array:
 
 def integer(c: Context, a: Array, b: Array) -> Result:
     a, b = a.astype(np.int64), b.astype(np.int64)
-    return _as_int32(c, {"add": a + b, "subtract": a - b, "multiply": a * b}[c.node.name]), None
+    return as_int32(c, {"add": a + b, "subtract": a - b, "multiply": a * b}[c.node.name]), None
 
 
 def index(c: Context, x: Array) -> Result:
@@ -127,7 +127,7 @@ def function(c: Context, x: Array) -> Result:
 
 def sum_(c: Context, x: Array) -> Result:
     if x.dtype != F32:
-        return _as_int32(c, x.sum(c.node.ints, np.int64, keepdims=True)), None
+        return as_int32(c, x.sum(c.node.ints, np.int64, keepdims=True)), None
     y = sum_over(x, c.node.ints, c.input_types[0].split, c.grain)
     return y, lambda dy: [np.broadcast_to(dy, x.shape)]
 

@@ -16,7 +16,7 @@ def _take(out: Array, x: Array, index: Array, axis: int) -> None:
 
 @np.errstate(all="ignore")
 def _put(dx: Array, dy: Array, index: Array, axis: int) -> None:
-    places = list(np.indices(dy.shape, sparse=True))
+    places: list[Array] = list(np.indices(dy.shape, sparse=True))
     places[axis] = index
     dx[...] = 0
     np.add.at(dx, tuple(places), dy)  # one element at a time, in the order of the indices
