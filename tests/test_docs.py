@@ -13,6 +13,7 @@ from samebits import config
 from samebits.cli import COMMANDS
 from tests import jobs
 from tests.jobs import ROOT
+from tests import needs
 from tests.models import folders
 
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").rglob("*.md"))]
@@ -35,6 +36,8 @@ def test_a_pages_python_runs(tmp_path, page):
     script = "\n".join(blocks(page, "python"))
     if "HuggingFaceTB" in script:
         folders.downloaded(folders.SMOL)
+    if "import torch" in script:
+        needs.module("torch")
     (tmp_path / "page.py").write_text(script)
     run(tmp_path, sys.executable, "page.py")
 
