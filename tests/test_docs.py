@@ -11,9 +11,8 @@ import pytest
 import samebits
 from samebits import config
 from samebits.cli import COMMANDS
-from tests import jobs
+from tests import jobs, needs
 from tests.jobs import ROOT
-from tests import needs
 from tests.models import folders
 
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").rglob("*.md"))]

@@ -66,6 +66,8 @@ class Reader:
 
         def given(value: Any, twin: Any) -> Any:
             if isinstance(value, list | tuple):
+                if len(value) != len(twin):
+                    raise self._varying()
                 return [given(*pair) for pair in zip(value, twin, strict=True)]
             return held[value] if hasattr(value, "meta") else value
 
@@ -75,17 +77,20 @@ class Reader:
         for node, twin in zip(nodes, twins, strict=False):
             self._visit(node)
             if node.op == "call_function" and _name(node) != _name(twin):
-                raise Refused(
-                    f"The module's operations depend on the size of the batch, at {self._here.line}"
-                    ". Work on all rows at once, without a loop over them."
-                )
+                raise self._varying()
             if node.op == "output":
                 return given(node.args[0], twin.args[0])
             if node.op == "get_attr":
                 held[node] = getattr(small, node.target), getattr(large, twin.target)
             elif node.op == "call_function":
                 held[node] = self._function(node, twin, given)
-        raise Refused("The module's operations depend on the size of the batch.")
+        raise self._varying()
+
+    def _varying(self) -> Refused:
+        return Refused(
+            f"The module's operations depend on the size of the batch, at {self._here.line}. "
+            "Work on all rows at once, without a loop over them."
+        )
 
     def _visit(self, node: Any) -> None:
         paths = [path for path, _ in node.meta.get("nn_module_stack", {}).values()]
@@ -108,9 +113,14 @@ class Reader:
         result, larger = node.meta.get("val"), twin.meta.get("val")
         first: Any = next(iter(args.values()), None)
         if isinstance(result, list | tuple):
+            if len(result) != len(larger):
+                raise self._varying()
             parts = [self._typed(*pair) for pair in zip(result, larger, strict=True)]
             if op == "split":
                 return self._parts(name, first, args["dim"], parts)
+            if op == "broadcast_tensors":
+                pairs = zip(first, parts, strict=True)
+                return [self._view(name, "expand", x, {}, part, False) for x, part in pairs]
             return [self._plain(op, args | {"result": i}, part) for i, part in enumerate(parts)]
         out = self._typed(result, larger)
         source = getattr(node.args[0], "meta", {}).get("val") if node.args else None

@@ -1,0 +1,180 @@
+"""Single expressions give PyTorch's value and gradient, or are refused with the user's line."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.errors import Refused
+from tests.models.pytorch.modules import F, nn, torch
+from tests.models.pytorch.peers import agrees, job_of
+from tests.nn import harness
+from tests.reference import plain
+
+
+class Probe(nn.Module):
+    """x is [batch, 4, 8], ids are [batch, 4] and under 8, and m is a mask of that shape."""
+
+    def __init__(self, function):
+        super().__init__()
+        torch.manual_seed(0)
+        self.function, self.first = function, nn.Linear(8, 8)
+        self.w, self.scale = nn.Parameter(torch.randn(8, 8)), nn.Parameter(torch.tensor(0.5))
+
+    def forward(self, points, ids, m):
+        y = self.function(self.first(points) * self.scale + self.w[0], ids, m, self.w)
+        if y.ndim:
+            y = (y * torch.arange(1, y.shape[-1] + 1)).sin().mean()
+        return y
+
+
+def data():
+    seeded = {"generator": torch.Generator().manual_seed(1)}
+    ids = torch.randint(8, (6, 4), **seeded)
+    return {"points": torch.randn(6, 4, 8, **seeded), "ids": ids, "m": ids < 6}
+
+
+def in_place(x, ids, m, w):
+    y = torch.zeros_like(x)
+    earlier = y.transpose(1, 2)
+    y[:, 1:] = x[:, :-1]
+    y[:, 0, ::2] += 2
+    y.view(len(y), -1).mul_(x.flatten(1))
+    copy = earlier.reshape(len(y), -1)
+    copy += 1
+    return F.relu(y, inplace=True) + earlier.mT + copy.view(y.shape)
+
+
+def without_gradient(x, ids, m, w):
+    with torch.no_grad():
+        fixed = (x @ w).tanh()
+    return x * fixed + x.detach()
+
+
+def routed(x, ids, m, w):
+    values, index = (x @ w).topk(2)
+    return torch.zeros_like(x).scatter(-1, index, values.softmax(-1)) * x
+
+
+def time_first(x, ids, m, w):
+    y = x.transpose(0, 1).reshape(-1, 8) @ w
+    return torch.cat([y, y.tanh()], -1).view(4, len(x), 16).cumsum(0).permute(1, 2, 0)
+
+
+def attention(x, m=None, **options):
+    heads = x.view(len(x), 4, 2, 4).transpose(1, 2)
+    return F.scaled_dot_product_attention(heads, heads.cos(), heads * 2, m, **options)
+
+
+AGREE = {
+    "in_place": in_place,
+    "no_grad": without_gradient,
+    "routed": routed,
+    "time_first": time_first,
+    "indexing": lambda x, ids, m, w: (
+        x[torch.arange(len(x)), m.sum(1) - 3][:, None]
+        + w[ids]
+        + x[:, [0, 2, 2, -1]]
+        + w[ids, ids - 1][..., None]
+        + x.gather(2, ids[..., None])
+        + x.flip(1).roll(3, 2).index_select(2, torch.arange(8).flip(0))
+    ),
+    "ranks": lambda x, ids, m, w: (
+        x.sort(1).values + x.max(-1, keepdim=True)[0] * x.argmin(1)[:, None] + x.min(w[1])
+    ),
+    "reductions": lambda x, ids, m, w: (
+        F.normalize(x, dim=1).var(1) + x.logsumexp(1) + x.std((1, 2))[:, None] * m.any(1, True)
+    ),
+    "products": lambda x, ids, m, w: (
+        torch.einsum("btc,bsc->bts", x, x @ w).tril() @ x + F.linear(x, w * 2, w[0]) + (w @ x.mT).mT
+    ),
+    "images": lambda x, ids, m, w: (
+        F.max_pool2d(
+            F.group_norm(
+                F.conv2d(x.view(-1, 2, 4, 4), w[:, :4].reshape(4, 2, 2, 2), w[0, :4], 1, 1), 2
+            ),
+            2,
+        )
+        + F.conv1d(x, w.view(4, 4, 4), stride=4)[..., None]
+    ),
+    "shapes": lambda x, ids, m, w: torch.stack(
+        [F.pad(x, (1, -1, 0, 0), value=2.0), x[:, :2].repeat(1, 2, 1), w[:4].expand(len(x), 4, 8)],
+        1,
+    ),
+    "activations": lambda x, ids, m, w: (
+        F.elu(x) + F.leaky_relu(x) * F.mish(x) + F.hardtanh(x) + F.one_hot(ids, 8)
+    ),
+    "masks": lambda x, ids, m, w: (
+        attention(x, m[:, None, None])
+        + attention(x, (ids[:, None] < ids[..., None])[:, None])
+        + attention(x, w[:4, :4], scale=0.3)
+        + attention(x, torch.ones(4, 4).triu().bool())
+    ),
+    "masked_mean": lambda x, ids, m, w: (
+        (F.cross_entropy(x.mT, ids, reduction="none") * m).sum() / m.sum().clamp(min=1)
+    ),
+    "sums": lambda x, ids, m, w: (
+        x.square().sum() / len(x) + F.mse_loss(x, x.cos(), reduction="sum") * (1 / len(x))
+    ),
+    "penalties": lambda x, ids, m, w: (
+        F.nll_loss(x.flatten(0, 1).log_softmax(-1), ids.flatten())
+        + 0.1 * x.logsumexp(-1).square().mean()
+        + F.binary_cross_entropy_with_logits(x[..., 0], m.float())
+        + w.square().mean()
+    ),
+}
+
+
+@pytest.mark.parametrize("name", AGREE)
+def test_an_expression_agrees_with_pytorch_and_the_plain_interpreter(name):
+    _, job = agrees(Probe(AGREE[name]), data())
+    weights, batch = harness.random_weights(job.graph), job.data.read(np.arange(6))
+    ours = harness.run(job.graph, weights, batch)
+    assert plain.run(job.graph, weights, batch).bits() == ours.bits()
+
+
+REFUSED = {
+    "lgamma.*no such operation": lambda x, ids, m, w: x.lgamma(),
+    "mean.*mixes rows": lambda x, ids, m, w: x - x.mean(0),
+    "mixes rows": lambda x, ids, m, w: x[:, 0] @ x[:, 1].T,
+    "roll.*mixes rows": lambda x, ids, m, w: x * x.roll(1, 0),
+    "mul.*mixes rows": lambda x, ids, m, w: x[:, 0] * torch.arange(len(x))[:, None],
+    "depend on the size of the batch": lambda x, ids, m, w: torch.stack([row * 2 for row in x]),
+    "depends on the batch's size": lambda x, ids, m, w: x / len(x) ** 0.5,
+    "shape that depends on the data": lambda x, ids, m, w: x[m].sum(),
+    "can't branch": lambda x, ids, m, w: x if x.sum() > 0 else -x,
+    "Only dropout draws": lambda x, ids, m, w: x + torch.randn_like(x),
+    "and by nothing else": lambda x, ids, m, w: x.sum() / m.sum(),
+}
+
+
+@pytest.mark.parametrize("reason", REFUSED)
+def test_a_refusal_says_why_and_where(reason):
+    with pytest.raises(Refused, match=reason) as refusal:
+        job_of(Probe(REFUSED[reason]), data())
+    assert "test_operations.py:" in str(refusal.value)
+
+
+def test_batch_norm_is_refused_until_its_statistics_are_fixed():
+    module = Probe(lambda x, ids, m, w: x)
+    module.first = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(4))
+    module(**data())
+    with pytest.raises(Refused, match=r"first\.1, a BatchNorm1d.*mixes rows"):
+        job_of(module, data())
+    agrees(module.eval(), data())
+
+
+def test_splits_and_arguments_can_be_named():
+    module, rows = Probe(lambda x, ids, m, w: x @ w), data()
+    model, job = agrees(module, rows, splits={"first": "row", "w": "whole"})
+    assert (model.splits, job.graph.degrees) == (
+        {"first.weight": "row", "w": "whole"},
+        (1, 2, 4, 8),
+    )
+    with pytest.raises(Refused, match="'second' matches no linear layer"):
+        job_of(module, rows, splits={"second": "row"})
+    rows["x"] = rows.pop("points")
+    with pytest.raises(Refused, match="takes points, but the data has"):
+        job_of(module, rows)
+    assert "x" in job_of(module, rows, arguments={"points": "x"})[1].graph.fields
+    with pytest.raises(Refused, match="no starting values"):
+        samebits.Job(model, {k: np.asarray(v) for k, v in data().items()}, samebits.Train(1, 6))

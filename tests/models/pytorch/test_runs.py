@@ -1,0 +1,147 @@
+"""Imported models train on real processes, come back to PyTorch, and then need none."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.errors import Refused
+from tests import needs
+from tests.models import folders
+from tests.models.pytorch import modules
+from tests.models.pytorch.modules import VOCAB, torch
+from tests.models.pytorch.peers import agrees
+
+DISTILBERT = "distilbert/distilbert-base-uncased"
+CONFIG = """
+[model]
+{model}
+[data]
+kind = "tokens"
+files = "counting.npy"
+seq = 12
+[train]
+steps = 6
+batch = 4
+precision = "bf16"
+[optimizer]
+lr = 0.01
+"""
+
+
+def digests(run):
+    return [step.digest for step in samebits.committed_steps(run)]
+
+
+def without_pytorch(folder, script):
+    start = "import sys; sys.modules['torch'] = sys.modules['transformers'] = None; import samebits"
+    done = subprocess.run(
+        [sys.executable, "-c", f"{start}\n{script}"], cwd=folder, capture_output=True, text=True
+    )
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def greedy(logits_of, ids, count):
+    for _ in range(count):
+        ids = [*ids, int(logits_of(torch.tensor([ids]))[0, -1].argmax())]
+    return ids[-count:]
+
+
+@pytest.fixture
+def counting(tmp_path):
+    np.save(tmp_path / "counting.npy", np.arange(2000) % VOCAB)
+    return samebits.Tokens(tmp_path / "counting.npy", seq=12, vocab=VOCAB)
+
+
+def nanogpt_job(data, seed=0, **options):
+    torch.manual_seed(seed)
+    module = modules.NanoGPT(dropout=0.1, **options)
+    model, weights = samebits.from_torch(module)
+    train, optimizer = samebits.Train(6, 4, precision="bf16"), samebits.Optimizer(lr=0.01)
+    return module, samebits.Job(model, data, train, optimizer, weights=weights)
+
+
+def test_a_module_trains_in_any_layout_resumes_without_pytorch_and_loads_back(tmp_path, counting):
+    (module, job), run = nanogpt_job(counting), tmp_path / "run"
+    samebits.train_reference(job, tmp_path / "reference", plain=True)
+    samebits.train(job, run, ranks=4, tp=2, hosts=2, until=2)
+    with pytest.raises(Refused, match="starting weights"):
+        samebits.train(nanogpt_job(counting, seed=1)[1], run, ranks=1)
+    (tmp_path / "job.toml").write_text(CONFIG.format(model='kind = "stored"'))
+    shown = without_pytorch(
+        tmp_path,
+        "data = samebits.Tokens('counting.npy', seq=12, vocab=50)\n"
+        "samebits.train(samebits.stored_job('run', data), 'run', ranks=4, tp=4, until=4)\n"
+        "samebits.train('job.toml', 'run', ranks=1)\n"
+        "assert samebits.replay('run', data=data, ranks=1).equal == 6\n"
+        "assert samebits.verify('run').ok and samebits.evaluate('run', data, ranks=1).loss > 0\n"
+        "print(list(samebits.generate('run', [[7, 8, 9]], max_tokens=4, ranks=1)[0].tokens))",
+    )
+    assert digests(run) == digests(tmp_path / "reference")
+    for name, array in samebits.state_dict(run, step=0).items():
+        assert array.tobytes() == module.state_dict()[name].numpy().tobytes()
+    module.load_state_dict({k: torch.from_numpy(v) for k, v in samebits.state_dict(run).items()})
+    assert shown.strip() == str(greedy(lambda ids: module.eval()(ids)[0], [7, 8, 9], 4))
+
+
+def test_a_run_keeps_its_graph_when_another_pytorch_captures_another(
+    tmp_path, counting, monkeypatch
+):
+    first = nanogpt_job(counting)[1]
+    samebits.train_reference(first, tmp_path / "whole")
+    samebits.train_reference(first, tmp_path / "run", until=3)
+    with pytest.raises(Refused, match="traced operations"):
+        samebits.train_reference(nanogpt_job(counting, fused=True)[1], tmp_path / "run")
+    monkeypatch.setattr(torch, "__version__", "99.0")
+    events, later = [], nanogpt_job(counting, fused=True)[1]
+    samebits.train_reference(later, tmp_path / "run", on_event=events.append)
+    assert digests(tmp_path / "run") == digests(tmp_path / "whole")
+    assert "stored graph" in events[0].text
+
+
+def test_a_published_model_without_native_code_trains_and_exports(tmp_path, counting):
+    transformers = needs.module("transformers")
+    keys = {"num_key_value_heads": 2, "tie_word_embeddings": True}
+    modules.small("phi3", **keys).save_pretrained(tmp_path / "phi")
+    (config := tmp_path / "job.toml").write_text(CONFIG.format(model='pretrained = "phi"'))
+    samebits.train_reference(config, tmp_path / "reference")
+    samebits.train(config, tmp_path / "run", ranks=2, tp=2, until=3)
+    without_pytorch(
+        tmp_path,
+        "samebits.train('job.toml', 'run', ranks=2, tp=1)\n"
+        "assert samebits.replay('run', ranks=1).equal == 6\n"
+        "samebits.export('run', 'out')",
+    )
+    assert digests(tmp_path / "run") == digests(tmp_path / "reference")
+    back = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "out")
+    trained = samebits.state_dict(tmp_path / "run")
+    assert {k: v.numpy().tobytes() for k, v in back.state_dict().items()} == {
+        k: v.tobytes() for k, v in trained.items()
+    }
+
+
+def test_without_transformers_such_a_model_is_refused_by_name(tmp_path, monkeypatch):
+    (tmp_path / "config.json").write_text('{"model_type": "mixtral"}')
+    monkeypatch.setitem(sys.modules, "transformers", None)
+    with pytest.raises(Refused, match=r"model_type = 'mixtral'.*samebits\[torch\]"):
+        samebits.pretrained(tmp_path)
+
+
+def test_the_published_distilbert_learns_to_classify_padded_rows(tmp_path):
+    kind = needs.module("transformers").AutoModelForSequenceClassification
+    folders.downloaded(DISTILBERT)
+    torch.manual_seed(0)
+    module, data = kind.from_pretrained(DISTILBERT, num_labels=2), modules.sentences(5000)
+    module.distilbert.embeddings.requires_grad_(False)
+    module.distilbert.transformer.layer[:5].requires_grad_(False)  # so that the run is small
+    _, job = agrees(module, data, tolerance=1e-3)
+    assert sum(node.op == "attention" for node in job.graph.nodes) == 6
+    samebits.train(job, tmp_path / "run", ranks=2, tp=2)
+    assert samebits.replay(tmp_path / "run", data=job.data, ranks=1).equal == 3
+    trained = samebits.state_dict(tmp_path / "run")
+    module.load_state_dict({name: torch.from_numpy(array) for name, array in trained.items()})
+    ours = samebits.predict(tmp_path / "run", job.data, ranks=1)
+    np.testing.assert_allclose(ours, module(**data).logits.detach(), atol=1e-4)
