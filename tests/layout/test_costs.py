@@ -23,6 +23,7 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout):
 
     def work(worker):
         worker._all_gather._encoder.encode = lambda olds, news: b""  # so weights go whole
+        worker._reduce_scatter._backlog.link_is_the_limit = lambda: False  # or it may send less
         before = worker.mesh.sent_bytes
         worker.step(1)
         return worker.mesh.sent_bytes - before, worker.mesh.connections

@@ -11,10 +11,13 @@ And what those stand on:
 
     partition          which rank owns each block, and which relays for it on other hosts
     buckets            which gradients leave together, and where they lie
+    shipments          how a host's ranks tell each other of finished buckets
+    owner_sums         how an owner adds subtrees, in whatever order they arrive
+    exponents          gradients in fewer bytes, for a slow link
     memory             the weights, gradient buffers and barriers that a host's ranks share
     snapshot           a shard as a checkpoint sees it
 
-It communicates like DeepSpeed's stage 2 but, as in stage 1, a replica may hold a whole gradient.
+As in DeepSpeed's stage 2, a replica with one micro-batch keeps only a few buckets of its gradient.
 Sums follow one fixed tree over the batch, so owners receive subtrees directly and nothing is summed
 around a ring. The working weights are held once for each host, not for each rank. The ranks with
 one `tp_rank` are a data-parallel group.

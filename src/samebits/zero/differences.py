@@ -17,7 +17,7 @@ from samebits.arithmetic.kernels import Array
 _GROUP = 64  # weights, as in differences.h
 _SIZES = struct.Struct("<3Q")
 # Repeats are chance here, and cost more to code and to copy than they save. So hardly look for any.
-_HUFFMAN = zstandard.ZstdCompressionParameters(
+HUFFMAN = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6, window_log=17
 )
 
@@ -26,7 +26,7 @@ class Encoder:
     """For one thread."""
 
     def __init__(self) -> None:
-        self._compress = zstandard.ZstdCompressor(compression_params=_HUFFMAN).compress
+        self._compress = zstandard.ZstdCompressor(compression_params=HUFFMAN).compress
 
     def encode(self, olds: Sequence[Array], news: Sequence[Array]) -> bytes:
         """What turns each of `olds` into the same one of `news`. All hold 16-bit words."""

@@ -5,10 +5,12 @@ rows of the owners that it stands in for, adds the host's parts, and sends them.
 bucket and subtree, so an owner (see `owner_sums`) needs no plan of who computes what.
 
 A frame is a label, and then the owner's rows of each use in the bucket. An embedding's has only the
-rows that were looked up: their numbers, and then their values.
+rows that were looked up: their numbers, and then their values. While the link is the limit, dense rows
+are packed (see `exponents`).
 """
 
 import itertools
+import math
 import struct
 from collections.abc import Callable
 from functools import partial
@@ -25,6 +27,7 @@ from samebits.runtime.gradients import Sparse, add_sparse
 from samebits.system.loop import Callback
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh
+from samebits.zero import exponents
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.owner_sums import OwnerSums, Value
 from samebits.zero.partition import Piece
@@ -39,6 +42,7 @@ class _Frame(NamedTuple):
     owner: int
     merges: list[Call]  # to make before it is sent
     buffers: list[Array]
+    elements: int
 
 
 class ReduceScatter:
@@ -72,8 +76,11 @@ class ReduceScatter:
         self._sums = OwnerSums(self._root, self._buckets, own, optimizer)
         self._shipments: Shipments | None = None
         self._bound: dict[tuple[int, Places], tuple[list[_Frame], Callable[[], None]]] = {}
-        mesh.listen("gradients", partial(self._room_for, self._sums.pool.take))
-        mesh.listen("sparse gradients", partial(self._room_for, partial(np.empty, dtype=np.uint8)))
+        self._backlog = exponents.SendBacklog()
+        fresh = partial(np.empty, dtype=np.uint8)
+        mesh.listen("gradients", partial(self._room_for, self._sums.pool.take, self._dense))
+        mesh.listen("packed gradients", partial(self._room_for, fresh, self._unpacked))
+        mesh.listen("sparse gradients", partial(self._room_for, fresh, self._sparse))
 
     def run(self, shipments: Shipments, step: int, steps: int) -> int | None:
         """Finish this rank's gradients for `step`, its nth, and return their sum of squares."""
@@ -93,17 +100,27 @@ class ReduceScatter:
         if (key := (shipment.number, places)) not in self._bound:
             self._bound[key] = self._frames(shipment, places), self._own_rows(shipment, places)
         frames, keep_own_rows = self._bound[key]
-        count = itertools.count()
+        label, count = _LABEL.pack(shipment.bucket, *shipment.node), itertools.count()
 
         def done() -> None:
             if next(count) == len(frames):
                 release()
 
-        label = _LABEL.pack(shipment.bucket, *shipment.node)
-        for owner, merges, buffers in frames:
+        # Where ranks outnumber cores, frames wait for a core, and packing would only add to that.
+        if packs := self._mesh.spin and self._backlog.link_is_the_limit():
+            self._backlog.shorten()
+        send = partial(self._mesh.send, bulk=True)
+        transfers = []
+        for owner, merges, buffers, elements in frames:
             for merge in merges:
                 merge()
-            self._mesh.send(owner, step, "gradients", [label, *buffers], bulk=True, then=done)
+            if packs and elements >= exponents.LEAST_ELEMENTS:
+                packed = [label, *exponents.pack(buffers)]
+                transfers.append(send(owner, step, "packed gradients", packed))
+                done()
+            else:
+                transfers.append(send(owner, step, "gradients", [label, *buffers], then=done))
+        self._backlog.add(sum(f.elements for f in frames) * self._buckets.dtype.itemsize, transfers)
         keep_own_rows()
         done()
 
@@ -118,7 +135,7 @@ class ReduceScatter:
         """No other rank reads an owner's rows, so their sum can overwrite the first part's."""
         frames, merges = [], _merges(shipment)
         for owner, pieces in self._relayed[shipment.bucket].items():
-            frames.append(frame := _Frame(owner, [], []))
+            frames.append(frame := _Frame(owner, [], [], sum(math.prod(p.shape) for _, p in pieces)))
             for use, piece in pieces:
                 parts = self._parts(shipment, places, use, piece)
                 if len(parts) > 1:
@@ -180,7 +197,7 @@ class ReduceScatter:
         return rows.astype(np.int32), values
 
     def _room_for(
-        self, allocate: Callable[[int], Array], size: int
+        self, allocate: Callable[[int], Array], decode: Callable[[int, Array], Value], size: int
     ) -> tuple[list[object], Callback]:
         """Where a frame of `size` bytes goes, and what takes it from there."""
         if size < _LABEL.size:
@@ -190,21 +207,26 @@ class ReduceScatter:
         def arrived() -> None:
             bucket, *node = _LABEL.unpack(label)
             try:
-                self._sums.add(bucket, Span(*node), self._decode(bucket, data))
+                if bucket not in self._sums.targets:
+                    raise ValueError(f"rank {self._rank} owns nothing in bucket {bucket}")
+                self._sums.add(bucket, Span(*node), decode(bucket, data))
             except ValueError as error:
                 raise BadFrame(f"it sent gradients that don't fit: {error}") from None
 
         return [label, data], arrived
 
-    def _decode(self, bucket: int, data: Array) -> Value:
-        dtype = self._buckets.dtype
-        if bucket not in self._sums.targets:
-            raise ValueError(f"rank {self._rank} owns nothing in bucket {bucket}")
-        if not self._buckets.buckets[bucket].sparse:
-            if len(data) != (expected := self._sums.nbytes(bucket)):
-                raise ValueError(f"bucket {bucket} takes {expected} bytes, and not {len(data)}")
-            return data.view(dtype)
-        row = self._sums.targets[bucket][0].out[0]
+    def _dense(self, bucket: int, data: Array) -> Value:
+        if len(data) != (expected := self._sums.nbytes(bucket)):
+            raise ValueError(f"bucket {bucket} takes {expected} bytes, and not {len(data)}")
+        return data.view(self._buckets.dtype)
+
+    def _unpacked(self, bucket: int, data: Array) -> Value:
+        value = self._sums.pool.take(self._sums.nbytes(bucket)).view(self._buckets.dtype)
+        exponents.unpack(data, value)
+        return value
+
+    def _sparse(self, bucket: int, data: Array) -> Value:
+        row, dtype = self._sums.targets[bucket][0].out[0], self._buckets.dtype
         count = len(data) // (4 + row.size * dtype.itemsize)
         rows, values = data[: 4 * count].view(np.int32), data[4 * count :].view(dtype)
         return rows, kernels.widened(values).reshape(count, *row.shape)
