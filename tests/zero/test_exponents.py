@@ -5,7 +5,15 @@ import pytest
 
 from samebits.arithmetic import kernels
 from samebits.zero import exponents
-from tests.training.harness import gather, job_of, layout_of, llama, on_workers, reference, take_steps
+from tests.training.harness import (
+    gather,
+    job_of,
+    layout_of,
+    llama,
+    on_workers,
+    reference,
+    take_steps,
+)
 
 
 def packed(arrays):
@@ -39,7 +47,9 @@ def test_bytes_that_do_not_fit_are_refused(count, cut):
     ("sent", "seconds", "expected"),
     [((0, 0), 1, True), ((0, 0), 1e-4, False), ((0,), 1, False), ((1, 0), 1, False)],
 )
-def test_packing_begins_only_when_buckets_wait_long_for_the_link(monkeypatch, sent, seconds, expected):
+def test_packing_begins_only_when_buckets_wait_long_for_the_link(
+    monkeypatch, sent, seconds, expected
+):
     clock = SimpleNamespace(monotonic=lambda: 0)
     monkeypatch.setattr(exponents, "time", clock)
     backlog = exponents.SendBacklog()

@@ -5,8 +5,8 @@ rows of the owners that it stands in for, adds the host's parts, and sends them.
 bucket and subtree, so an owner (see `owner_sums`) needs no plan of who computes what.
 
 A frame is a label, and then the owner's rows of each use in the bucket. An embedding's has only the
-rows that were looked up: their numbers, and then their values. While the link is the limit, dense rows
-are packed (see `exponents`).
+rows that were looked up: their numbers, and then their values. While the link is the limit, dense
+rows are packed (see `exponents`).
 """
 
 import itertools
@@ -135,7 +135,8 @@ class ReduceScatter:
         """No other rank reads an owner's rows, so their sum can overwrite the first part's."""
         frames, merges = [], _merges(shipment)
         for owner, pieces in self._relayed[shipment.bucket].items():
-            frames.append(frame := _Frame(owner, [], [], sum(math.prod(p.shape) for _, p in pieces)))
+            elements = sum(math.prod(piece.shape) for _, piece in pieces)
+            frames.append(frame := _Frame(owner, [], [], elements))
             for use, piece in pieces:
                 parts = self._parts(shipment, places, use, piece)
                 if len(parts) > 1:
