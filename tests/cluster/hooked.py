@@ -19,6 +19,7 @@ from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.optim import optimizer
 from samebits.store.directory import Directory
+from samebits.store.held import HoldingStore
 from samebits.userfiles import opened
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 
@@ -93,7 +94,8 @@ def install(traps):
     hook(optimizer, "update", lambda *_, **__: "update")
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
-    hook(Directory, "read_into", lambda _, name, *__: name.endswith(".shard") and "load")
+    for reader in (Directory, HoldingStore):
+        hook(reader, "read_into", lambda _, name, *__: name.endswith(".shard") and "load")
 
 
 if __name__ == "__main__":

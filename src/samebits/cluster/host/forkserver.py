@@ -15,6 +15,7 @@ from itertools import groupby
 import msgspec
 from msgspec import Struct
 
+from samebits.cluster.host.holding import Holding
 from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
 from samebits.cluster.protocol.messages import (
     Failure,
@@ -32,6 +33,7 @@ from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.state import digest
 from samebits.store import Store
+from samebits.store.held import HeldFiles
 from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
@@ -83,6 +85,7 @@ class ForkServer:
         self._agent = Pipe(loop, sock, self._obey, self._close)
         self._secret = b""
         self._orders = SharedOrders()
+        self._held = [HeldFiles(), HeldFiles()]
         self._children: list[Child] = []
         self._pipes: list[Pipe] = []
         self._child_monitors: list[ChildMonitor] = []
@@ -129,6 +132,7 @@ class ForkServer:
             start.host,
             memory,
             self._orders,
+            Holding(self._held, self._job.spec, plan, layout, start.host),
             began,
         )
         ranks = layout.ranks_on(start.host)

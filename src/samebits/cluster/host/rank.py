@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from samebits.cluster.host.holding import Holding
 from samebits.cluster.host.tracing import Tracer
 from samebits.cluster.protocol.colocation import ranks_beside
 from samebits.cluster.protocol.messages import (
@@ -25,7 +26,7 @@ from samebits.config import Cluster
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.store import Store, read_manifest
+from samebits.store import Store
 from samebits.system import machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
@@ -79,6 +80,7 @@ class RankContext(msgspec.Struct, frozen=True):
     host: int
     memory: HostMemory
     orders: SharedOrders
+    holding: Holding
     began: float  # when the fork server was told to start them
 
 
@@ -135,8 +137,9 @@ class Rank:
         if plan.checkpoint:
             try:
                 with span("manifest"):
-                    manifest = read_manifest(context.store, plan.checkpoint)
-                worker.load(context.store, manifest)
+                    first = self._rank == context.layout.ranks_on(context.host).start
+                    manifest = context.holding.manifest(context.store, plan.checkpoint, first)
+                context.holding.load(worker, context.store, manifest)
             except Damaged as error:
                 self._report(self._trouble(error, "damaged"))
                 return
@@ -175,8 +178,9 @@ class Rank:
 
     def _write(self, snapshot: Snapshot, step: int, last: bool) -> None:
         generation, began = self._context.plan.generation, time.perf_counter()
+        store = self._context.holding.for_next_save(self._context.store)
         with self._span("save", step=step):
-            shards = snapshot.write(self._context.store, step, generation)
+            shards = snapshot.write(store, step, generation)
         seconds = time.perf_counter() - began
         self._report(Written(generation, step, shards, last, snapshot.stall, seconds))
 
