@@ -82,7 +82,8 @@ def infect(file):
 
     def bad_preadv(descriptor, buffers, *more):
         count = preadv(descriptor, buffers, *more)
-        shard = os.readlink(f"/proc/self/fd/{descriptor}").endswith(".shard")
+        path = os.readlink(f"/proc/self/fd/{descriptor}")
+        shard = path.endswith(".shard") or path.startswith("/memfd:")  # or the host's own copy
         if count and shard and illness(file) == "misreads":
             memoryview(next(filter(len, buffers))).cast("B")[0] ^= 1
         return count
