@@ -238,36 +238,37 @@ def use(name, leaves):
     gradient[name] = gradient[name] + tree(leaves)
 
 
-def joint(pairs, n):
+def joint(pairs, n, output_layer=False):
     leaves, pairs = [0] * n, list(pairs)
     long = any(a.shape[-1] // n >= 32 for a, _ in pairs)
-    leaf = int8_chain if train.precision == "int8" and long else chain
+    leaf = int8_chain if train.precision == "int8" and long and not output_layer else chain
     for a, b in pairs:
         leaves = list(map(leaf, np.split(op(a), n, -1), np.split(op(b), n, -2), leaves))
     return tree(leaves) + 0
 
 
-def product(a, b, n=1):
-    return joint([(a, b)], n)
+def product(a, b, n=1, output_layer=False):
+    return joint([(a, b)], n, output_layer)
 
 
 def columns(dy):
     return sum(dy.swapaxes(0, 1))
 
 
-def linear(x, *names):
+def linear(x, *names, output_layer=False):
     """All the column-parallel layers that read x."""
 
     def forward(name):
-        y = product(x, weight[f"{name}.weight"].T)
+        y = product(x, weight[f"{name}.weight"].T, 1, output_layer)
         return y + weight[f"{name}.bias"] + 0 if f"{name}.bias" in weight else y
 
     def backward(*dys):
         for name, dy in zip(names, dys, strict=True):
-            use(f"{name}.weight", product(dy.mT, x))
+            use(f"{name}.weight", product(dy.mT, x, 1, output_layer))
             if f"{name}.bias" in weight:
                 use(f"{name}.bias", columns(dy))
-        return joint(zip(dys, (weight[f"{name}.weight"] for name in names), strict=True), grain)
+        weights = (weight[f"{name}.weight"] for name in names)
+        return joint(zip(dys, weights, strict=True), grain, output_layer)
 
     return *map(forward, names), backward
 
@@ -411,7 +412,7 @@ def forward_and_backward(step):
         x, back_x = block(x, number, step)
         passes.append(back_x)
     z, back_z = norm(x, "norm")
-    logits, back_logits = linear(z, "embed" if model.tied else "head")
+    logits, back_logits = linear(z, "embed" if model.tied else "head", output_layer=True)
     losses, dy = cross_entropy(logits, targets)
     for backward in reversed([*passes, back_z, back_logits]):
         dy = backward(dy)

@@ -3,6 +3,7 @@
 import ast
 import subprocess
 import sys
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -31,10 +32,15 @@ dropout = 0.15
 init_std = 0.7
 rope_theta = 123456.789
 """
+# In int8 its slices are too short to be quantized, or ragged, or of several blocks.
+WIDE = UNTIED.replace("seq = 5", "seq = 17").replace("dim = 24", "dim = 32").replace("1401", "601")
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16"])
-@pytest.mark.parametrize("text", [TIED, UNTIED], ids=["tied", "untied"])
+@pytest.mark.parametrize(
+    ("text", "precision"),
+    [*product([TIED, UNTIED], ["fp32", "bf16"]), (TIED, "int8"), (WIDE, "int8")],
+    ids=lambda x: {TIED: "tied", UNTIED: "untied", WIDE: "wide"}.get(x, x),
+)
 def test_every_step_has_the_same_bits(tmp_path, text, precision):
     config = tmp_path / "job.toml"
     assert text.count('"fp32"') == 1

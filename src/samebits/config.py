@@ -27,7 +27,7 @@ Seed = Annotated[int, Meta(ge=0, lt=2**63 - 1)]
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Decay = Annotated[float, Meta(ge=0, lt=1)]
-PrecisionName = Literal["fp32", "bf16"]  # the keys of arithmetic.precision.PRECISIONS
+PrecisionName = Literal["fp32", "bf16", "int8"]  # the keys of arithmetic.precision.PRECISIONS
 GradientsName = Literal["fp32", "bf16"]  # what every node of the batch's tree is rounded to
 
 MAX_CONFIG_MIB = 1

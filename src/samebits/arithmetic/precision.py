@@ -24,12 +24,15 @@ class Format(IntEnum):
 @dataclass(frozen=True, slots=True)
 class Precision:
     linear: Format  # the products of linear layers, forward and backward
+    output: Format  # instead, those of output layers: see `Graph.linear_format`
     matmul: Format  # the products that a model writes with `@`
     attention: Format  # the products inside attention, and so the key/value cache
     weights: Format  # the working copies of linear layers' and embeddings' matrices
 
 
 PRECISIONS: Mapping[str, Precision] = {
-    "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32),
-    "bf16": Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16),
+    "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32),
+    "bf16": Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16),
+    # An output layer in int8 learns measurably worse. See journal/int8-products.md.
+    "int8": Precision(Format.INT8, Format.BF16, Format.BF16, Format.BF16, Format.BF16),
 }

@@ -11,7 +11,7 @@ tokenizer = click.option(
     "--tokenizer", help="A Hugging Face name or folder, or bytes. [default: the model's]"
 )
 precision = click.option(
-    "--precision", type=click.Choice(["fp32", "bf16"]), help="[default: the run's, or fp32]"
+    "--precision", type=click.Choice(["fp32", "bf16", "int8"]), help="[default: the run's, or fp32]"
 )
 ranks = click.option("--ranks", type=COUNT, help="Processes in all. [default: chosen for speed]")
 as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON, one object a line.")

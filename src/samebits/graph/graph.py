@@ -63,6 +63,24 @@ class Graph(Data, frozen=True, dict=True):
         """What every node of a gradient's tree over the batch is rounded to."""
         return Format.BF16 if self.gradients == "bf16" else Format.FP32
 
+    def linear_format(self, source: int) -> Format:
+        """That of the linear layers that read node `source`, which share a product in backward."""
+        precision = PRECISIONS[self.precision]
+        return precision.output if source in self._output_layers_read else precision.linear
+
+    @cached_property
+    def _output_layers_read(self) -> frozenset[int]:
+        """The input of each linear layer on whose result no other linear layer depends."""
+        sources: set[int] = set()
+        feed_a_layer: set[int] = set()
+        for index, node in reversed(list(enumerate(self.nodes))):
+            linear = node.op in ("linear", "row_linear")
+            if linear and index not in feed_a_layer:
+                sources.add(node.inputs[0])
+            if linear or index in feed_a_layer:
+                feed_a_layer.update(node.inputs)
+        return frozenset(sources)
+
     @cached_property
     def types(self) -> tuple[Type, ...]:
         parameters = {info.name: info for info in self.parameters}

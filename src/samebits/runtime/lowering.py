@@ -130,7 +130,7 @@ class Lowering:
     def _operation(self, index: int, inputs: list[View]) -> View:
         b, node, kind = self.b, self._nodes[index], self.graph.types[index]
         types = [self.graph.types[i] for i in node.inputs]
-        site = Site(index, node, kind, types, inputs)
+        site = Site(index, node, kind, types, inputs, self.graph.linear_format(node.inputs[0]))
         with b.in_common(self._is_unsplit(index, *node.inputs)):
             chunked = b.passes.chunk_loss and chunk_loss.lower(b, self.graph, site, self._values)
             value, self._backwards[index] = chunked or LOWERINGS[node.op](b, site)
@@ -200,7 +200,9 @@ class Lowering:
         shape = b.shape(self.graph.types[index])
         total = None
         if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
-            total = split_product(b, label, columns).reshape(*shape)
+            total = split_product(b, label, columns, self.graph.linear_format(index)).reshape(
+                *shape
+            )
         in_place = False
         for each in gradients:
             if isinstance(each, SliceTerm):

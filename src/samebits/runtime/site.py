@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from samebits.arithmetic.precision import Format
 from samebits.graph.nodes import Node, Type
 from samebits.runtime.builder import Call
 from samebits.runtime.views import View
@@ -16,6 +17,7 @@ class Site(NamedTuple):
     type: Type
     types: list[Type]
     inputs: list[View]
+    format: Format  # of its products, if it is a linear layer
 
     @property
     def label(self) -> str:

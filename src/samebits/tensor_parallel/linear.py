@@ -25,13 +25,13 @@ _PARTIAL_SUM_BYTES = 16
 def column_parallel(b: Builder, site: Site) -> Lowered:
     """Each rank makes its own outputs. With a weight that isn't split, this is a plain layer."""
     x, weight = b.rows(site.inputs[0]), b.weights[site.types[1].parameter]
-    out = _product(b, x, weight.T, [bias.at(0, 0) for bias in site.inputs[2:]])
+    out = _product(b, x, weight.T, site.format, [bias.at(0, 0) for bias in site.inputs[2:]])
 
     def backward(dy: View) -> list[Gradient]:
         dy = b.rows(dy)
         dx: Gradient = ColumnTerm(dy, weight)  # one `split_product` for all that read x
         if site.type.split is None:
-            dx = _product(b, dy, weight).reshape(*site.inputs[0].shape)
+            dx = _product(b, dy, weight, site.format).reshape(*site.inputs[0].shape)
         return [dx, *_parameter_gradients(b, site, dy, x, dy)]
 
     return out.reshape(*b.shape(site.type)), backward
@@ -42,18 +42,22 @@ def row_parallel(b: Builder, site: Site) -> Lowered:
     x, weight = b.rows(site.inputs[0]), b.weights[site.types[1].parameter]
     shape = x.shape[0], weight.shape[1]
     biases = [bias.at(0, 0).insert(0).stretch(shape) for bias in site.inputs[2:]]
-    out = split_product(b, site.label, [(x, weight)], biases)
+    out = split_product(b, site.label, [(x, weight)], site.format, biases)
 
     def backward(dy: View) -> list[Gradient]:
         dy = b.rows(dy)
-        dx = _product(b, dy, weight.T).reshape(*site.inputs[0].shape)
+        dx = _product(b, dy, weight.T, site.format).reshape(*site.inputs[0].shape)
         return [dx, *_parameter_gradients(b, site, x, dy, dy)]
 
     return out.reshape(*b.shape(site.type)), backward
 
 
 def split_product(
-    b: Builder, op: str, pairs: Sequence[tuple[View, View]], addends: Sequence[View] = ()
+    b: Builder,
+    op: str,
+    pairs: Sequence[tuple[View, View]],
+    format: Format,
+    addends: Sequence[View] = (),
 ) -> View:
     """The sum of `left @ right` over `pairs`, whose inner axes are split, and then each addend.
 
@@ -61,9 +65,8 @@ def split_product(
     gradient. Leaf g of the tree accumulates slice g of the inner axis, for each pair in turn.
     """
     shape, depth = (pairs[0][0].shape[0], pairs[0][1].shape[1]), sum(x.shape[1] for x, _ in pairs)
-    format = b.precision.linear
     if b.shares and b.passes.pool_operands and _pooling_pays(b, *shape, depth):
-        return _pooled_product(b, shape, pairs, addends)
+        return _pooled_product(b, shape, pairs, format, addends)
 
     def part(span: Span) -> Call:
         lefts, rights = [], []
@@ -77,13 +80,16 @@ def split_product(
 
 
 def _pooled_product(
-    b: Builder, shape: tuple[int, int], pairs: Sequence[tuple[View, View]], addends: Sequence[View]
+    b: Builder,
+    shape: tuple[int, int],
+    pairs: Sequence[tuple[View, View]],
+    format: Format,
+    addends: Sequence[View],
 ) -> View:
     """The same bits with no partial sums, for ranks that share memory.
 
     They all-gather the left operands, and each takes the whole tree for a block of the result.
     """
-    format = b.precision.linear
     lefts = [b.shared((shape[0], x.shape[1] * b.tp_size)) for x, _ in pairs]
     for left, (x, _) in zip(lefts, pairs, strict=True):
         b.call(kernels.convert, b.own(left, 1).result, x.operand(format))
@@ -108,8 +114,10 @@ def whole_matrix(weight: View) -> View:
     return View.of(weight.buffer, (weight.buffer.size // weight.shape[1], weight.shape[1]))
 
 
-def _product(b: Builder, left: View, right: View, addends: Sequence[View] = ()) -> View:
-    out, format = b.new((left.shape[0], right.shape[1])), b.precision.linear
+def _product(
+    b: Builder, left: View, right: View, format: Format, addends: Sequence[View] = ()
+) -> View:
+    out = b.new((left.shape[0], right.shape[1]))
     operands = left.operand(format), right.operand(format)
     b.rowwise(kernels.matmul, out.result, *operands, addends=list(addends), operands=format)
     return out
@@ -124,6 +132,6 @@ def tree_of_products(b: Builder, left: View, right: View, format: Format) -> Cal
 def _parameter_gradients(
     b: Builder, site: Site, left: View, right: View, dy: View
 ) -> list[Gradient]:
-    weight = tree_of_products(b, left, right, b.precision.linear)
+    weight = tree_of_products(b, left, right, site.format)
     bias = call(kernels.column_sums, dy, leaves=b.leaves)
     return [DenseGradient(each) for each in (weight, bias)[: len(site.inputs) - 1]]

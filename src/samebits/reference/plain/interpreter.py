@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from functools import reduce
 from types import MappingProxyType
 
@@ -177,15 +178,16 @@ class Leaf:
             shape = (kind.shape[0] // graph.leaves, *kind.shape[1:])
             start = kind.size // graph.batch * first_row
         types = [graph.types[source] for source in node.inputs]
-        return Context(
-            node, shape, start, types, graph.grain, PRECISIONS[graph.precision], seed, step
-        )
+        precision = PRECISIONS[graph.precision]
+        if node.inputs:
+            precision = replace(precision, linear=graph.linear_format(node.inputs[0]))
+        return Context(node, shape, start, types, graph.grain, precision, seed, step)
 
     def _add_readers(self, index: int, terms: Sequence[Array | ColumnTerm]) -> Array:
         """`terms` has the last reader's first. Column-parallel layers go ahead of them all."""
         others = [term for term in terms if not isinstance(term, ColumnTerm)]
         if layers := [term for term in reversed(terms) if isinstance(term, ColumnTerm)]:
-            joint = joint_product(layers, PRECISIONS[self.graph.precision].linear, self.graph.grain)
+            joint = joint_product(layers, self.graph.linear_format(index), self.graph.grain)
             others.insert(0, joint.reshape(self.values[index].shape))
         return np.asarray(reduce(plus, others))
 

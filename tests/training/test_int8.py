@@ -1,0 +1,96 @@
+"""`train.precision = "int8"` keeps its bits in every layout, and stays near bfloat16's results."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from samebits import nn
+from samebits.arithmetic.precision import Format
+from samebits.reference.trainer import Reference
+from samebits.runtime.decoding import Decoder
+from samebits.runtime.program import Predictor
+from samebits.tensor_parallel.group import Alone
+from tests.nn import harness
+from tests.training.harness import job_of, layout_of, llama, reference, sharded
+
+LAYOUTS = [
+    layout_of([1], micro_batch=2, threads=3),
+    layout_of([5], micro_batch=1),
+    layout_of([4], tp=2, micro_batch=3),
+    layout_of([3], tp=3),
+    layout_of([6], tp=6, recompute=True),
+    layout_of([3, 1, 2], tp=2, recompute=True),
+    layout_of([1, 2], tp=3, micro_batch=4),
+]
+# With a grain of 6, the leaves are 36, 12 and 140 long.
+WIDE = {"dim": 136, "heads": 6, "kv_heads": 2, "head_dim": 36, "ffn": 840, "qkv_bias": True}
+
+
+class TwoHeads(nn.Module):
+    def __init__(self):
+        self.first = nn.Linear(40, 48)
+        self.early, self.up = nn.ColumnLinear(48, 216), nn.ColumnLinear(48, 216)
+        self.down, self.last = nn.RowLinear(216, 64), nn.Linear(64, 40)
+
+    def forward(self, batch):
+        h = self.first(batch["x"])
+        y = self.last(self.down(nn.relu(self.up(h))))
+        return (y - batch["x"]).square().mean() + self.early(h).square().mean()
+
+
+@cache
+def job(name, precision="int8"):
+    if name == "heads":
+        x = np.random.default_rng(0).standard_normal((50, 35, 40), np.float32)
+        return job_of(TwoHeads(), {"x": x}, precision=precision, max_tp=3)
+    gradients = "bf16" if name == "bf16 gradients" else "fp32"
+    return job_of(*llama(37, **WIDE), precision=precision, gradients=gradients, max_tp=6)
+
+
+@cache
+def expected(name):
+    return reference(job(name), 3)
+
+
+@pytest.mark.parametrize("layout", LAYOUTS, ids=lambda layout: f"{layout.ranks} TP {layout.tp}")
+@pytest.mark.parametrize("name", ["llama", "bf16 gradients"])
+def test_every_layout_equals_the_reference(name, layout):
+    assert sharded(job(name), layout, range(1, 4)) == expected(name)
+
+
+@pytest.mark.parametrize("name", ["llama", "bf16 gradients", "heads"])
+def test_the_plain_interpreter_agrees(name):
+    plain = Reference(job(name), plain=True)
+    assert [plain.step().digest for _ in range(3)] == [step[3] for step in expected(name).steps]
+
+
+def test_output_layers_and_those_that_share_their_input_stay_in_bfloat16():
+    graph = job("heads").graph
+    layers = [node for node in graph.nodes if node.op.endswith("linear")]
+    in_int8 = {node.layer for node in layers if graph.linear_format(node.inputs[0]) is Format.INT8}
+    assert (len(layers), in_int8) == (5, {"first", "down"})
+
+
+def test_losses_and_gradients_are_near_those_of_bfloat16():
+    ours, theirs = (Reference(job("llama", precision)).step() for precision in ("int8", "bf16"))
+    assert ours.digest != theirs.digest
+    assert ours.loss == pytest.approx(theirs.loss, rel=1e-3)
+    assert ours.grad_norm == pytest.approx(theirs.grad_norm, rel=1e-2)
+
+
+@pytest.mark.parametrize("tp", [1, 3])
+def test_decoded_logits_equal_the_training_forward_pass(tp):
+    model, _ = llama(**WIDE)
+    batch = harness.token_batch(2, 37, 257)
+    graph = harness.trace(model, batch, precision="int8", max_tp=6)
+    copies = harness.working_copies(graph, harness.random_weights(graph))
+    whole = Predictor(graph, 2, Alone(), copies).run(batch).reshape(2, 37, -1)
+
+    def decode(group):
+        decoder = Decoder(graph, group, copies, 2, 37)
+        for start, stop in [(0, 20), (20, 21), (21, 22), (22, 37)]:
+            logits = decoder.extend(list(batch["inputs"][:, start:stop]))
+            assert logits.tobytes() == whole[:, stop - 1].tobytes()
+
+    harness.on_members(tp, decode)
