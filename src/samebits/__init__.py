@@ -22,7 +22,7 @@ _HOMES = {
     "audit.trace": ["trace"],
     "audit.verify": ["verify"],
     "cluster.host.launch": ["Interrupted"],
-    "config": ["DecayGroup", "Optimizer", "Schedule", "Train"],
+    "config": ["DecayGroup", "Optimizer", "ParameterGroup", "Schedule", "Train"],
     "data": ["Arrays", "Tokens", "hold_out"],
     "data.prepare": ["prepare"],
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],

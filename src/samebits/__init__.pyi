@@ -23,6 +23,7 @@ from samebits.audit.verify import verify as verify
 from samebits.cluster.host.launch import Interrupted as Interrupted
 from samebits.config import DecayGroup as DecayGroup
 from samebits.config import Optimizer as Optimizer
+from samebits.config import ParameterGroup as ParameterGroup
 from samebits.config import Schedule as Schedule
 from samebits.config import Train as Train
 from samebits.data import Arrays as Arrays

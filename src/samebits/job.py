@@ -231,6 +231,12 @@ class Job:
                     "Job the weights that pretrained returned, and keep the model's embed layer "
                     "with its other layers. To start afresh, use type(model)(model.config)."
                 )
+        steps, schedule = self._spec.train.steps, self._spec.schedule
+        if schedule.decay and schedule.warmup + schedule.decay > steps:
+            raise Refused(
+                f"schedule.warmup and schedule.decay take {schedule.warmup + schedule.decay} "
+                f"steps together, but train.steps is {steps}."
+            )
         for group in self._spec.optimizer.groups:
             if not any(fnmatchcase(name, group.match) for name in names):
                 raise Refused(

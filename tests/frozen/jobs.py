@@ -4,7 +4,7 @@ from functools import partial
 
 import numpy as np
 
-from samebits import DecayGroup, Job, Optimizer, Schedule, Train, nn
+from samebits import DecayGroup, Job, Optimizer, ParameterGroup, Schedule, Train, nn
 from samebits.arithmetic import random
 from samebits.data import Zipf
 from samebits.models.gpt2 import GPT2, GPT2Config
@@ -109,8 +109,20 @@ def picking():
     return Job(Picking(), {"x": x, "label": x[:, :3].argmax(-1)}, train, Optimizer(lr=5e-3))
 
 
+def recipe(schedule):
+    """Rates for groups and steps to skip, under the schedules that have keys of their own."""
+    data = numbers("fp32").data
+    groups = (ParameterGroup("up.*", lr=2e-3), ParameterGroup("*.weight", 0.05))
+    train = Train(STEPS, 8, seed=6, leaf_rows=4, skip=(1, 40, 41))
+    return Job(Numbers(), data, train, Optimizer(lr=7e-3, groups=groups), schedule)
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
     for precision in ("fp32", "bf16")
 } | {"picking-fp32": picking, "gradients-bf16": gradients}
+JOBS["wsd-fp32"] = partial(recipe, Schedule("wsd", 30, 0.02, decay=70))
+JOBS["piecewise-fp32"] = partial(
+    recipe, Schedule("piecewise", points=((0, 0), (33, 1), (250, 0.3)))
+)

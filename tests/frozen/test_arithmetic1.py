@@ -75,7 +75,13 @@ def test_the_stored_specs_cover_every_operation_and_rule():
         "cos",
     }
     assert {spec.optimizer.kind for spec in specs} == {"adamw", "sgd"}
-    assert {spec.schedule.kind for spec in specs} == {"constant", "linear", "cosine"}
+    assert {spec.schedule.kind for spec in specs} == {
+        "constant",
+        "linear",
+        "cosine",
+        "wsd",
+        "piecewise",
+    }
 
 
 def test_the_stored_run_opens_replays_and_resumes(tmp_path):

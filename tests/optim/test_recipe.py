@@ -7,6 +7,7 @@ import samebits
 from samebits.errors import Refused
 from samebits.optim import schedules
 from samebits.reference.trainer import Reference
+from tests import jobs
 from tests.jobs import small_job
 
 POINTS = [[2, 0.5], [4, 1], [8, 0.2], [9, 0.6]]
@@ -95,3 +96,24 @@ def test_a_listed_step_may_hold_a_row_that_is_not_finite(tmp_path):
     assert [(step.skipped, step.loss) for step in samebits.committed_steps(tmp_path)] == [
         (True, None)
     ]
+
+
+def test_a_decay_that_overlaps_the_warm_up_is_refused():
+    with pytest.raises(Refused, match="take 13 steps together"):
+        small_job(schedule__kind="wsd", schedule__decay=9)
+
+
+def test_a_fork_says_so_only_if_it_makes_the_rate_jump(tmp_path, recwarn):
+    parent = tmp_path / "parent"
+    for until in (2, 11):
+        samebits.train_reference(small_job(), parent, until=until)
+    samebits.fork(parent, small_job(train__skip=[5]), tmp_path / "in-the-warm-up", step=2)
+    samebits.fork(parent, small_job(train__seed=1), tmp_path / "near-the-end")
+    assert not [each for each in recwarn if "learning rate" in str(each.message)]
+    with pytest.warns(UserWarning, match="rate of embed.weight jumps from"):
+        groups = [{"match": "embed.*", "lr": 1}]
+        samebits.fork(parent, small_job(optimizer__groups=groups), tmp_path / "group")
+    sets = [f"--set={key}={value}" for key, value in (jobs.SMALLER | {"train.steps": 99}).items()]
+    shown = jobs.samebits("fork", parent, jobs.TINY, "--run", tmp_path / "longer", *sets)
+    assert shown.returncode == 0
+    assert shown.stderr.startswith("samebits: The learning rate jumps from")

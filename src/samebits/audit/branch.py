@@ -1,6 +1,8 @@
 """What a user can do to a run's history: rewind it, prune it, or fork it into a new run."""
 
+import math
 import operator
+import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from os import PathLike
@@ -12,7 +14,9 @@ from samebits import job as jobs
 from samebits.audit.interject import interject
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
-from samebits.optim.optimizer import Floats, slots
+from samebits.graph.nodes import ParameterInfo
+from samebits.optim import schedules
+from samebits.optim.optimizer import Floats, peak_rate, slots
 from samebits.spec import Spec, differences
 from samebits.store import (
     Checkpoint,
@@ -36,6 +40,8 @@ from samebits.store.entries import FOLDER_NAME
 from samebits.store.reading import read_whole
 from samebits.store.starting import keep_weights
 from samebits.text import printable
+
+_RATE_JUMP = 0.1  # a fork that changes the learning rate by more than this part says so
 
 
 def rewind(run: Run, step: int, reason: str = "") -> int:
@@ -133,7 +139,28 @@ def fork(
 
     with _remains(target.store):
         commit_checkpoint(target, manifest, start)
+    if jump := next(_rate_jumps(old, new, manifest.step), None):
+        warnings.warn(jump, stacklevel=2)
     return parentage, differences(old, replace(new, start=old.start))
+
+
+def _rate_jumps(old: Spec, new: Spec, step: int) -> Iterator[str]:
+    """A longer cosine schedule, say, puts a rate that had fallen back near its peak."""
+
+    def rate(spec: Spec, info: ParameterInfo, at: int) -> float:
+        return peak_rate(spec, info) * schedules.fraction(spec.schedule, spec.train.steps, at)
+
+    for info in (info for info in new.graph.parameters if info.trainable):
+        before, after = rate(old, info, step), rate(new, info, step + 1)
+        # A schedule that is steep in both runs, as in a warm-up, is not the fork's doing.
+        anyway = rate(old, info, min(step + 1, old.train.steps))
+        if not any(math.isclose(after, each, rel_tol=_RATE_JUMP) for each in (before, anyway)):
+            whose = "" if peak_rate(new, info) == new.optimizer.lr else f" of {info.name}"
+            yield (
+                f"The learning rate{whose} jumps from {before:.3g} at step {step} to {after:.3g} "
+                f"at step {step + 1}. If that isn't meant, fork with another [schedule], such as "
+                "a piecewise one that begins at the old rate."
+            )
 
 
 def _require_no_orphans(store: Store) -> None:

@@ -4,6 +4,7 @@ import errno
 import importlib
 import os
 import sys
+import warnings
 from typing import Any, NoReturn
 
 import click
@@ -38,6 +39,7 @@ class _Commands(click.Group):
         with fatal_by_default():
             try:
                 replace_closed_streams()
+                warnings.formatwarning = lambda message, *_, **__: f"samebits: {message}\n"
                 return super().main(*arguments, **options)
             except SamebitsError as error:
                 _fail(error)
