@@ -31,7 +31,7 @@ typedef struct {
 // are equal sizes; a small letter holds for one repetition.
 // clang-format off
 #define KERNELS(X)                                                                                 \
-    X(matmul, "!x:MN * ~x:Mk ~x:kN ?x:MN", 2, 0, "MN")                                             \
+    X(matmul, "!x:MN * ~x:Mk ~x:kN ?x:MN", 2, 1, "MN")                                             \
     X(add, "!x:RC * x:RC", 1, 0, "RC")                                                             \
     X(add_bf16, "!x:RC * x:RC", 1, 0, "RC")                                                        \
     X(convert, "!x:RC x:RC", 0, 0, "RC")                                                           \

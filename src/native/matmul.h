@@ -37,7 +37,7 @@ typedef struct {
 } Slice;
 
 typedef struct {
-    int slices, stretches;
+    int slices, stretches, rounds;
     Slice slice[CHUNK_SLICES];
     Stretch stretch[CHUNK_SLICES];
 } Chunk;
@@ -52,11 +52,15 @@ INLINE long next_depth(long left, long kc, Mode mode) {
     return int8_words(min(left, INT8_BLOCK)) <= kc ? min(left, INT8_BLOCK) : 0;
 }
 
+// Whether every leaf, addend and sum is rounded to bfloat16. Each is, when it is next read.
+INLINE int rounds_sums(const Job *job) { return job->real[0] != 0; }
+
 // Fills `chunk` with up to `kc` words from `at`, and moves `at` past them.
 static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long kc, Mode mode) {
     long leaves = job->ints - 1, pairs = job->arrays / 3;
     Stretch *open = NULL;
     chunk->slices = chunk->stretches = 0;
+    chunk->rounds = rounds_sums(job);
     while (at->leaf < leaves && max(chunk->slices, chunk->stretches) < CHUNK_SLICES) {
         const Array *a = &job->array[1 + 3 * at->pair];
         long size = a->size[1] / leaves, depth = next_depth(size - at->k, kc, mode);
@@ -107,20 +111,31 @@ static void pack(float *to, long stride, const Chunk *chunk, int right, long fro
     }
 }
 
+// Adds the `level` floats at `top` to as many under them, `merges` times over.
+static __attribute__((noinline)) void merge_levels(float *top, long level, long merges,
+                                                   int rounds) {
+    for (; merges > 0; merges--, top -= level)
+        VECTORS(i, level) {
+            Floats *left = (Floats *)(top - level + i), right = *(Floats *)(top + i);
+            *left = rounds ? to_bf16(*left) + to_bf16(right) : *left + right;
+        }
+}
+
 // Adds the sums to the `merges` values under `top`, and leaves the result on the stack.
-INLINE void merge(Line *top, Line *sums, int merges) {
-    for (; merges > 0; merges--) {
+INLINE void merge(Line *top, Line *sums, int merges, int rounds) {
+    for (; !rounds && merges > 0; merges--) {
         top -= TILE_ROWS;
         CELLS(i, j, TILE_ROWS) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
     }
     CELLS(i, j, TILE_ROWS) top[i].at[j] = sums[i].at[j];
+    if (merges) merge_levels((float *)top, TILE, merges, 1);
 }
 
 // A leaf whose sibling comes next waits for it with HELD_ROWS of its rows in spare registers.
 INLINE void follow_schedule(Line *stack, const Chunk *chunk, Panels p, Mode mode) {
     for (const Stretch *s = chunk->stretch, *end = s + chunk->stretches; s < end; s++) {
         Line sums[TILE_ROWS], held[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
-        const int waits = HELD_ROWS && !s->merges && s + 1 < end && s[1].merges;
+        const int waits = HELD_ROWS && !chunk->rounds && !s->merges && s + 1 < end && s[1].merges;
         micro_kernel(sums, s->resumes ? top : NULL, &p, s->words, mode);
         if (waits) {
             CELLS(i, j, TILE_ROWS) {
@@ -132,7 +147,7 @@ INLINE void follow_schedule(Line *stack, const Chunk *chunk, Panels p, Mode mode
             micro_kernel(sums, NULL, &p, s->words, mode);
             CELLS(i, j, TILE_ROWS) sums[i].at[j] += (i < HELD_ROWS ? held : top)[i].at[j];
         }
-        merge(top, sums, s->merges - waits);
+        merge(top, sums, s->merges - waits, chunk->rounds);
     }
 }
 
@@ -146,7 +161,7 @@ INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p) {
         } else { // only empty slices were left of the leaf
             CELLS(i, j, TILE_ROWS) sums[i].at[j] = start[i].at[j];
         }
-        merge(top, sums, s->merges);
+        merge(top, sums, s->merges, chunk->rounds);
     }
 }
 
@@ -169,12 +184,21 @@ INLINE void prefetch_tile(const Job *job, long row, long column) {
 // Adds the addends in order and then +0, and writes the sums out. Their rows are `width` apart.
 INLINE void epilogue(const Job *job, float *sums, long width, long row, long rows, long column,
                      long count) {
+    const int rounds = rounds_sums(job);
     for (const Array *x = job->array + 3; x < job->array + job->arrays; x += 3)
         for (long i = 0; x->at && i < rows; i++) {
             Row addend = row_of(x, row + i, column, count);
-            VECTORS(j, count) *(Floats *)(sums + i * width + j) += load(addend, j);
+            VECTORS(j, count) {
+                Floats *sum = (Floats *)(sums + i * width + j), term = load(addend, j);
+                *sum = rounds ? to_bf16(*sum) + to_bf16(term) : *sum + term;
+            }
         }
     const Array out = *job->array;
+    for (long i = 0; rounds && !out.half && i < rows; i++)
+        VECTORS(j, count) {
+            Floats *sum = (Floats *)(sums + i * width + j);
+            *sum = to_bf16(*sum);
+        }
     for (long i = 0; i < rows; i++) {
         Row to = row_of(&out, row + i, column, count);
         VECTORS(j, count) store(to, j, *(Floats *)(sums + i * width + j) + 0.0f);
@@ -206,10 +230,8 @@ static int thin_product(const Job *job, long words, long depth, Mode mode) {
                 read_operand((Destination){top, wide, 0, a, m, a_stride}, operand(s, 1, left, size),
                              mode);
             }
-            for (long merges = job->integer[1 + leaf]; merges > 0; merges--) {
-                VECTORS(i, level) *(Floats *)(top - level + i) += *(Floats *)(top + i);
-                top -= level;
-            }
+            merge_levels(top, level, job->integer[1 + leaf], rounds_sums(job));
+            top -= level * job->integer[1 + leaf];
         }
         epilogue(job, top - level, wide, 0, m, left, size);
     }

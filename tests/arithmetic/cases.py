@@ -69,19 +69,20 @@ def matmul(d, deepest=40):
     out = d.array(m, n)
     addends = [d.choice(d.array(m, n), d.array(n), out) for _ in range(d.choice(0, 0, 1, 3))]
     a, b = [d.matrix(m, k) for k in depths], [d.matrix(k, n) for k in depths]
-    return out, a, b, leaves, addends, Format(d.flag())
+    return out, a, b, leaves, addends, Format(d.flag()), Format(d.flag())
 
 
 def int8_matmul(d):
     """With slices of several blocks, and ragged ones."""
-    out, a, b, leaves, addends, _ = matmul(d, d.choice(70, 150, 300))
-    return out, a, b, leaves, addends, Format.INT8
+    out, a, b, leaves, addends, _, sums = matmul(d, d.choice(70, 150, 300))
+    return out, a, b, leaves, addends, Format.INT8, sums
 
 
 def add(d):
     shape = d.size(), 3 * d.size()
     values = [d.array(*shape) for _ in range(d.size(12))]
-    return d.choice(d.array(*shape), *values), values, d.choice(None, tree.leaf_merges(len(values)))
+    out, merges = d.choice(d.array(*shape), *values), d.choice(None, tree.leaf_merges(len(values)))
+    return out, values, merges, Format(d.flag())
 
 
 def convert(d):

@@ -76,37 +76,13 @@ def matmul(
     """
     pairs = oracle.pairs(a, b)
     operands = oracle.product_format(pairs, leaves, operands)
-    if sums is Format.BF16 and (leaves > 1 or addends or out.dtype != BF16):
-        return partial(_leaf_by_leaf, out, pairs, leaves, addends, operands)
     if len(addends) > len(pairs):
         x, y = pairs[0]
         pairs += [(x[..., :0], y[:0])] * (len(addends) - len(pairs))
     triples = (x for pair, addend in zip_longest(pairs, addends) for x in (*pair, addend))
-    return _bind("matmul", (out, *triples), (operands, *tree.leaf_merges(leaves)))
-
-
-def _leaf_by_leaf(
-    out: Array,
-    pairs: Sequence[tuple[Array, Array]],
-    leaves: int,
-    addends: Sequence[Array],
-    operands: Format,
-) -> None:
-    """A product whose sums are bfloat16: one product for each leaf, which rounds as it stores."""
-    stack: list[Array] = []
-    spare = [out] if out.dtype == BF16 and not addends else []
-    lefts = [np.split(x, leaves, -1) for x, _ in pairs]
-    rights = [np.split(y, leaves) for _, y in pairs]
-    for leaf, merges in enumerate(tree.leaf_merges(leaves)):
-        terms = [spare.pop() if spare else np.empty(out.shape, BF16)]
-        matmul(terms[0], [x[leaf] for x in lefts], [y[leaf] for y in rights], operands=operands)
-        terms += [stack.pop() for _ in range(merges)]
-        if leaf == leaves - 1:
-            add(out, [*terms, *addends], sums=Format.BF16)
-        elif merges:
-            add(terms[-1], terms, sums=Format.BF16)
-        stack.append(terms.pop())
-        spare += terms
+    return _bind(
+        "matmul", (out, *triples), (operands, *tree.leaf_merges(leaves)), (sums is Format.BF16,)
+    )
 
 
 @Kernel
