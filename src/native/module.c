@@ -3,6 +3,8 @@
 #include "differences.h"
 #include "thread_pool.h"
 
+#include <sys/auxv.h>
+
 enum { MAX_ARRAYS = 4100 }; // a thread copies their descriptions to its stack
 
 #define X(name, arrays, ints, reals, split) {#name, arrays, split, ints, reals},
@@ -19,7 +21,7 @@ typedef struct {
     const Loop *loops;
 } InstructionSet;
 
-static InstructionSet usable[4]; // the fastest first
+static InstructionSet usable[5]; // the fastest first
 static _Atomic int chosen;
 static int usable_count;
 
@@ -33,11 +35,17 @@ static void find_instruction_sets(void) {
     int avx2 = HAS("avx2") && HAS("fma");
     int avx512 = avx2 && HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl");
 #ifdef HAS_AVX512BF16
-    if (avx512 && HAS("avx512bf16")) offer("avx512bf16", loops_avx512bf16);
+    if (avx512 && HAS("avx512vnni") && HAS("avx512bf16")) offer("avx512bf16", loops_avx512bf16);
+#endif
+#ifdef HAS_AVX512VNNI
+    if (avx512 && HAS("avx512vnni")) offer("avx512vnni", loops_avx512vnni);
 #endif
     if (avx512) offer("avx512", loops_avx512);
     if (avx2) offer("avx2", loops_avx2);
 #elif defined(__aarch64__)
+#ifdef HAS_NEONDOT
+    if (getauxval(AT_HWCAP) & HWCAP_ASIMDDP) offer("neondot", loops_neondot);
+#endif
     offer("neon", loops_neon);
 #endif
     offer("plain", loops_plain);
