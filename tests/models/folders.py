@@ -27,10 +27,22 @@ _ROPE = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 16,
 }
+_YARN = {
+    "rope_type": "yarn",
+    "rope_theta": 30.0,
+    "factor": 2.0,
+    "original_max_position_embeddings": 64,
+}
+_TUNED_YARN = {"beta_fast": 6.0, "beta_slow": 2.0, "truncate": False, "attention_factor": 1.3}
+_SOME_SLIDE = {"use_sliding_window": True, "sliding_window": 5, "max_window_layers": 1}
+_SMOLLM3 = {"no_rope_layer_interval": 2, "pad_token_id": None, "bos_token_id": 0, "eos_token_id": 0}
 _GPT2 = {"n_embd": 48, "n_layer": 2, "n_head": 6, "vocab_size": 409, "n_positions": 32}
 FAMILIES = {
     "llama3": ("llama", _LLAMA | {"rope_parameters": _ROPE, "head_dim": 16}),
     "qwen2": ("qwen2", _LLAMA | {"tie_word_embeddings": True}),
+    "qwen3": ("qwen3", _LLAMA | _SOME_SLIDE | {"head_dim": 16, "rope_parameters": _YARN}),
+    "mistral": ("mistral", _LLAMA | {"sliding_window": 7}),
+    "smollm3": ("smollm3", _LLAMA | _SMOLLM3 | {"rope_parameters": _YARN | _TUNED_YARN}),
     "gpt2": ("gpt2", _GPT2 | {"bos_token_id": 0, "eos_token_id": 0}),
 }
 

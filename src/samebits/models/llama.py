@@ -1,5 +1,6 @@
-"""Llama, with grouped queries, tied weights, Qwen2's biases and Llama 3's rotary scaling."""
+"""Llama, with the options that make it Llama 3, Qwen2, Qwen3, Mistral or SmolLM3."""
 
+import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -7,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits import nn
-from samebits.config import Count, Decay, NonNegative, Positive, Section
+from samebits.arithmetic import elementary
+from samebits.config import Count, Decay, NonNegative, Positive, Section, Whole
 from samebits.errors import Refused
 from samebits.models.packing import packing_of
 
@@ -19,6 +21,17 @@ class RopeScaling(Section, frozen=True):
     low_freq_factor: Positive
     high_freq_factor: Positive
     original_positions: Count
+
+
+class Yarn(Section, frozen=True):
+    """YaRN's way: the same along another ramp, and queries and keys grow by `attention_factor`."""
+
+    factor: Positive
+    original_positions: Count
+    beta_fast: Positive = 32.0
+    beta_slow: Positive = 1.0
+    truncate: bool = True
+    attention_factor: Positive | None = None
 
 
 class LlamaConfig(Section, frozen=True):
@@ -36,22 +49,58 @@ class LlamaConfig(Section, frozen=True):
     norm_eps: Positive = 1e-5
     dropout: Decay = 0.0
     init_std: NonNegative = 0.02
+    qk_norm: bool = False
+    window: Count | None = None
+    layers_without_window: tuple[Whole, ...] = ()
+    layers_without_rope: tuple[Whole, ...] = ()
+    yarn: Yarn | None = None
 
 
 def frequencies(config: LlamaConfig, head_dim: int) -> NDArray[np.float64]:
     plain = nn.rotary_frequencies(head_dim, config.rope_theta)
-    if (scaling := config.rope_scaling) is None:
+    if config.rope_scaling and config.yarn:
+        raise Refused("Set model.rope_scaling or model.yarn, not both.")
+    if scaling := config.rope_scaling:
+        low, high = scaling.low_freq_factor, scaling.high_freq_factor
+        if high <= low:
+            raise Refused(f"model.rope_scaling needs high_freq_factor above {low}, not {high}.")
+        turns = scaling.original_positions * plain / (2 * np.pi)
+        kept, factor = np.clip((turns - low) / (high - low), 0, 1), scaling.factor
+    elif config.yarn:
+        kept, factor = _kept_by_yarn(config.yarn, config.rope_theta, head_dim), config.yarn.factor
+    else:
         return plain
-    low, high = scaling.low_freq_factor, scaling.high_freq_factor
-    if high <= low:
-        raise Refused(f"model.rope_scaling needs high_freq_factor above {low}, not {high}.")
-    turns = scaling.original_positions * plain / (2 * np.pi)
-    kept = np.clip((turns - low) / (high - low), 0, 1)
-    return np.asarray((1 - kept) * plain / scaling.factor + kept * plain)
+    return np.asarray((1 - kept) * plain / factor + kept * plain)
+
+
+def _kept_by_yarn(yarn: Yarn, theta: float, head_dim: int) -> NDArray[np.float64]:
+    if yarn.beta_fast < yarn.beta_slow or theta <= 1:
+        raise Refused(
+            f"model.yarn needs beta_fast to be at least beta_slow, and rope_theta above 1, not "
+            f"{yarn.beta_fast}, {yarn.beta_slow} and {theta}."
+        )
+    low, high = (
+        head_dim * _log(yarn.original_positions / (turns * 2 * math.pi)) / (2 * _log(theta))
+        for turns in (yarn.beta_fast, yarn.beta_slow)
+    )
+    if yarn.truncate:
+        low, high = math.floor(low), math.ceil(high)
+    low, high = max(low, 0), min(high, head_dim - 1)
+    return np.asarray(1 - np.clip((np.arange(head_dim // 2) - low) / (high - low or 0.001), 0, 1))
+
+
+def _yarn_scale(yarn: Yarn, head_dim: int) -> float:
+    growth = yarn.attention_factor or 0.1 * _log(max(yarn.factor, 1)) + 1
+    return growth * growth / math.sqrt(head_dim)
+
+
+def _log(x: float) -> float:
+    """The same on every machine, as `math.log` is not."""
+    return float(elementary.log(np.array([x], np.float64))[0])
 
 
 class Attention(nn.Module):
-    def __init__(self, config: LlamaConfig) -> None:
+    def __init__(self, config: LlamaConfig, layer: int = 0) -> None:
         dim, heads, kv_heads = config.dim, config.heads, config.kv_heads or config.heads
         if config.head_dim is None and dim % heads:
             raise Refused(f"model.dim is {dim}, which is not a multiple of model.heads, {heads}.")
@@ -59,15 +108,26 @@ class Attention(nn.Module):
             raise Refused(f"model.heads is {heads}, not a multiple of model.kv_heads, {kv_heads}.")
         head_dim, init = config.head_dim or dim // heads, nn.normal(config.init_std)
         self.heads = heads
-        self.rotary = frequencies(config, head_dim)
+        turns = layer not in config.layers_without_rope
+        self.rotary = frequencies(config, head_dim) if turns else None
+        self.scale = _yarn_scale(config.yarn, head_dim) if config.yarn and turns else None
+        self.window = None if layer in config.layers_without_window else config.window
         self.query = nn.ColumnLinear(dim, heads * head_dim, config.qkv_bias, init=init)
         self.key = nn.ColumnLinear(dim, kv_heads * head_dim, config.qkv_bias, init=init)
         self.value = nn.ColumnLinear(dim, kv_heads * head_dim, config.qkv_bias, init=init)
         self.out = nn.RowLinear(heads * head_dim, dim, bias=False, init=init)
+        self.query_norm = nn.RMSNorm(head_dim, config.norm_eps) if config.qk_norm else None
+        self.key_norm = nn.RMSNorm(head_dim, config.norm_eps) if config.qk_norm else None
 
-    def forward(self, x: nn.Tensor, **packing: Any) -> nn.Tensor:
+    def forward(self, x: nn.Tensor, **packing: nn.Tensor) -> nn.Tensor:
         q, k, v = self.query(x), self.key(x), self.value(x)
-        return self.out(nn.attention(q, k, v, self.heads, rotary=self.rotary, **packing))
+        if self.query_norm is not None and self.key_norm is not None:
+            by_head = (*x.shape[:2], -1, q.size(-1) // self.heads)
+            q = self.query_norm(q.reshape(*by_head)).flatten(2)
+            # A rank may hold only part of a key head, so that TP can exceed their number.
+            k = self.key_norm(nn.gather(k).reshape(*by_head)).flatten(2)
+        own: dict[str, Any] = {"rotary": self.rotary, "scale": self.scale, "window": self.window}
+        return self.out(nn.attention(q, k, v, self.heads, **own, **packing))
 
 
 class MLP(nn.Module):
@@ -82,9 +142,9 @@ class MLP(nn.Module):
 
 
 class Block(nn.Module):
-    def __init__(self, config: LlamaConfig) -> None:
+    def __init__(self, config: LlamaConfig, layer: int = 0) -> None:
         self.attention_norm = nn.RMSNorm(config.dim, config.norm_eps)
-        self.attention = Attention(config)
+        self.attention = Attention(config, layer)
         self.mlp_norm = nn.RMSNorm(config.dim, config.norm_eps)
         self.mlp = MLP(config)
         self.dropout = nn.Dropout(config.dropout)
@@ -96,10 +156,15 @@ class Block(nn.Module):
 
 class Llama(nn.Module):
     def __init__(self, config: LlamaConfig) -> None:
+        for key in ("layers_without_window", "layers_without_rope"):
+            if (last := max(getattr(config, key), default=0)) >= config.layers:
+                raise Refused(
+                    f"model.{key} has {last}, but the layers are 0 to {config.layers - 1}."
+                )
         init = nn.normal(config.init_std)
         self.config = config
         self.embed = nn.Embedding(config.vocab, config.dim, init=init)
-        self.blocks: list[nn.Module] = [Block(config) for _ in range(config.layers)]
+        self.blocks: list[nn.Module] = [Block(config, layer) for layer in range(config.layers)]
         self.norm = nn.RMSNorm(config.dim, config.norm_eps)
         self.head = nn.ColumnLinear(config.dim, config.vocab, bias=False, init=init, padded=True)
         if config.tied:

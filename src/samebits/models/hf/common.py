@@ -41,6 +41,9 @@ class Settings:
         }
         self._path = path
 
+    def __contains__(self, key: str) -> bool:
+        return key in self._keys
+
     def take(self, key: str, default: Any = ...) -> Any:
         value = self._keys.pop(key, None)
         if value is None and default is ...:

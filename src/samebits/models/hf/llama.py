@@ -1,9 +1,21 @@
-"""Llama and Qwen2 in Hugging Face's terms."""
+"""Llama, Qwen2, Qwen3, Mistral and SmolLM3 in Hugging Face's terms."""
+
+from typing import Any
+
+import msgspec
 
 from samebits.config import Table
+from samebits.errors import Refused
 from samebits.models.hf.common import Place, Settings
-from samebits.models.llama import LlamaConfig
+from samebits.models.llama import LlamaConfig, RopeScaling, Yarn
 
+FAMILIES = {
+    "llama": "Llama",
+    "qwen2": "Qwen2",
+    "qwen3": "Qwen3",
+    "mistral": "Mistral",
+    "smollm3": "SmolLM3",
+}
 PREFIX = "model."
 DERIVED = ("rotary_emb.inv_freq",)
 
@@ -16,17 +28,17 @@ _MODULES = {
     "attention.key": "self_attn.k_proj",
     "attention.value": "self_attn.v_proj",
     "attention.out": "self_attn.o_proj",
+    "attention.query_norm": "self_attn.q_norm",
+    "attention.key_norm": "self_attn.k_norm",
     "mlp_norm": "post_attention_layernorm",
     "mlp.gate": "mlp.gate_proj",
     "mlp.up": "mlp.up_proj",
     "mlp.down": "mlp.down_proj",
 }
-_SCALING = {
-    "factor": "factor",
-    "low_freq_factor": "low_freq_factor",
-    "high_freq_factor": "high_freq_factor",
-    "original_positions": "original_max_position_embeddings",
-}
+_SCALINGS = {"llama3": ("rope_scaling", RopeScaling), "yarn": ("yarn", Yarn)}
+_RENAMED = {"original_positions": "original_max_position_embeddings"}
+_MOST_LAYERS = 10_000
+_FULL, _SLIDING = "full_attention", "sliding_attention"
 
 
 def place(name: str) -> Place:
@@ -43,41 +55,94 @@ def read(settings: Settings, model_type: str) -> Table:
     settings.only("hidden_act", "silu", "swish")
     settings.only("attention_dropout", 0.0)
     settings.only("partial_rotary_factor", 1.0)
-    for switch in ("mlp_bias", "rope_interleaved", "use_sliding_window"):
+    for switch in ("mlp_bias", "rope_interleaved", "use_mrope"):
         settings.only(switch, False)
-    settings.only("use_mrope", False)
-    biased = settings.only("attention_bias", False, True)
-    for layer_type in settings.take("layer_types", ()):
-        if layer_type != "full_attention":
-            raise settings.refusal("layer_types", layer_type, "Supported: 'full_attention'.")
+    biased = settings.only("attention_bias", False, *[True] * (model_type != "mistral"))
     settings.skip("is_llama_config", "pretraining_tp")
-    if model_type == "qwen2":
-        settings.skip("sliding_window", "max_window_layers")  # without use_sliding_window, unused
+    layers = _count(settings, "num_hidden_layers")
+    unturned = _read_layers_without_rope(settings, layers) if model_type == "smollm3" else []
     return {
         "kind": "llama",
         "dim": settings.take("hidden_size"),
-        "layers": settings.take("num_hidden_layers"),
+        "layers": layers,
         "heads": settings.take("num_attention_heads"),
         "kv_heads": settings.take("num_key_value_heads", None),
-        "head_dim": settings.take("head_dim", None),
+        "head_dim": settings.take("head_dim", 128 if model_type == "qwen3" else None),
         "ffn": settings.take("intermediate_size"),
         "vocab": settings.take("vocab_size"),
-        "tied": settings.take("tie_word_embeddings", False),
+        "tied": settings.take("tie_word_embeddings", model_type == "smollm3"),
         "qkv_bias": biased or model_type == "qwen2",
         "norm_eps": settings.take("rms_norm_eps", 1e-6),
         "init_std": settings.take("initializer_range", 0.02),
-        **_read_rotary(settings),
+        "qk_norm": model_type == "qwen3",
+        "layers_without_rope": unturned,
+        **_read_window(settings, model_type, layers, unturned),
+        **_read_rotary(settings, 2e6 if model_type == "smollm3" else 1e4),
     }
 
 
-def _read_rotary(settings: Settings) -> Table:
-    table: Table = {"rope_theta": settings.take("rope_theta", 10000.0)}
+def _count(settings: Settings, key: str, default: object = ...) -> int:
+    count = settings.take(key, default)
+    if type(count) is not int or not 0 <= count <= _MOST_LAYERS:
+        raise settings.refusal(key, count, f"It must be a whole number up to {_MOST_LAYERS}.")
+    return count
+
+
+def _by_layer(settings: Settings, key: str, default: list[Any], *supported: object) -> list[Any]:
+    values = settings.take(key, default)
+    for value in values if isinstance(values, list) else [values]:
+        if value not in supported:
+            raise settings.refusal(key, value, f"Supported: {', '.join(map(repr, supported))}.")
+    if not isinstance(values, list) or len(values) < len(default):
+        raise settings.refusal(key, values, f"It needs a value for each of {len(default)} layers.")
+    return values[: len(default)]
+
+
+def _read_layers_without_rope(settings: Settings, layers: int) -> list[int]:
+    every = _count(settings, "no_rope_layer_interval", 4) or layers + 1
+    default = [(layer + 1) % every > 0 for layer in range(layers)]
+    turns = _by_layer(settings, "no_rope_layers", default, 0, 1)  # in spite of its name, 1 has it
+    return [layer for layer in range(layers) if not turns[layer]]
+
+
+def _read_window(settings: Settings, model_type: str, layers: int, unturned: list[int]) -> Table:
+    window, sliding = None, range(layers)
+    if model_type == "llama":
+        settings.only("use_sliding_window", False)
+    else:
+        # Null means no window, but a key that is left out means the family's own.
+        usual = None if "sliding_window" in settings or model_type == "smollm3" else 4096
+        window = settings.take("sliding_window", usual)
+    if model_type not in ("llama", "mistral"):
+        sliding = range(_count(settings, "max_window_layers", 28), layers)
+        window = window if settings.only("use_sliding_window", False, True) else None
+    chosen = unturned if model_type == "smollm3" else sliding
+    default = [_SLIDING if window and layer in chosen else _FULL for layer in range(layers)]
+    mixed = window and model_type != "mistral"
+    kinds = _by_layer(
+        settings, "layer_types", default, *((_FULL, _SLIDING) if mixed else default[:1])
+    )
+    if _SLIDING not in kinds:
+        return {}
+    full = [layer for layer, kind in enumerate(kinds) if kind == _FULL]
+    return {"window": window, "layers_without_window": full}
+
+
+def _read_rotary(settings: Settings, theta: float) -> Table:
+    table: Table = {"rope_theta": settings.take("rope_theta", theta)}
     # transformers 5 keeps in rope_parameters what earlier releases kept in the other two keys.
     for rope in (settings.within("rope_parameters"), settings.within("rope_scaling")):
         table["rope_theta"] = rope.take("rope_theta", table["rope_theta"])
         rope.only("partial_rotary_factor", 1.0)
-        if "llama3" in [rope.only(key, "default", "llama3") for key in ("rope_type", "type")]:
-            table["rope_scaling"] = {ours: rope.take(theirs) for ours, theirs in _SCALING.items()}
+        kinds = [rope.only(key, "default", *_SCALINGS) for key in ("rope_type", "type")]
+        for kind in _SCALINGS.keys() & kinds:
+            key, section = _SCALINGS[kind]
+            table[key] = {
+                field.name: rope.take(
+                    _RENAMED.get(field.name, field.name), ... if field.required else field.default
+                )
+                for field in msgspec.structs.fields(section)
+            }
         rope.finish()
     return table
 
@@ -88,17 +153,53 @@ def zero_biases(config: LlamaConfig) -> dict[str, tuple[int, ...]]:
     return {f"model.layers.{layer}.self_attn.o_proj.bias": (config.dim,) for layer in layers}
 
 
+def family_of(config: LlamaConfig, published: str | None) -> str:
+    """The `model_type` that has these options. `published` is the one that the weights had."""
+    if config.qk_norm and config.layers_without_rope:
+        raise Refused(
+            "No model of transformers has both model.qk_norm and model.layers_without_rope, so "
+            "this one can't be exported for it."
+        )
+    if config.qk_norm:
+        return "qwen3"
+    if config.layers_without_rope:
+        return "smollm3"
+    if config.qkv_bias:
+        return "qwen2"
+    if config.window and config.layers_without_window:
+        return "smollm3"
+    return "mistral" if config.window or published == "mistral" else "llama"
+
+
+def _write_layers(config: LlamaConfig, model_type: str) -> Table:
+    if model_type == "mistral":
+        return {"sliding_window": config.window}
+    layers = range(config.layers)
+    keys: Table = {}
+    if model_type == "smollm3":
+        keys["no_rope_layers"] = [int(i not in config.layers_without_rope) for i in layers]
+    if config.window:
+        kinds = [_FULL if i in config.layers_without_window else _SLIDING for i in layers]
+        keys |= {"use_sliding_window": True, "sliding_window": config.window, "layer_types": kinds}
+    return keys
+
+
 def write(config: LlamaConfig, seq: int, model_type: str) -> Table:
     """The `config.json` for one of our models, in the form that transformers 4 and 5 both read."""
+    if model_type == "llama" and config.window:  # in place of a qwen2, for its tokenizer's sake
+        model_type = "smollm3"
     scaling, positions = None, seq
-    if config.rope_scaling:
-        scaling = {theirs: getattr(config.rope_scaling, ours) for ours, theirs in _SCALING.items()}
-        scaling["rope_type"] = "llama3"
-        positions = max(seq, int(scaling["factor"] * config.rope_scaling.original_positions))
+    for kind, (key, _) in _SCALINGS.items():
+        if section := getattr(config, key):
+            values = msgspec.structs.asdict(section).items()
+            scaling = {_RENAMED.get(name, name): x for name, x in values if x is not None}
+            scaling["rope_type"] = kind
+            positions = max(seq, int(section.factor * section.original_positions))
     return {
-        "architectures": ["Qwen2ForCausalLM" if model_type == "qwen2" else "LlamaForCausalLM"],
+        "architectures": [f"{FAMILIES[model_type]}ForCausalLM"],
         "model_type": model_type,
-        **({"attention_bias": True} if config.qkv_bias and model_type == "llama" else {}),
+        **({"attention_bias": True} if config.qkv_bias and model_type != "qwen2" else {}),
+        **_write_layers(config, model_type),
         "hidden_size": config.dim,
         "num_hidden_layers": config.layers,
         "num_attention_heads": config.heads,

@@ -1,0 +1,69 @@
+"""The Llama's options, as the families of transformers that have them."""
+
+import pytest
+
+import samebits
+from samebits.data import Zipf
+from samebits.errors import Refused
+from samebits.models.llama import Llama, LlamaConfig, RopeScaling, Yarn
+from tests import needs
+from tests.models.folders import loaded
+
+OPTIONS = [
+    ("qwen3", {"qk_norm": True, "qkv_bias": True, "yarn": Yarn(4, 32), "rope_theta": 20.0}),
+    ("qwen3", {"qk_norm": True, "window": 3, "layers_without_window": (1,)}),
+    ("mistral", {"window": 4}),
+    ("smollm3", {"layers_without_rope": (0,), "window": 4, "tied": True}),
+    ("smollm3", {"window": 4, "layers_without_window": (0,)}),
+    ("smollm3", {"window": 4, "qkv_bias": True}),  # a qwen2 would force Qwen's tokenizer
+]
+
+
+def job(**options):
+    model = Llama(LlamaConfig(32, 2, 4, 48, 256, kv_heads=1, init_std=0.3, **options))
+    return samebits.Job(model, Zipf(seq=40, vocab=256), samebits.Train(3, 4, precision="fp32"))
+
+
+@pytest.mark.parametrize(("family", "options"), OPTIONS)
+def test_an_export_generates_in_transformers_as_here_and_loads_again(tmp_path, family, options):
+    torch, transformers = needs.module("torch"), needs.module("transformers")
+    run, out, text = tmp_path / "run", tmp_path / "out", "Ten  anne\u0301es, 12345!"
+    samebits.train_reference(job(**options), run)
+    samebits.export(run, out, tokenizer="bytes")
+    peer, prompt = loaded(out), list(text.encode())
+    assert peer.config.model_type == family
+    assert transformers.AutoTokenizer.from_pretrained(out).encode(text) == prompt
+
+    (ours,) = samebits.generate(run, [prompt], max_tokens=15, stop=[])
+    with torch.no_grad():
+        logits = peer(torch.tensor([[*prompt, *ours.tokens]])).logits[0]
+    assert len(ours.tokens) == 15
+    assert logits[len(prompt) - 1 : -1].argmax(-1).tolist() == list(ours.tokens)
+    config = samebits.pretrained(out)[0].config
+    assert {key: getattr(config, key) for key in options} == options
+
+
+def test_norms_on_heads_leave_tp_free_to_exceed_the_key_heads(tmp_path):
+    options = {"qk_norm": True, "window": 9, "layers_without_rope": (1,), "yarn": Yarn(2, 16)}
+    assert job(**options).graph.degrees == job().graph.degrees == (1, 2, 4)
+    samebits.train(job(**options), tmp_path / "four", ranks=4, tp=4)
+    samebits.train_reference(job(**options), tmp_path / "one")
+    four, one = (
+        [x.digest for x in samebits.committed_steps(tmp_path / n)] for n in ("four", "one")
+    )
+    assert len(one) == 3 and four == one
+    with pytest.raises(Refused, match="No model of transformers has both"):
+        samebits.export(tmp_path / "one", tmp_path / "out")
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"layers_without_rope": (2,)}, "has 2, but the layers are 0 to 1"),
+        ({"yarn": Yarn(2, 16), "rope_scaling": RopeScaling(8, 1, 4, 32)}, "not both"),
+        ({"yarn": Yarn(2, 16, beta_fast=0.5)}, "beta_fast to be at least beta_slow"),
+    ],
+)
+def test_options_that_make_no_sense_are_refused(options, message):
+    with pytest.raises(Refused, match=message):
+        job(**options)
