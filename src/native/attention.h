@@ -25,7 +25,7 @@ typedef struct {
 // A head's packed keys and values, and the working memory of its current block.
 typedef struct {
     Mode mode;
-    long causal, lines, panels, line_stride, key_stride, query_stride;
+    long causal, lines, panels, whole_panels, line_stride, key_stride, query_stride;
     float scale, kept;
     int32_t drop_under;
     const uint32_t *seed; // NULL without dropout
@@ -52,30 +52,44 @@ INLINE int hidden(const Sight *sight, long key) {
     return sight->visible.at && !index_at(&sight->visible, key);
 }
 
+// In 32 bits, so that the compiler makes vectors of loops over a block.
+#define LESSER(a, b) ((a) < (b) ? (a) : (b))
+#define GREATER(a, b) ((a) > (b) ? (a) : (b))
+
 // Finds what `count` queries from the `first` see, among `keys`. Spare lanes repeat the last query.
 INLINE void aim(Head *head, Sight *sight, const Job *job, long b, long first, long count,
                 long keys) {
     const Array starts = integers_of(&job->array[STARTS], b);
     const Array stops = integers_of(&job->array[STOPS], b);
     sight->visible = integers_of(&job->array[VISIBLE], b);
-    sight->all_from = head->to = 0;
-    sight->all_to = head->from = keys;
-    long given = 0, start = 0;
-    for (long lane = 0; lane < BLOCK; lane++) {
-        const long t = min(lane, count - 1), before = given;
-        long stop = min(keys, head->causal ? head->position + t + 1 : keys);
-        if (stops.at) stop = min(stop, index_at(&stops, first + t));
-        given = starts.at ? max(index_at(&starts, first + t), 0) : 0;
-        if (given < before || given > start) start = given; // else the last search goes on
-        while (start < stop && hidden(sight, start)) start++;
-        sight->start.of[lane] = start;
-        sight->stop.of[lane] = stop;
-        sight->all_from = max(sight->all_from, start);
-        sight->all_to = min(sight->all_to, stop);
-        if (start >= stop) continue;
-        head->from = min(head->from, start);
-        head->to = max(head->to, stop);
+    int32_t *start = sight->start.of, *stop = sight->stop.of;
+    const int32_t last = count - 1, reach = head->causal ? head->position + 1 : keys, end = keys;
+    for (int i = 0; i < BLOCK; i++) {
+        start[i] = 0;
+        stop[i] = LESSER(reach + LESSER(i, last), end);
     }
+    for (long i = 0; starts.at && stops.at && i < BLOCK; i++) {
+        start[i] = max(index_at(&starts, first + min(i, last)), 0);
+        stop[i] = min(index_at(&stops, first + min(i, last)), stop[i]);
+    }
+    // A span starts at a visible key, or is empty. Neighbours share the search for it.
+    for (long i = 0, given = 0, found = 0; sight->visible.at && i < BLOCK; i++) {
+        if (start[i] < given || start[i] > found) found = start[i];
+        while (found < stop[i] && hidden(sight, found)) found++;
+        given = start[i];
+        start[i] = found;
+    }
+    int32_t from = end, to = 0, all_from = 0, all_to = end;
+    for (int i = 0; i < BLOCK; i++) {
+        from = LESSER(from, start[i]);
+        to = GREATER(to, stop[i]);
+        all_from = GREATER(all_from, start[i]);
+        all_to = LESSER(all_to, stop[i]);
+    }
+    sight->all_from = all_from;
+    sight->all_to = all_to;
+    head->from = from;
+    head->to = to;
     while (head->to > head->from && hidden(sight, head->to - 1)) head->to--;
     head->from = min(head->from, head->to) / TILE_ROWS * TILE_ROWS;
 }
@@ -175,35 +189,61 @@ INLINE void put_lines(Operand to, long panel, const Line *sums, const float *sca
     }
 }
 
+// Runs two tiles of chains of which only the first vectors matter, as one tile. A head of 80
+// features would otherwise cost as much as one of 96.
+INLINE void narrow_tiles(Line *sums[2], int begun, const Panels p[2], long words, Mode mode) {
+    Line tile[TILE_ROWS];
+    UNROLLED(i, p->rows) UNROLLED(n, 2) tile[i].at[n] = begun ? sums[n][i].at[0] : splat(0);
+    for (long k = 0; k < words; k++) {
+        UNROLLED(i, p->rows) UNROLLED(n, 2) {
+            const float *a = p[n].a + i * p[n].row_step + k * p[n].k_step;
+            tile[i].at[n] = chain_step(a, ((const Line *)p[n].b)[k].at[0], tile[i].at[n], mode);
+        }
+    }
+    UNROLLED(i, p->rows) UNROLLED(n, 2) sums[n][i].at[0] = tile[i].at[n];
+}
+
+INLINE int is_narrow(Head head, long panel) { return LANES == 16 && panel == head.whole_panels; }
+
 // out[query][:] = the chain over keys of words[key][query] * the packed right operand.
 INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float *scales) {
     const int rows = BLOCK % TILE_ROWS ? 4 : TILE_ROWS;
+    const float *a = (const float *)words, *b = head.right + words_for(head.from, head.mode) * BLOCK;
     Line sums[BLOCK], tile[TILE_ROWS];
-    for (long panel = 0; panel < head.panels; panel++) {
-        for (long row = 0; row < out.width; row += rows) {
-            long to = head.causal ? min(head.to, head.position + row + rows) : head.to;
-            const float *right = head.right + words_for(head.from, head.mode) * BLOCK;
-            Panels panels = {(float *)words + row, right, rows, 1, BLOCK};
-            micro_kernel(tile, NULL, &panels, words_for(to - head.from, head.mode), head.mode);
+    for (long panel = 0; panel < head.panels; panel++, b += head.key_stride) {
+        const int tiles = is_narrow(head, panel) ? 2 : 1;
+        for (long row = 0; row < out.width; row += tiles * rows) {
+            long to = head.causal ? min(head.to, head.position + row + tiles * rows) : head.to;
+            long count = words_for(to - head.from, head.mode);
+            Panels p[] = {{a + row, b, rows, 1, BLOCK}, {a + row + rows, b, rows, 1, BLOCK}};
+            if (tiles == 2) {
+                narrow_tiles((Line *[]){sums + row, sums + row + rows}, 0, p, count, head.mode);
+                continue;
+            }
+            micro_kernel(tile, NULL, p, count, head.mode);
             CELLS(i, j, rows) sums[row + i].at[j] = tile[i].at[j];
         }
         put_lines(out, panel, sums, scales);
-        head.right += head.key_stride;
     }
 }
 
-// Continues a tile of sums[panel][key][:], the chain over queries of words[key][query] * b.
-INLINE void sum_over_queries(Head head, Line *sums, long key, const Line *words, const float *b,
-                             long queries) {
+// Continues a tile of d_keys and of d_values: the chains over queries of dS * q, and of P * dout.
+INLINE void sum_over_queries(Head head, long key, const Line *ds, const Line *p, long queries) {
     const long blind = head.causal ? max(key - head.position, 0) >> paired(head.mode) : 0;
+    const long count = words_for(queries, head.mode) - blind, begun = key < head.begun;
     for (long panel = 0; panel < head.panels; panel++) {
-        Line tile[TILE_ROWS];
-        Line *start = key < head.begun ? sums + key : NULL;
-        Panels panels = {(float *)words + blind, b + blind * BLOCK, TILE_ROWS, BLOCK, 1};
-        micro_kernel(tile, start, &panels, words_for(queries, head.mode) - blind, head.mode);
-        CELLS(i, j, TILE_ROWS) sums[key + i].at[j] = tile[i].at[j];
-        sums += head.lines;
-        b += head.query_stride;
+        const long at = panel * head.lines + key, b = panel * head.query_stride + blind * BLOCK;
+        Line tile[TILE_ROWS], *sums[] = {head.d_keys + at, head.d_values + at};
+        Panels panels[] = {{(float *)ds + blind, head.queries + b, TILE_ROWS, BLOCK, 1},
+                           {(float *)p + blind, head.d_outs + b, TILE_ROWS, BLOCK, 1}};
+        if (is_narrow(head, panel)) {
+            narrow_tiles(sums, begun, panels, count, head.mode);
+            continue;
+        }
+        UNROLLED(n, 2) {
+            micro_kernel(tile, begun ? sums[n] : NULL, panels + n, count, head.mode);
+            CELLS(i, j, TILE_ROWS) sums[n][i].at[j] = tile[i].at[j];
+        }
     }
 }
 
@@ -246,8 +286,7 @@ INLINE void backward_block(Head head, Operand dq, Operand q, Operand d_out) {
             }
         }
         const Line *d_probs = paired(mode) ? along[1] : head.d_probs + key - head.from;
-        sum_over_queries(head, head.d_keys, key, d_probs, head.queries, q.width);
-        sum_over_queries(head, head.d_values, key, along[0], head.d_outs, q.width);
+        sum_over_queries(head, key, d_probs, along[0], q.width);
     }
     sum_over_keys(head, dq, head.d_probs, NULL);
 }
@@ -288,6 +327,7 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
         .causal = job->integer[CAUSAL],
         .lines = capacity + TILE_ROWS,
         .panels = ceil_div(SIZE('D'), BLOCK),
+        .whole_panels = ceil_div(SIZE('D'), LANES) / TILE_VECTORS,
         .line_stride = round_up(words_for(SIZE('D'), mode), LANES),
         .key_stride = stride_for(capacity, BLOCK),
         .query_stride = stride_for(BLOCK, BLOCK),
