@@ -58,7 +58,6 @@ def test_any_rows_of_sharded_weights_are_exactly_those_of_transformers(tmp_path,
 @pytest.mark.parametrize(
     ("keys", "named"),
     [
-        ({"model_type": "mixtral"}, "model_type = 'mixtral'"),
         ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
         ({"mlp_bias": True}, "mlp_bias = True"),
         ({"attention_bias": True}, r"have no model\.layers\.0\.self_attn\.q_proj\.bias"),

@@ -164,8 +164,9 @@ def _describe(
             original = hub.read_json(source / folder.CONFIG)
     except SamebitsError as error:
         notes.append(f"The published model's context length is left out. {error}")
-    kind = "gpt2" if isinstance(model, GPT2) else "qwen2" if model.config.qkv_bias else "llama"
-    bare = "llama" if kind == "qwen2" != original.get("model_type") else kind
+    published = original.get("model_type")
+    kind = "gpt2" if isinstance(model, GPT2) else llama.family_of(model.config, published)
+    bare = "llama" if kind == "qwen2" != published else kind
     beside = folder.TokenizerFiles({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
     beside = _tokenizer_files(trained, chosen, kind, notes) or beside
     if isinstance(model, GPT2):

@@ -35,7 +35,7 @@ def from_table(table: Table, base: Path) -> tuple[LanguageModel | Imported, Weig
 
 
 def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Weights]:
-    """A Llama, Qwen2 or GPT-2 model and its weights, from a Hugging Face name or folder.
+    """A model and its weights, from a Hugging Face name or folder.
 
     Any other kind is loaded by transformers, and goes through `from_torch`.
     `keys` replace settings of the model, such as `dropout`. Two are special: `revision` picks a

@@ -46,8 +46,8 @@ class Folder:
         """Our `[model]` table for it."""
         settings = Settings(hub.read_json(self._config), self._config, ignore)
         model_type = settings.take("model_type")
-        if model_type not in ("llama", "qwen2", "gpt2"):
-            supported = "Supported: llama, qwen2, gpt2."
+        if model_type not in (known := (*llama.FAMILIES, "gpt2")):
+            supported = f"Supported: {', '.join(known)}."
             raise NotNative(str(settings.refusal("model_type", model_type, supported)))
         table: Table = (gpt2 if model_type == "gpt2" else llama).read(settings, model_type)
         settings.finish()
