@@ -97,7 +97,8 @@ INLINE void aim(Head *head, Sight *sight, const Job *job, long b, long first, lo
 // Whether every query of the block sees every key of a tile.
 INLINE int in_full_sight(const Sight *sight, long key) {
     int full = key >= sight->all_from && key + TILE_ROWS <= sight->all_to;
-    for (long i = 0; full && sight->visible.at && i < TILE_ROWS; i++) full = !hidden(sight, key + i);
+    for (long i = 0; full && sight->visible.at && i < TILE_ROWS; i++)
+        full = !hidden(sight, key + i);
     return full;
 }
 
@@ -123,7 +124,7 @@ INLINE Line score(Head head, Operand x, int d_probs) {
     const long stride = head.line_stride;
     const Sight *sight = head.sight;
     const float *a = d_probs ? head.left_values : head.left_keys;
-    const float masked = d_probs ? 0 : -INFINITY;
+    const Mask masked = (Mask)splat(d_probs ? 0 : -INFINITY);
     Line top, tile[TILE_ROWS], *out = d_probs ? head.d_probs : head.scores;
     QUERIES(j) top.at[j] = splat(-FLT_MAX);
     pack_b_panels(head.queries, 0, x, head.mode);
@@ -134,7 +135,7 @@ INLINE Line score(Head head, Operand x, int d_probs) {
             CELLS(i, j, TILE_ROWS) {
                 int32_t at = key + i >= head.to || hidden(sight, key + i) ? -1 : key + i;
                 Mask seen = (at >= sight->start.at[j]) & (at < sight->stop.at[j]);
-                tile[i].at[j] = (Floats)((seen & (Mask)tile[i].at[j]) | (~seen & (Mask)splat(masked)));
+                tile[i].at[j] = (Floats)((seen & (Mask)tile[i].at[j]) | (~seen & masked));
             }
         }
         if (d_probs) drop(head, tile, key, TILE_ROWS);
@@ -175,8 +176,10 @@ INLINE Line exponentiate(Head head, Line top, Line *dots) {
         }
         put_words(scores, key, e, dots ? AS_IS : head.mode);
     }
-    QUERIES(j) // a query that sees no key gives zeros
-        sum.at[j] = (Floats)((Mask)(1 / sum.at[j]) & (head.sight->start.at[j] < head.sight->stop.at[j]));
+    QUERIES(j) {
+        Mask sees = head.sight->start.at[j] < head.sight->stop.at[j]; // else it gives zeros
+        sum.at[j] = (Floats)((Mask)(1 / sum.at[j]) & sees);
+    }
     return sum;
 }
 
@@ -208,7 +211,7 @@ INLINE int is_narrow(Head head, long panel) { return LANES == 16 && panel == hea
 // out[query][:] = the chain over keys of words[key][query] * the packed right operand.
 INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float *scales) {
     const int rows = BLOCK % TILE_ROWS ? 4 : TILE_ROWS;
-    const float *a = (const float *)words, *b = head.right + words_for(head.from, head.mode) * BLOCK;
+    const float *a = (float *)words, *b = head.right + words_for(head.from, head.mode) * BLOCK;
     Line sums[BLOCK], tile[TILE_ROWS];
     for (long panel = 0; panel < head.panels; panel++, b += head.key_stride) {
         const int tiles = is_narrow(head, panel) ? 2 : 1;

@@ -119,7 +119,7 @@ class Attention(nn.Module):
         self.query_norm = nn.RMSNorm(head_dim, config.norm_eps) if config.qk_norm else None
         self.key_norm = nn.RMSNorm(head_dim, config.norm_eps) if config.qk_norm else None
 
-    def forward(self, x: nn.Tensor, **packing: nn.Tensor) -> nn.Tensor:
+    def forward(self, x: nn.Tensor, **packing: Any) -> nn.Tensor:
         q, k, v = self.query(x), self.key(x), self.value(x)
         if self.query_norm is not None and self.key_norm is not None:
             by_head = (*x.shape[:2], -1, q.size(-1) // self.heads)

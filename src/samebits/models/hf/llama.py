@@ -35,7 +35,10 @@ _MODULES = {
     "mlp.up": "mlp.up_proj",
     "mlp.down": "mlp.down_proj",
 }
-_SCALINGS = {"llama3": ("rope_scaling", RopeScaling), "yarn": ("yarn", Yarn)}
+_SCALINGS: dict[str, tuple[str, type[msgspec.Struct]]] = {
+    "llama3": ("rope_scaling", RopeScaling),
+    "yarn": ("yarn", Yarn),
+}
 _RENAMED = {"original_positions": "original_max_position_embeddings"}
 _MOST_LAYERS = 10_000
 _FULL, _SLIDING = "full_attention", "sliding_attention"
