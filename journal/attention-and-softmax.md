@@ -53,6 +53,60 @@ reach earlier positions of its block, and blocks differ between instruction sets
 would slow every finite step. It was left, because the position that holds the value is non-finite
 anyway, and so is the loss: the loss multiplies by the mask and does not select by it.
 
+## Documents, padding and windows
+
+**The problem.** Masked by hand, packed rows stored every score: 3 times the time at 2,048 tokens, and 8 times
+the memory at 4,096.
+
+**The choice.** The kernel knows nothing of documents or windows. Each query has a span of keys, and each key may
+be hidden. A block runs from its first span's start to its last one's stop, and only tiles on an edge are masked.
+Training, prompts and decoding steps differ only in how Python makes the spans. Padding could have been one more
+document, but a mask with holes would then not mean what it does in PyTorch. Masked keys add exact zeros, so a
+packed document gets the bits that it gets alone.
+
+A whole bf16 step of a two-layer Llama with 4 query heads of 80 and one key head, on 4 rows. It is the best of 4
+alternated steps, on one core of a busy Zen 5:
+
+| | 2,048 tokens | 4,096 tokens | Activations at 4,096 |
+|---|--:|--:|--:|
+| causal | 0.75 s | 1.91 s | 132.79 MiB |
+| one document in a row | 0.71 s | 1.82 s | 132.80 MiB |
+| documents of 512 on average | 0.57 s | 1.05 s | 132.80 MiB |
+| a window of 512 | 0.62 s | 1.08 s | 132.79 MiB |
+
+The first two rows do the same products, so their difference is noise. A soft cap was left out: backward, it
+needs a third array of the block's size, for the slope.
+
+**Qwen3's norms** need whole key heads, which would cap TP at their number. So the keys are gathered,
+normed on every rank and split again. That adds two small all-gathers to a layer, and needs no new operation.
+
+## How far from the peak
+
+On one core of a busy Zen 5, a loop of nothing but `vdpbf16ps` ran at 355 to 415 GFLOP/s. The 2B model's shape (2,048
+tokens, heads of 80) ran at about 300 forward and 240 backward. The backward figure leaves out the recomputed scores,
+which are a fifth of its products. In a profile, products were about 75% of the forward time and 80% of the backward.
+
+Speed over the code before spans, forward / backward, in bf16. Each is the median of alternated calls with equal bits.
+Repeats differed by about 0.03, and one gave 0.88 in the first cell of the second row.
+
+| | 2,048 x 80 | 256 x 32 (S) | 512 x 64 (M) | 700 x 48 |
+|---|--:|--:|--:|--:|
+| spans alone | 1.00 / 0.99 | 0.97 / 0.99 | 0.99 / 0.99 | 0.99 / 0.99 |
+| **kept:** narrow last panels, and spans found in vectors | 1.02 / 1.05 | 0.99 / 1.00 | 0.99 / 1.00 | 1.10 / 1.10 |
+| that, and keys in chunks of 256 | 1.02 / 1.07 | 0.94 / 0.98 | 0.97 / 1.00 | 1.05 / 1.10 |
+| in chunks of 128 | 1.06 / 1.04 | 0.91 / 0.99 | 0.91 / 0.98 | 1.01 / 1.10 |
+| in chunks of 128, and prefetching dK and dV | 1.06 / 1.05 | 0.98 / 0.97 | 0.97 / 0.98 | 1.04 / 1.05 |
+| in chunks of 128, and prefetching keys | 1.06 / 1.06 | 0.98 / 0.98 | 0.97 / 0.99 | 1.08 / 1.10 |
+| no chunks, and eight vectors in the exp | 1.09 / 1.05 | 0.99 / 0.99 | 1.01 / 0.98 | 1.08 / 1.10 |
+
+A panel has 32 features on AVX-512, so a head of 80 paid for 96 in every product that ends in features. Two half-empty
+tiles now run as one.
+
+**Wrong guesses.** At 2,048 tokens the backward pass touches 3 MB, three times the L2 cache, so it looked bound by memory. But
+neither [making and using probabilities in chunks](experiments/attention-in-chunks.patch) that fit the L1 cache nor
+prefetching gained anything beyond the noise. The exp looked bound by latency, but eight vectors at a time were again no faster than four.
+What is left is the exp itself (a third of S's forward time), packing, and the fifth product.
+
 ## Cross-entropy
 
 With one maximum for the whole row, a split vocabulary needs two collectives (the maximum, then the
