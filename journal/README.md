@@ -47,6 +47,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [One step loop, one start of a rank, and the optimizer's rules](one-step-loop.md)
 - [How gradients reach their owners](gradient-exchange.md)
 - [One copy of the weights a host, and how it is checked](weight-copies.md)
+- [Sending weights as differences](weight-differences.md)
 - [Checking master weights and moments between steps](state-at-rest.md)
 - [Choosing a layout, and sharing work with a slow host](choosing-a-layout.md)
 - [The cost model in `plan`](cost-model.md)
@@ -70,6 +71,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The run log: finding its end, and going on past damage](run-log.md)
 - [Shards: small files, written side by side](shards.md)
 - [Saving without a copy of the state](saving-without-a-copy.md)
+- [Recovering from what the survivors hold](recovery-from-memory.md)
 - [How often to save](checkpoint-interval.md)
 - [Retention, and readers of a live run](retention-and-readers.md)
 - [What is left in a bucket](left-in-a-bucket.md)

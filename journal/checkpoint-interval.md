@@ -48,3 +48,30 @@ would have meant 100 s without a save. The cheapest of the last three counts now
 Skipping a save would keep training fast, but which checkpoints exist would then depend on timing.
 Someone who names the steps wants those steps, so training waits. The limit on running ahead also
 keeps all but two of them from waiting for a manifest.
+
+## From the run's own failures
+
+That rule saved the target's 24 GB every 36 s, which is 0.6 PB in two weeks however rarely a host failed, and more with a faster
+store. It is now Young's interval, for a cost of the stall and a tenth of the write.
+
+Young's interval alone still shrinks with a faster store: with saves of 2 s it is 186 s at a failure a day, or 0.16 PB. So it is never
+less than a 200th of the uptime, at which redone steps take a quarter of a percent. This replaces the factor for the number of hosts, and that for stalls.
+
+Each generation's entry records the steps trained between the last eight failures. Steps follow from the log's state alone, where
+times would need the clocks of several leaders. A generation failed if it left steps unsaved, so a resize doesn't count. The estimate stops at a day, or a
+lucky week would put hours at risk.
+
+[save_costs.py](experiments/save_costs.py) runs the real protocol for two simulated weeks, with steps of 12 s and one seed:
+
+| Preemptions | A save or load takes | Saves | Written | Time kept |
+|--:|--:|--:|--:|--:|
+| 13 | 12 s | 2,996 | 0.073 PB | 99.70% |
+| 12 | 2 s | 3,453 | 0.084 PB | 99.76% |
+| 124 | 12 s | 6,970 | 0.169 PB | 98.26% |
+| 161 | 24 s | 5,564 | 0.135 PB | 96.70% |
+
+The third drew 8.9 preemptions a day, and in proportion ten would keep 98.0%. The last misses 98%: each preemption has two loads and
+two saves in it. The simulated loads read everything, with no [held copies](recovery-from-memory.md).
+
+A first version took a young run's uptime to be its age. It then saved expensive checkpoints three writes apart, where the old rule
+had ten, with no failure to justify it. A young run is now taken to have lasted 500 writes.
