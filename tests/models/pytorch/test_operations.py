@@ -23,7 +23,7 @@ class Probe(nn.Module):
     def forward(self, points, ids, m):
         y = self.function(self.first(points) * self.scale + self.w[0], ids, m, self.w)
         if y.ndim:
-            y = (y * torch.arange(1, y.shape[-1] + 1)).sin().mean()
+            y = (y * torch.arange(y.shape[1:].numel()).cos().view(y.shape[1:])).mean()
         return y
 
 
@@ -46,8 +46,9 @@ def in_place(x, ids, m, w):
 
 def without_gradient(x, ids, m, w):
     with torch.no_grad():
-        fixed = (x @ w).tanh()
-    return x * fixed + x.detach()
+        fixed, part = (x @ w).tanh(), x[:, :1]
+        fixed[:, 0] = 1
+    return x * fixed + x.detach() + part + w.clone().mul_(2)[0]
 
 
 def routed(x, ids, m, w):
@@ -65,7 +66,33 @@ def attention(x, m=None, **options):
     return F.scaled_dot_product_attention(heads, heads.cos(), heads * 2, m, **options)
 
 
+class Rounded(torch.autograd.Function):
+    @staticmethod
+    def forward(context, x):
+        return x.sign()
+
+    @staticmethod
+    def backward(context, gradient):
+        return gradient
+
+
+def changed_behind_the_gradient(x, ids, m, w):
+    x.detach().mul_(2)
+    return x
+
+
+def recurrent(x, ids, m, w):
+    weights = [w[:6], w[2:, :2], w[0, :6], w[1, :6]]
+    return torch.gru(x, x.new_zeros(1, len(x), 2), weights, True, 1, 0.0, True, False, True)[0]
+
+
 AGREE = {
+    "recurrent": recurrent,
+    "decomposed": lambda x, ids, m, w: (
+        F.glu(x).repeat(1, 1, 2) + F.hardswish(x) + F.cosine_similarity(x, x.cos(), -1)[..., None]
+    ),
+    "gelu": lambda x, ids, m, w: x * 0.5 * (1.0 + torch.erf(x / 2**0.5)),
+    "soft_targets": lambda x, ids, m, w: F.cross_entropy(x[:, 0], x[:, 1].softmax(-1)),
     "in_place": in_place,
     "no_grad": without_gradient,
     "routed": routed,
@@ -133,6 +160,9 @@ def test_an_expression_agrees_with_pytorch_and_the_plain_interpreter(name):
 
 
 REFUSED = {
+    "Rounded.*backward": lambda x, ids, m, w: Rounded.apply(x),
+    "hides it from the gradient": changed_behind_the_gradient,
+    "a change of a buffer or parameter": lambda x, ids, m, w: x @ w.detach().mul_(2),
     "lgamma.*no such operation": lambda x, ids, m, w: x.lgamma(),
     "mean.*mixes rows": lambda x, ids, m, w: x - x.mean(0),
     "mixes rows": lambda x, ids, m, w: x[:, 0] @ x[:, 1].T,
@@ -151,7 +181,7 @@ REFUSED = {
 def test_a_refusal_says_why_and_where(reason):
     with pytest.raises(Refused, match=reason) as refusal:
         job_of(Probe(REFUSED[reason]), data())
-    assert "test_operations.py:" in str(refusal.value)
+    assert "test_operations.py:" in str(refusal.value) and "self.function" not in str(refusal.value)
 
 
 def test_batch_norm_is_refused_until_its_statistics_are_fixed():

@@ -90,13 +90,14 @@ def resized(shape: Sequence[int], axis: int, size: int) -> Shape:
     return (*shape[:axis], size, *shape[axis + 1 :])
 
 
-def in_order(root: Call) -> list[Call]:
-    """The calls that `root` needs, in the order of the forward pass."""
+def in_order(root: Call, after: int = -1) -> list[Call]:
+    """The calls that `root` needs, in the order of the forward pass, from a place in it on."""
     done: list[Call] = []
     seen, stack = {root}, [(root, root.inputs())]
     while stack:
         call, rest = stack[-1]
-        if (source := next((each for each in rest if each not in seen), None)) is None:
+        new = (each for each in rest if each not in seen and each.number > after)
+        if (source := next(new, None)) is None:
             done.append(call)
             stack.pop()
         else:

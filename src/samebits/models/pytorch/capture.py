@@ -1,14 +1,16 @@
 """Runs torch.export on a module, for two sizes of batch, which shows what grows with the batch."""
 
 import inspect
-import re
+import linecache
 import traceback
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 import torch
+from torch.fx.experimental.proxy_tensor import make_fx
 
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
@@ -17,8 +19,9 @@ from samebits.models.pytorch.calls import MIXES_ROWS, ROWS, Call
 from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.reading import Reader
 
-_FRAME = re.compile(r'File "([^"]+)", line (\d+), in .*\n\s*(.*)')
 _NOT_THE_USERS = (str(Path(torch.__file__).parent), str(Path(__file__).parent), "<")
+# Whose functions have the backward that their forward implies.
+_TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _IGNORED = -100
 
 
@@ -30,6 +33,10 @@ class _WithLoss(torch.nn.Module):  # type: ignore[misc]
         self.module, self.arguments = module, arguments
 
     def forward(self, batch: dict[str, Any]) -> Any:
+        with _Watch():
+            return self._loss(batch)
+
+    def _loss(self, batch: dict[str, Any]) -> Any:
         if self.arguments is not None:
             return _loss_in(self.module(**{k: batch[field] for k, field in self.arguments.items()}))
         logits, targets = self.module(input_ids=batch["inputs"]).logits, batch["targets"]
@@ -92,10 +99,51 @@ def _without_caches(module: Any) -> Iterator[None]:
             config.use_cache = True
 
 
-def users_line(trace: str) -> str:
-    """The last frame of a stack trace that is outside PyTorch."""
-    frames = [each for each in _FRAME.findall(trace) if not each[0].startswith(_NOT_THE_USERS)]
-    return "{}:{} (`{}`)".format(*frames[-1]) if frames else ""
+def _users_line(frames: Iterable[tuple[FrameType, int]]) -> str:
+    """The first of these frames that is outside PyTorch."""
+    for frame, number in frames:
+        if not (path := frame.f_code.co_filename).startswith(_NOT_THE_USERS):
+            return f"{path}:{number} (`{linecache.getline(path, number).strip()}`)"
+    return ""
+
+
+class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Notes the line behind each operation, and refuses a backward that export would drop."""
+
+    def __torch_function__(
+        self, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        here = inspect.currentframe()
+        for frame, _ in () if torch.is_grad_enabled() else traceback.walk_stack(here):
+            own = frame.f_code is torch.autograd.Function.apply.__code__ and frame.f_locals["cls"]
+            if own and not own.__module__.startswith(_TRUE_GRADIENTS):
+                raise Refused(
+                    f"Can't import {own.__name__} at {_users_line(traceback.walk_stack(frame))}. "
+                    "torch.export leaves out the backward of an autograd.Function. Write it with "
+                    "detach, as in `x + (x.sign() - x).detach()`."
+                )
+        with torch.fx.traceback.annotate({"line": _users_line(traceback.walk_stack(here))}):
+            return function(*args, **(kwargs or {}))
+
+
+def _simpler(node: Any) -> Any:
+    """An operation as PyTorch defines it by others, as a graph that takes its tensors."""
+    sources = node.all_input_nodes
+    definition = torch._decomp.decomposition_table.get(node.target, node.target)
+
+    def run(*tensors: Any) -> Any:
+        given = dict(zip(sources, tensors, strict=True))
+        args, kwargs = torch.fx.node.map_arg((node.args, node.kwargs), given.__getitem__)
+        return definition(*args, **kwargs)
+
+    try:
+        types = [each.meta["val"] for each in sources]
+        tensors = [torch.empty(each.shape, dtype=each.dtype) for each in types]
+        with torch.backends.mkldnn.flags(enabled=False):
+            graph = make_fx(run, tracing_mode="fake")(*tensors)
+    except Exception:  # Then the operation is refused by its own name.
+        return None
+    return None if any(each.target is node.target for each in graph.graph.nodes) else graph
 
 
 def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
@@ -103,12 +151,12 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     dtypes = {"float32": floats, "int32": torch.int64, "bool": torch.bool}
     batch = {k: torch.zeros(rows, *f.shape, dtype=dtypes[f.dtype]) for k, f in fields.items()}
     try:
-        with torch.enable_grad():
+        with torch.enable_grad(), torch.fx.traceback.preserve_node_meta():
             return torch.export.export(wrapped, (batch,), strict=False)
     except Refused:
         raise
     except Exception as error:  # It runs the user's code, which may raise anything.
-        line = users_line("".join(traceback.format_tb(error.__traceback__)))
+        line = _users_line(reversed(list(traceback.walk_tb(error.__traceback__))))
         reason = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}"
         if "DataDependent" in reason:
             reason = "Python can't branch on a tensor's value there. Use torch.where"
@@ -118,7 +166,11 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
 
 
 def capture(
-    module: Any, fields: Mapping[str, Field], batch: int, renamed: Mapping[str, str]
+    module: Any,
+    fields: Mapping[str, Field],
+    batch: int,
+    renamed: Mapping[str, str],
+    known: Container[str],
 ) -> Call:
     """The call that gives the module's loss on `batch` rows of these fields."""
     for name, part in module.named_modules():
@@ -127,6 +179,9 @@ def capture(
                 f"Can't import {name}, a {type(part).__name__}. {MIXES_ROWS} Use LayerNorm or "
                 "GroupNorm, or call its eval() to keep its running statistics fixed."
             )
+    for name, part in (*module.named_modules(), *module.named_parameters()):
+        if part._backward_hooks:
+            raise Refused(f"{name or 'The module'} has a backward hook, which can't be captured.")
     wrapped = _WithLoss(module, _arguments(module, fields, renamed))
     with _without_caches(module):
         small, large = (_export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
@@ -142,4 +197,4 @@ def capture(
             sources.append(("constant", {"value": steady(as_array(held[spec.target]))}))
         else:
             sources.append(("input", {"name": next(names)}))
-    return Reader(batch, users_line).read(small.graph_module, large.graph_module, sources)
+    return Reader(batch, known, _simpler).read(small.graph_module, large.graph_module, sources)

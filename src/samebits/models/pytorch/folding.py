@@ -142,6 +142,7 @@ _RULES: Mapping[str, Callable[[Call], Any]] = {
         )
     },
 }
+FOLDED = _RULES.keys() - {"outer"}  # which PyTorch can define for tensors too
 
 
 def numbers_rows(call: object) -> bool:

@@ -48,8 +48,13 @@ def finished(call: Call, values: nn.Tensor, order: list[int], outer: int) -> Val
 def cross_entropy(call: Call, logits: Value, labels: Value) -> Value | Total:
     require(call["weight"] is None, "Weights for the classes are not supported.")
     order = logits.ending(logits.axis(-1))
-    require(call[1].dtype == "int32", "Targets must be classes. Use log_softmax for soft ones.")
     require((logits.batch, logits.outer) == (labels.batch, labels.outer), MIXES_ROWS)
+    if call[1].dtype == "float32":
+        require(len(labels.shape) == 2, "Soft targets must have the shape [rows, classes].")
+        share, x = call["label_smoothing"], logits.laid(order)
+        soft = labels.laid(order) * (1 - share) + share / x.shape[-1]
+        values = -(soft * nn.output(x).log_softmax(-1)).sum(-1)
+        return finished(call, values, order[:-1], logits.outer)
     x, targets = logits.laid(order), labels.laid(order[:-1])
     smoothing = call["label_smoothing"] or 0.0
 

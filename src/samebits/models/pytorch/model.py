@@ -71,7 +71,7 @@ class Imported(Placed):
     def prepare(self, fields: Mapping[str, Field], batch: int) -> dict[str, Any]:
         from samebits.models.pytorch.capture import capture
 
-        root = capture(self._module, fields, batch, self._arguments)
+        root = capture(self._module, fields, batch, self._arguments, {*_KNOWN, *patterns.PARTS})
         buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
         fold(root)
         patterns.recognize(root)

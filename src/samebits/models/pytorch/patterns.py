@@ -2,14 +2,17 @@
 
 import math
 from dataclasses import replace
+from itertools import product
 
 from samebits.models.pytorch.calls import Call, either_way, in_order, is_op, number
+
+PARTS = ("nll_loss", "nll_loss_nd", "erf")  # what only a pattern can take
 
 
 def recognize(root: Call) -> None:
     for call in in_order(root):
         if not call["flaw"]:
-            for pattern in (_linear, _rms_norm, _gain, _gelu, _gated, _log_likelihood):
+            for pattern in (_linear, _rms_norm, _gain, _gelu, _exact_gelu, _gated, _log_likelihood):
                 pattern(call)
 
 
@@ -92,6 +95,21 @@ def _gelu(call: Call) -> None:
                 if same is x and any(_power_of(c, 3) is x for c in _scaled(cubic, 0.044715)):
                     call.become("gelu", x=x, approximate="tanh")
                     return
+
+
+def _exact_gelu(call: Call) -> None:
+    """0.5 * x * (1 + erf(x / sqrt(2)))"""
+    for half, rest in either_way(call, "mul"):
+        curves = [
+            e[0] for e, one in either_way(rest, "add") if is_op(e, "erf") and number(one) == 1
+        ]
+        for x, inner in product(_scaled(half, 0.5), curves):
+            divided = inner.op == "div" and math.isclose(
+                number(inner[1]) or 0, 2**0.5, rel_tol=1e-5
+            )
+            if (divided and inner[0] is x) or x in _scaled(inner, 0.5**0.5):
+                call.become("gelu", x=x, approximate="none")
+                return
 
 
 def _gated(call: Call) -> None:

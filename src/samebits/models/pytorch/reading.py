@@ -1,7 +1,7 @@
 """Reads two exported graphs side by side into calls, with three kinds of view and no mutation."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, replace
 from itertools import accumulate, pairwise
 from typing import Any
@@ -10,29 +10,34 @@ import numpy as np
 
 from samebits.errors import Refused
 from samebits.graph.nodes import DType
-from samebits.models.pytorch.calls import ROWS, Call, resized
+from samebits.models.pytorch.calls import ROWS, Call, behind, in_order, resized
+from samebits.models.pytorch.folding import FOLDED
 
 _NAMES = {
     "reshape": "view reshape _unsafe_view view_as reshape_as unsqueeze squeeze flatten unflatten",
     "permute": "transpose swapaxes t numpy_T mT permute movedim",
     "expand": "expand expand_as broadcast_to",
-    "cast": "to _to_copy type_as clone contiguous alias lift_fresh_copy",
-    "split": "split split_with_sizes chunk unbind",
+    "cast": "to _to_copy type_as clone contiguous alias lift_fresh_copy convert_element_type",
+    "split": "split split_with_sizes chunk unbind unsafe_split unsafe_chunk",
     "and": "__and__ __iand__ bitwise_and logical_and",
     "or": "__or__ __ior__ bitwise_or logical_or",
     "not": "bitwise_not logical_not",
-    "matmul": "mm bmm",
+    "matmul": "mm bmm mv dot",
     "cat": "concat concatenate",
     "clamp": "clip",
     "softmax": "_softmax",
+    "log_softmax": "_log_softmax",
     "div": "true_divide divide",
     "mul": "multiply",
     "gather": "take_along_dim",
 }
 _CANONICAL = {name: op for op, names in _NAMES.items() for name in names.split()}
 _FILLED = {"zeros": 0, "zero": 0, "empty": 0, "ones": 1, "full": None, "scalar_tensor": None}
+_READ = ("split", "narrow", "select", "copy", "fill", "broadcast_tensors")
 _SIZED = ("arange", "slice", "narrow", "split")  # Their numbers follow from their shapes.
 _NUMPY = {"float32": np.float32, "int32": np.int64, "bool": np.bool_}
+_LASTING = "Only the optimizer carries anything from one step to the next."
+_HIDDEN = "PyTorch hides it from the gradient. Write `x = x + (y - x).detach()` to change x to y."
 
 
 @dataclass
@@ -42,11 +47,14 @@ class _Slot:
     call: Call
     parent: "_Slot | None" = None
     seen: Call | None = None
+    fixed: str = ""  # why it can't be changed in place
 
 
 class Reader:
-    def __init__(self, batch: int, line_of: Callable[[str], str]) -> None:
-        self._batch, self._line_of = batch, line_of
+    """`simpler` gives a node that is not `known` as a graph of other operations, if it can."""
+
+    def __init__(self, batch: int, known: Container[str], simpler: Callable[[Any], Any]) -> None:
+        self._batch, self._known, self._simpler = batch, known, simpler
         self._here = Call("", {}, (), "float32", None)
         self._gradients = True
 
@@ -57,6 +65,7 @@ class Reader:
             small.graph.nodes, large.graph.nodes, sources, strict=False
         ):
             slot = _Slot(self._typed(node.meta["val"], twin.meta["val"]).like(op, **args))
+            slot.fixed = "" if op == "input" else _LASTING
             tied = op == "parameter" and made.setdefault(args["name"], slot)
             slots.append(tied or slot)
         return self._current(self._graph(small, large, slots)[0])
@@ -95,7 +104,7 @@ class Reader:
     def _visit(self, node: Any) -> None:
         paths = [path for path, _ in node.meta.get("nn_module_stack", {}).values()]
         layer = paths[-1].removeprefix("module").lstrip(".") if paths else self._here.layer
-        line = self._line_of(node.meta.get("stack_trace") or "") or self._here.line
+        line = node.meta.get("custom", {}).get("line") or self._here.line
         self._here = Call("", {}, (), "float32", None, self._here.number + 1, layer, line)
 
     def _function(self, node: Any, twin: Any, given: Callable[[Any, Any], Any]) -> Any:
@@ -106,6 +115,14 @@ class Reader:
         in_place = node.target._schema.is_mutable
         op = name if name.startswith("__") else name.removesuffix("_")
         op = _CANONICAL.get(op, op)
+        native = (
+            op in self._known
+            or op in FOLDED
+            or op in _READ
+            or op.removeprefix("new_").removesuffix("_like") in _FILLED
+        )
+        if not native and not in_place and (results := self._decomposed(node, twin, given)):
+            return results
         for key, value in args.items():
             args[key] = given(value, others[key])
             if isinstance(value, int | float) and op not in _SIZED:
@@ -126,11 +143,25 @@ class Reader:
         source = getattr(node.args[0], "meta", {}).get("val") if node.args else None
         shared = op in ("reshape", "cast") and _shares_memory(result, source)
         slot = self._view(name, op, first, args, out, shared) or self._plain(op, args, out)
-        lasting = op == "detach" and self._current(first).op == "constant"
-        if in_place and op not in ("reshape", "permute") and not lasting:
+        if op in ("detach", "expand") and not in_place and slot is not first:
+            slot.fixed = first.fixed or _HIDDEN
+        if in_place and op not in ("reshape", "permute"):
             self._write(first, self._current(slot))
             return first
         return slot
+
+    def _decomposed(self, node: Any, twin: Any, given: Callable[[Any, Any], Any]) -> Any:
+        """PyTorch's own definition of an operation, if we have all that it is made of."""
+        small, large = self._simpler(node), self._simpler(twin)
+        if small is None or large is None:
+            return None
+        first, inputs = self._here.number, given(node.all_input_nodes, twin.all_input_nodes)
+        results = self._graph(small, large, inputs)
+        made = [
+            self._current(each) for each in (results if isinstance(results, list) else [results])
+        ]
+        inside = [call for each in made for call in in_order(each, after=first)]
+        return results if all(call.op in self._known for call in inside) else None
 
     def _python(self, name: str, args: list[Any]) -> Any:
         if name == "getitem" and isinstance(args[0], list):
@@ -187,7 +218,8 @@ class Reader:
             if not isinstance(source, Call):
                 return self._plain("full", {"fill_value": source}, out)
             cast = replace(out, op="cast", args={"x": source}, shape=source.shape)
-            return _Slot(out.like("expand", x=replace(cast, batch=source.batch)))
+            filled = out.like("expand", x=replace(cast, batch=source.batch))
+            return _Slot(filled if self._gradients else out.like("detach", x=filled))
         if op == "cat":
             parts = [part for part in args["tensors"] if part.size]
             if len(parts) == 1 and parts[0].dtype == out.dtype:
@@ -209,6 +241,9 @@ class Reader:
             return slot if shared or op not in ("reshape", "cast") else _Slot(x)
         if op in ("cast", "expand"):
             return self._plain(op, {"x": x}, out)
+        views = ("reshape", "permute", "slice", "narrow", "select")
+        if op in views and self._hides(x):
+            slot = _Slot(x.like("detach", x=x), fixed=slot.fixed or _HIDDEN)
         if op == "reshape":
             return self._viewed(slot if shared else _Slot(x), out.like(op))
         if op == "permute":
@@ -220,6 +255,14 @@ class Reader:
         if op == "select":
             return self._selected(slot, dim, start, out)
         return self._viewed(slot, out.like("slice", dim=dim, start=start, step=args.get("step", 1)))
+
+    def _hides(self, x: Call) -> bool:
+        """Whether no_grad is in force, and `x` may have a gradient outside it."""
+        outside = behind(x, "reshape", "permute", "slice", "slice_scatter").op not in (
+            "detach",
+            "constant",
+        )
+        return not self._gradients and x.dtype == "float32" and outside
 
     def _selected(self, slot: _Slot, dim: int, index: int, out: Call) -> _Slot:
         x = self._current(slot)
@@ -254,10 +297,9 @@ class Reader:
         """Changes a tensor in place, and with it whatever it is a view of."""
         view = self._current(slot)
         if slot.parent is None:
-            if view.op == "parameter" or (view.op == "constant" and not view.number):
-                raise self._here.like("a change of a buffer or parameter").refusal(
-                    "Only the optimizer carries anything from one step to the next."
-                )
+            if reason := slot.fixed or (self._hides(view) and _HIDDEN):
+                what = "a buffer or parameter" if reason == _LASTING else "a tensor in place"
+                raise self._here.like(f"a change of {what}").refusal(reason)
             slot.call = value
             return
         old = replace(view["x"], number=self._here.number, line=self._here.line)
