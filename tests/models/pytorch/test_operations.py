@@ -86,6 +86,16 @@ def recurrent(x, ids, m, w):
     return torch.gru(x, x.new_zeros(1, len(x), 2), weights, True, 1, 0.0, True, False, True)[0]
 
 
+def rotary(x, ids, m, w):
+    angles = torch.outer(torch.arange(4.0), 100 ** -(torch.arange(0, 4, 2) / 4))
+    q, k, v = (each.view(len(x), 4, 2, 4).transpose(1, 2) for each in (x, x @ w, x.cos()))
+    q, k = (
+        torch.cat([a * angles.cos() - b * angles.sin(), a * angles.sin() + b * angles.cos()], -1)
+        for a, b in (q.chunk(2, -1), k.chunk(2, -1))
+    )
+    return F.scaled_dot_product_attention(q, k, v, is_causal=True)
+
+
 AGREE = {
     "recurrent": recurrent,
     "decomposed": lambda x, ids, m, w: (
@@ -157,6 +167,11 @@ def test_an_expression_agrees_with_pytorch_and_the_plain_interpreter(name):
     weights, batch = harness.random_weights(job.graph), job.data.read(np.arange(6))
     ours = harness.run(job.graph, weights, batch)
     assert plain.run(job.graph, weights, batch).bits() == ours.bits()
+
+
+def test_a_rotary_step_by_halves_goes_inside_the_kernel():
+    nodes = agrees(Probe(rotary), data())[1].graph.nodes
+    assert [len(node.inputs) for node in nodes if node.op == "attention"] == [4]
 
 
 REFUSED = {

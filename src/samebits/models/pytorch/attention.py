@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, field, replace
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -168,17 +169,39 @@ def _half(call: object, x: Call) -> int | None:
     return None
 
 
-def _rotated(call: Call) -> tuple[Call, Call, Call] | None:
+def _by_table(call: object) -> tuple[Call, Array] | None:
+    """The two sides of a tensor's product with a constant."""
+    for x, table in either_way(call, "mul"):
+        if isinstance(x, Call) and is_op(table, "constant"):
+            return x, table["value"]
+    return None
+
+
+def _rotated_whole(call: Call) -> tuple[Call, Array, Array] | None:
     """x, cos and sin in `x * cos + cat(-second half, first half) * sin`."""
-    for straight, crossed in either_way(call, "add"):
-        for x, cos in either_way(straight, "mul"):
-            for turned, sin in either_way(crossed, "mul"):
-                tables = is_op(cos, "constant") and is_op(sin, "constant")
-                if tables and is_op(turned, "cat") and turned["dim"] in (-1, 3):
-                    first, last = turned[0][0], turned[0][-1]
-                    halves = is_op(first, "neg") and (_half(first[0], x), _half(last, x))
-                    if halves == (1, 0) and x.shape == call.shape:
-                        return x, cos, sin
+    for terms in either_way(call, "add"):
+        straight, crossed = map(_by_table, terms)
+        if straight and crossed and crossed[0].op == "cat" and crossed[0]["dim"] in (-1, 3):
+            (x, cos), (turned, sin) = straight, crossed
+            first, last = turned[0][0], turned[0][-1]
+            halves = is_op(first, "neg") and (_half(first[0], x), _half(last, x))
+            if halves == (1, 0) and x.shape == turned.shape == call.shape:
+                return x, cos, sin
+    return None
+
+
+def _rotated_halves(call: Call) -> tuple[Call, Array, Array] | None:
+    """The same in `cat(a * cos - b * sin, b * cos + a * sin)`, where a and b are the halves."""
+    if call.op != "cat" or call["dim"] not in (-1, 3) or len(call[0]) != 2:
+        return None
+    for upper, lower in product(either_way(call[0][0], "sub")[:1], either_way(call[0][1], "add")):
+        terms = [found for each in (*upper, *lower) if (found := _by_table(each))]
+        if len(terms) == 4 and terms[0][0].op == "slice":
+            x, tables = terms[0][0][0], [table for _, table in terms]
+            halves = [_half(half, x) for half, _ in terms]
+            same = all(map(np.array_equal, tables[:2], tables[2:]))
+            if halves == [0, 1, 1, 0] and same and x.shape == call.shape:
+                return x, np.tile(tables[0], 2), np.tile(tables[1], 2)
     return None
 
 
@@ -187,6 +210,8 @@ def _frequencies(
 ) -> Array | None:
     """The frequencies that give these tables. NumPy's functions only choose among them."""
     length, dim = shape[2:]
+    if cos.shape[-1:] != (dim,) or sin.shape[-1:] != (dim,):
+        return None
     first = [np.broadcast_to(each, shape)[0, 0] for each in (cos, sin)]
     if length < 2 or not first[0][0, 0] > 0 or (cos != first[0]).any() or (sin != first[1]).any():
         return None
@@ -227,12 +252,11 @@ def _rewrite(
     if not alike or scale <= 0 or any(x.batch != 0 or x.shape[0] != ROWS for x in (q, k, v)):
         raise _Unfit
     (causal, window), rotary = mask.pattern(), None
-    if (ours := _rotated(q)) and (theirs := _rotated(k)):
-        tables = [[each["value"] for each in found[1:]] for found in (ours, theirs)]
-        if all(map(np.array_equal, *tables)):
-            rotary = _frequencies(tables[0][0], tables[0][1], q.shape, buffers)
+    ours, theirs = (_rotated_whole(x) or _rotated_halves(x) for x in (q, k))
+    if ours and theirs and all(map(np.array_equal, ours[1:], theirs[1:])):
+        rotary = _frequencies(ours[1], ours[2], q.shape, buffers)
         if rotary is not None:
-            gain = float(tables[0][0].flat[0])
+            gain = float(ours[1].flat[0])
             q, k, scale = ours[0], theirs[0], scale * gain * gain
     settings = {"causal": causal, "window": window, "rotary": rotary, "scale": scale, "rate": rate}
     call.become("attention", q=q, k=k, v=v, keys=mask.keys, padding=mask.padding, **settings)

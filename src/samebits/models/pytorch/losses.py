@@ -68,7 +68,8 @@ def cross_entropy(call: Call, logits: Value, labels: Value) -> Value | Total:
     loss = of(call["ignore_index"])
     if call["reduction"] != _MEAN:
         return finished(call, loss.values.reshape(targets.shape), order[:-1], logits.outer)
-    given = call["ignore_index"] < 0 and behind(call[1], "reshape", "slice").op == "input"
+    no_class = call["ignore_index"] not in range(x.shape[-1])
+    given = no_class and behind(call[1], "reshape", "slice", "clamp").op == "input"
     return Total(loss, strict=of(None) if given else None)
 
 
