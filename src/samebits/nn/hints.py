@@ -8,14 +8,15 @@ _INSTEAD = {
     ),
     "long int": "Floats can't become integers. Put the integers in the data.",
     "max min": "Use amax, nn.maximum or nn.minimum.",
-    "argmax argmin topk sort": "Compare with amax, or apply it to what samebits.predict returns.",
+    "argmax argmin topk sort": "Use nn.argmax or nn.topk.",
+    "cumsum take_along_dim": "Use the function of that name in nn.",
     "repeat": "Use expand, repeat_interleave or nn.cat.",
     "data zero_ fill_ normal_ uniform_ copy_ apply": (
         "A Parameter has no values yet. Set its init to a number, nn.normal or nn.uniform."
     ),
     "training train eval": "Leave it out: dropout is on in training, and off everywhere else.",
     "register_buffer": "Keep the NumPy array as an attribute. It becomes a constant.",
-    "state_dict load_state_dict": "Use samebits.export and samebits.pretrained.",
+    "state_dict load_state_dict": "Use samebits.state_dict, and Job(..., weights=arrays).",
     "backward grad": "Return the loss from forward, and samebits.train does the rest.",
 }
 

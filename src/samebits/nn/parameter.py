@@ -36,7 +36,7 @@ class Parameter(Tensor):
             isinstance(init, Init | Real) and not getattr(shape, "ndim", 0),
             "A Parameter takes a shape and an initializer, not values. Write "
             "nn.Parameter((3, 4), init), with a number, nn.normal(std) or nn.uniform(bound). "
-            "To start from an array, add it to a Parameter of zeros in forward.",
+            "To start from an array, pass it by name in Job's weights.",
         )
         sizes = np.ravel(shape)
         require(
