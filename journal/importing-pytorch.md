@@ -55,4 +55,3 @@ Small random models, against PyTorch's float32 loss and gradients to 1e-4, with 
 | refused | Mixtral (sorts tokens across rows), Mamba (grouped convolution), DeBERTa's classifier (branches on its labels) |
 
 An imported Llama has the same nodes as ours but for its loss's mask. With width 512, 6 layers and 8 rows of 512 tokens, and from the same weights, the two logged the same losses and gradient norm.
-SPEED
