@@ -3,12 +3,13 @@
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from samebits import DecayGroup, Job, Optimizer, ParameterGroup, Schedule, Train, nn
 from samebits.arithmetic import random
 from samebits.data import Zipf
 from samebits.models.gpt2 import GPT2, GPT2Config
-from samebits.models.llama import Llama, LlamaConfig, RopeScaling
+from samebits.models.llama import Llama, LlamaConfig, RopeScaling, Yarn
 
 STEPS = 300
 
@@ -117,6 +118,31 @@ def recipe(schedule):
     return Job(Numbers(), data, train, Optimizer(lr=7e-3, groups=groups), schedule)
 
 
+class Packed(nn.Module):
+    """Attention with documents, padding and windows, and the Llama's later options."""
+
+    def __init__(self):
+        config = LlamaConfig(16, 2, 4, 24, 31, 2, qk_norm=True, window=9, yarn=Yarn(4, 16))
+        self.llama = Llama(replace(config, layers_without_window=(0,), layers_without_rope=(1,)))
+        self.places, self.mix = nn.Embedding(40, 16, split=False), nn.ColumnLinear(16, 16)
+
+    def forward(self, batch):
+        tokens, documents, real = batch["tokens"], batch["documents"], batch["real"]
+        x = self.llama.embed(tokens) + self.places(nn.positions(tokens, documents))
+        h, options = self.mix(x), {"causal": False, "window": 3, "dropout": 0.1}
+        x = x + nn.gather(nn.attention(h, h, h, 4, documents=documents, mask=real, **options))
+        for block in self.llama.blocks:
+            x = block(x, documents=documents)
+        return nn.cross_entropy(self.llama.head(self.llama.norm(x)), tokens, real)
+
+
+def packed(precision):
+    draws = random.uniform(6, "packed", 0, 0, 3 * 50 * 40).reshape(3, 50, 40)
+    data = {"tokens": (draws[0] * 31).astype(np.int32), "real": draws[1] < 0.7}
+    data["documents"] = (draws[2] < 0.1).cumsum(1) % 2
+    return Job(Packed(), data, Train(STEPS, 3, seed=6, precision=precision), Optimizer(lr=1e-3))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
@@ -126,3 +152,4 @@ JOBS["wsd-fp32"] = partial(recipe, Schedule("wsd", 30, 0.02, decay=70))
 JOBS["piecewise-fp32"] = partial(
     recipe, Schedule("piecewise", points=((0, 0), (33, 1), (250, 0.3)))
 )
+JOBS |= {f"packed-{precision}": partial(packed, precision) for precision in ("fp32", "bf16")}
