@@ -78,8 +78,12 @@ static const char *check_values(int kernel, const Job *job) {
     const long *n = job->integer, spare_keys = SIZE('S') - SIZE('T');
     if (kernel == KERNEL_matmul) {
         NEED(is_schedule(n + 1, job->ints - 1), "the merges are not a schedule");
-        for (int i = 1; i < job->arrays; i += 3)
+        for (int i = FIRST_A; i < job->arrays; i += 3)
             NEED(job->array[i].size[1] % (job->ints - 1) == 0, "the leaves don't divide K");
+    } else if (kernel == KERNEL_pack) {
+        for (int i = 1; i < job->arrays; i++)
+            NEED(n[PACK_LEAVES] > 0 && job->array[i].size[1] % n[PACK_LEAVES] == 0,
+                 "the leaves don't divide K");
     } else if (kernel == KERNEL_add || kernel == KERNEL_add_bf16) {
         NEED(job->ints == job->arrays - 1 && is_schedule(n, job->ints), "that is not a schedule");
     } else if (kernel == KERNEL_rotary) {

@@ -157,7 +157,7 @@ INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room)
 // Moves the panels past the block.
 INLINE void int8_kernel(Line *sums, const Line *start, Panels *p, long words) {
     const float *a_scales = p->a;
-    const Floats *b_scales = (const Floats *)p->b;
+    const UnalignedFloats *b_scales = (const UnalignedFloats *)p->b;
     Mask dots[TILE_ROWS][TILE_VECTORS];
     CELLS(i, j, TILE_ROWS) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
     p->a += HEADER * TILE_ROWS;
@@ -166,8 +166,9 @@ INLINE void int8_kernel(Line *sums, const Line *start, Panels *p, long words) {
     do {
         UNROLLED(k, 4) {
             const uint32_t *a = (const uint32_t *)p->a;
+            const UnalignedFloats *b = (const UnalignedFloats *)p->b;
             CELLS(i, j, TILE_ROWS)
-                dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], ((const Words *)p->b)[j]);
+                dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], (Words)b[j]);
             p->a += TILE_ROWS;
             p->b += TILE_COLUMNS;
         }

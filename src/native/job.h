@@ -31,7 +31,8 @@ typedef struct {
 // are equal sizes; a small letter holds for one repetition.
 // clang-format off
 #define KERNELS(X)                                                                                 \
-    X(matmul, "!x:MN * ~x:Mk ~x:kN ?x:MN", 2, 1, "MN")                                             \
+    X(matmul, "!x:MN ?f:Aa ?f:Bb * ?x:MN ~x:Mk ~x:kN", 2, 1, "MN")                                 \
+    X(pack, "!f:Aa * ~x:Nk", 3, 0, "N")                                                            \
     X(add, "!x:RC * x:RC", 1, 0, "RC")                                                             \
     X(add_bf16, "!x:RC * x:RC", 1, 0, "RC")                                                        \
     X(convert, "!x:RC x:RC", 0, 0, "RC")                                                           \
@@ -58,9 +59,11 @@ enum { KERNELS(X) KERNEL_COUNT };
 
 enum { RELU, SILU, GELU, GELU_TANH, SIGMOID, TANH, EXP, ACTIVATION_COUNT };
 enum { FORMAT_FP32, FORMAT_BF16, FORMAT_INT8 };              // as in precision.py
+enum { FIRST_ADDEND = 3, FIRST_A };                          // among a product's arrays
+enum { PACK_FORMAT, PACK_RIGHT, PACK_LEAVES };
 enum { GROUP, FIRST_HEAD, ATTEND_BF16, CAUSAL, DROP_UNDER }; // attention's integers
 
-// A loop returns 0, or -1 if it could get no scratch memory.
+// A loop returns 0, or -1 if it could get no scratch memory, or was given too little for panels.
 typedef int (*Loop)(const Job *);
 extern const Loop loops_plain[], loops_avx2[], loops_avx512[], loops_avx512vnni[];
 extern const Loop loops_avx512bf16[], loops_neon[], loops_neondot[];

@@ -218,7 +218,7 @@ INLINE void micro_kernel(Line *sums, const Line *start, Panels *p, long words, M
     }
 #pragma GCC unroll 2
     for (; words > 0; words--) {
-        const Floats *b = (const Floats *)p->b;
+        const UnalignedFloats *b = (const UnalignedFloats *)p->b;
         CELLS(i, j, p->rows)
             sums[i].at[j] = chain_step(p->a + i * p->row_step, b[j], sums[i].at[j], mode);
         p->a += p->k_step;

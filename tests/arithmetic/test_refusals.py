@@ -17,9 +17,10 @@ def i(*values):
 
 Q = f(1, 2, 2, 4)
 BAD = [
-    (r"array 2 has a size.*float32\[4, 3\]", k.matmul, f(2, 3), f(2, 5), f(4, 3)),
+    (r"array 5 has a size.*float32\[4, 3\]", k.matmul, f(2, 3), f(2, 5), f(4, 3)),
     ("array 3 has a size", k.matmul, f(2, 3), f(2, 5), f(5, 3), 1, [f(2)]),
     ("leaves don't divide", k.matmul, f(2, 3), f(2, 5), f(5, 3), 2),
+    ("don't divide K", k.pack, f(1, 64), [f(2, 5)], False, 2, 0),
     ("contiguous", k.matmul, f(3, 2).T, f(2, 5), f(5, 3)),
     ("float32 or uint16", k.convert, f(3), np.zeros(3)),
     ("float32 or uint16", k.convert, f(3), f(3).astype(">f4")),

@@ -65,6 +65,11 @@ def sums_by_every_rank(schedule):
     return sum(each.args[0].size for each in schedule.calls if each.function is kernels.add)
 
 
+def products_that_pack(schedule):
+    products = [each for each in schedule.calls if each.function is kernels.matmul]
+    return sum(len({"left_panels", "right_panels"} - set(each.options)) for each in products)
+
+
 def idle_barriers(schedule):
     """Those with no weight gradient between a rank's arrival and its wait."""
     idle, busy = 0, False
@@ -80,6 +85,7 @@ SAVES = {
     "pool_operands": (MODELS["llama"], 4, sums_by_every_rank),
     "recompute": (MODELS["gpt2"], 1, memory),
     "dead_calls": (MODELS["llama"], 1, calls),
+    "pack_once": (lambda: Llama(LlamaConfig(512, 1, 4, 32, 1001)), 1, products_that_pack),
     "defer": (MODELS["gpt2"], 4, idle_barriers),
     "fuse": (MODELS["llama"], 1, calls),
     "downcast": (MODELS["llama"], 1, memory),

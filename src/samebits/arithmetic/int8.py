@@ -1,14 +1,20 @@
 """The int8 product in plain NumPy: blocks are rotated, quantized and multiplied exactly."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from samebits.arithmetic.floats import F32, Array, fma
 
 BLOCK = 128  # values that share a scale
-SHORTEST = 32  # a product with no slice this long stays in bfloat16
 # These signs spread a constant over all of a rotated group. Without them it would be one spike.
 _SIGNS = np.array([-1 if 0x7888 >> i % 16 & 1 else 1 for i in range(32)], F32)
 _UNIT = {16: F32(0.0019685039), 32: F32(0.0013919425)}  # 1 / (127 * sqrt(the group's size))
+
+
+def too_short(depths: Iterable[int], leaves: int) -> bool:
+    """Whether a product stays in bfloat16, because int8 would gain nothing on any of its slices."""
+    return all(depth < 32 * leaves for depth in depths)
 
 
 def rotated(x: Array, size: int) -> Array:

@@ -67,22 +67,32 @@ def matmul(
     addends: Sequence[Array] = (),
     operands: Format = Format.FP32,
     sums: Format = Format.FP32,
+    left_panels: Array | None = None,
+    right_panels: Array | None = None,
 ) -> Call:
     """out[M, N] = a[M, K] @ b[K, N] by the tree over `leaves` slices of K, plus the addends.
 
     With lists for `a` and `b`, a leaf runs through its slice of each pair in turn. Both are first
     converted to `operands`. Every leaf and every sum is rounded to `sums`. `out` may be one of the
-    addends.
+    addends. Panels are what `pack` made of `a` or of `b`.
     """
     pairs = oracle.pairs(a, b)
     operands = oracle.product_format(pairs, leaves, operands)
     if len(addends) > len(pairs):
         x, y = pairs[0]
         pairs += [(x[..., :0], y[:0])] * (len(addends) - len(pairs))
-    triples = (x for pair, addend in zip_longest(pairs, addends) for x in (*pair, addend))
-    return _bind(
-        "matmul", (out, *triples), (operands, *tree.leaf_merges(leaves)), (sums is Format.BF16,)
-    )
+    triples = (x for pair, addend in zip_longest(pairs, addends) for x in (addend, *pair))
+    arrays = out, left_panels, right_panels, *triples
+    return _bind("matmul", arrays, (operands, *tree.leaf_merges(leaves)), (sums is Format.BF16,))
+
+
+@Kernel
+def pack(panels: Array, lines: Sequence[Array], right: bool, leaves: int, operands: Format) -> Call:
+    """Converts a product's `a` or, if `right`, its `b` transposed, once for many products.
+
+    `panels` has the shape that `panels.shape` gives, and is fastest if it starts on a cache line.
+    """
+    return _bind("pack", (panels, *lines), (operands, right, leaves))
 
 
 @Kernel

@@ -22,7 +22,7 @@ def _product_on(isa: str) -> tuple[float, bytes]:
     words = np.arange(64 * 256, dtype=np.uint32) * 0x9E3779B9
     a = ((words >> 16) & 0x87FF | 0x3800).astype(np.uint16).reshape(64, 256)
     out = np.empty((64, 64), np.float32)
-    call = _native.bind("matmul", (out, a, a[::-1].T, None), (1, 0), (0,))
+    call = _native.bind("matmul", (out, None, None, None, a, a[::-1].T), (1, 0), (0,))
     _native.configure(_native.instruction_sets().index(isa), 1)
     start = time.perf_counter()
     call()

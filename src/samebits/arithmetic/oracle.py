@@ -67,8 +67,8 @@ def pairs(a: Arrays, b: Arrays) -> list[tuple[Array, Array]]:
 
 
 def product_format(pairs: Sequence[tuple[Array, Array]], leaves: int, operands: Format) -> Format:
-    """int8 gains nothing where every slice is short, so such a product stays in bfloat16."""
-    short = all(x.shape[-1] < int8.SHORTEST * leaves for x, _ in pairs)
+    """What the product of these pairs really converts them to."""
+    short = int8.too_short((x.shape[-1] for x, _ in pairs), leaves)
     return Format.BF16 if operands == Format.INT8 and short else operands
 
 
@@ -81,6 +81,8 @@ def matmul(
     addends: Sequence[Array] = (),
     operands: Format = Format.FP32,
     sums: Format = Format.FP32,
+    left_panels: Array | None = None,
+    right_panels: Array | None = None,
 ) -> None:
     """Leaf l is one chain through slice l of each pair in turn. Then the tree, addends and +0."""
     totals = np.zeros((leaves, *out.shape), F32)
@@ -93,6 +95,10 @@ def matmul(
         )
         totals = continued(np.stack(xs), np.stack(ys), totals)
     add(out, [_tree_sum(totals, sums), *addends], sums=sums)
+
+
+def pack(panels: Array, lines: Sequence[Array], right: bool, leaves: int, operands: Format) -> None:
+    """Panels only save time, so the definition has none."""
 
 
 @_quiet

@@ -1,5 +1,6 @@
 """Generates text. A prompt's completion depends on neither the layout nor the other prompts."""
 
+import math
 import operator
 import os
 from collections import Counter, deque
@@ -12,7 +13,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.arithmetic.precision import PRECISIONS
+from samebits.arithmetic import panels
+from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.config import PrecisionName, convert
 from samebits.data.chunks import fingerprint_of
 from samebits.data.tokenizer import Tokenizer
@@ -115,6 +117,10 @@ def generate(
     by_replica = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
     slots = min(_SLOTS, len(by_replica[0]))
     _check_memory(graph, shape.replicas * slots * _capacity(tasks))
+    if PRECISIONS[graph.precision].linear is Format.INT8:
+        matrices = (info.shape for info in graph.parameters if info.downcast)
+        sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8)) for n, k in matrices)
+        shared.require_memory(4 * shape.replicas * sum(sizes), "Quantizing the weights")
     request = _Request(graph, sampling, coder, stop_tokens, strings, logits, slots, by_replica)
 
     def on_message(new_tokens: _NewTokens) -> None:

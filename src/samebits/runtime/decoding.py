@@ -19,6 +19,7 @@ from samebits.runtime.builder import Builder, Decoding
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.program import Bound, working_copy
 from samebits.runtime.views import View
+from samebits.system import pages
 from samebits.tensor_parallel.group import Group, GroupRank
 
 # Prompts go through in pieces. Each length of piece has its own program, so there are few.
@@ -27,7 +28,10 @@ _NO_LANGUAGE_MODEL = "This model can't generate, because it is not a language mo
 
 
 class Decoder:
-    """Up to `slots` sequences of up to `capacity` tokens, with their keys and values cached."""
+    """Up to `slots` sequences of up to `capacity` tokens, with their keys and values cached.
+
+    `weights` must not change, because in int8 they are quantized only once.
+    """
 
     def __init__(
         self, graph: Graph, group: Group, weights: Mapping[str, Array], slots: int, capacity: int
@@ -105,7 +109,7 @@ class Decoder:
         if key.startswith("weight/"):
             return working_copy(self._weights, key, view)
         if key not in self._arrays:
-            self._arrays[key] = np.zeros(view.buffer.size, view.buffer.dtype)
+            self._arrays[key] = pages.zeros(view.buffer.nbytes).view(view.buffer.dtype)
         return self._arrays[key]
 
 

@@ -14,6 +14,7 @@ class Passes:
     # These rewrite the finished list of calls, in this order.
     recompute: bool = True
     dead_calls: bool = True
+    pack_once: bool = True
     defer: bool = True
     fuse: bool = True
     downcast: bool = True

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
-from samebits.arithmetic import kernels
+from samebits.arithmetic import kernels, panels
 from samebits.runtime.builder import Builder, Call, call
 from samebits.runtime.views import Buffer, View
 from samebits.tensor_parallel import barriers
@@ -92,25 +92,34 @@ def _part(b: Builder, each: Call) -> tuple[Call, list[Touch]]:
 def _block(each: Call, parts: Grid, index: int) -> tuple[Call, list[Touch]]:
     row, column = divmod(index, parts[1])
     product, touches = each.function is kernels.matmul, []
+    # One row of an operand's panels holds many of its lines, which then stay together.
+    unit = panels.LINES if each.function is kernels.pack or "left_panels" in each.options else 1
 
-    def cut(item: Any, rows: bool = True, columns: bool = True) -> Any:
+    def cut(item: Any, rows: bool = True, columns: bool = True, unit: int = unit) -> Any:
         if type(item) is list:
-            return [cut(x, rows, columns) for x in item]
+            return [cut(x, rows, columns, unit) for x in item]
         if type(item) is not View:
             return item
         down, over = parts[0] if rows and len(item.shape) > 1 else 1, parts[1] if columns else 1
         if item.buffer.root.shared:
-            part = (item.shape, item.strides, item.offset, parts) if (down, over) == parts else None
-            touches.append(Touch(item.buffer.root, item.writes, part))
-        view = _piece(item, -2, row, down, 1) if down > 1 else item
+            uneven = down > 1 and item.shape[-2] % (unit * down) and unit > 1
+            part = item.shape, item.strides, item.offset, parts, bool(uneven)
+            touches.append(
+                Touch(item.buffer.root, item.writes, part if (down, over) == parts else None)
+            )
+        view = _piece(item, -2, row, down, unit) if down > 1 else item
         view = _piece(view, -1, column, over, _TILE_COLUMNS) if over > 1 else view
         return view._replace(writes=item.writes, format=item.format)
 
-    args = (
-        cut(arg, rows=not (product and at == 2), columns=not (product and at == 1))
-        for at, arg in enumerate(each.args)
-    )
-    mine = Call(each.function, tuple(args), {key: cut(x) for key, x in each.options.items()})
+    def argument(at: int | str, item: Any) -> Any:
+        if at == "right_panels":
+            return _piece(cut(item, False, False), 0, column, parts[1], 1)
+        if at == "left_panels" or (each.function is kernels.pack and at == 0):
+            return cut(item, columns=False, unit=1)
+        return cut(item, rows=not (product and at == 2), columns=not (product and at == 1))
+
+    args = tuple(argument(at, x) for at, x in enumerate(each.args))
+    mine = Call(each.function, args, {key: argument(key, x) for key, x in each.options.items()})
     return mine if _result(mine).size else call(_nothing), touches
 
 

@@ -3,7 +3,16 @@
 from typing import NamedTuple
 
 from samebits.runtime.builder import Builder, Call
-from samebits.runtime.passes import allocate, dead_calls, defer, divide, downcast, fuse, recompute
+from samebits.runtime.passes import (
+    allocate,
+    dead_calls,
+    defer,
+    divide,
+    downcast,
+    fuse,
+    pack_once,
+    recompute,
+)
 from samebits.runtime.views import Buffer
 from samebits.tensor_parallel import barriers
 
@@ -21,6 +30,8 @@ def schedule(b: Builder) -> Schedule:
         calls = recompute.cheap_results(calls)
     if passes.dead_calls:
         calls = dead_calls.needed_calls(calls)
+    if passes.pack_once:
+        calls = pack_once.operands(b, calls)
     if passes.defer and b.shares:
         calls = defer.weight_gradients(calls)
     if passes.fuse:
