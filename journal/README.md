@@ -46,6 +46,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A TP group inside a host](tp-inside-a-host.md)
 - [One step loop, one start of a rank, and the optimizer's rules](one-step-loop.md)
 - [How gradients reach their owners](gradient-exchange.md)
+- [Sharded gradients, in bfloat16](sharded-gradients.md)
 - [One copy of the weights a host, and how it is checked](weight-copies.md)
 - [Sending weights as differences](weight-differences.md)
 - [Checking master weights and moments between steps](state-at-rest.md)

@@ -2,6 +2,7 @@
 
 **Decision:** every host sends its merged subtrees straight to each owner, one bucket at a time,
 from a second thread while backward runs. On one host, finished buckets pass through a small ring.
+The ring has since gone between hosts too: see [sharded gradients](sharded-gradients.md).
 
 ## Direct, butterfly or ring
 
