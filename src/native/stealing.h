@@ -71,7 +71,8 @@ static void run_steps(Work *work, const Part *part, long first, long count) {
         }
     }
     if (work->loop(job)) work->failed = 1;
-    if ((work->unfinished -= count) == 0 && work->sleeps) wake_all(&work->unfinished);
+    if (atomic_fetch_sub(&work->unfinished, count) == count && work->sleeps)
+        wake_all(&work->unfinished);
 }
 
 static long idle_ranks(void) { return host.board ? host.board->idle : 0; }
