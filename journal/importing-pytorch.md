@@ -55,3 +55,9 @@ Small random models, against PyTorch's float32 loss and gradients to 1e-4, with 
 | refused | Mixtral (sorts tokens across rows), Mamba (grouped convolution), DeBERTa's classifier (branches on its labels) |
 
 An imported Llama has the same nodes as ours but for its loss's mask. With width 512, 6 layers and 8 rows of 512 tokens, and from the same weights, the two logged the same losses and gradient norm.
+Seconds a step on 4 ranks, as the median and range of 8 alternating runs, on a busy machine whose noise is larger than any difference:
+
+| | imported | ours |
+|---|---|---|
+| bf16, TP 2 | 0.89 (0.71 to 1.52) | 0.76 (0.65 to 1.11) |
+| fp32, TP 1 | 1.45 (1.17 to 2.13) | 1.31 (1.22 to 2.72) |

@@ -123,6 +123,12 @@ def test_a_published_model_without_native_code_trains_and_exports(tmp_path, coun
     }
 
 
+def test_a_model_that_sees_later_tokens_is_refused_for_predicting_them(counting):
+    model, weights = samebits.from_torch(modules.small("bert", "MaskedLM"))
+    with pytest.raises(Refused, match="BertForMaskedLM can't learn the next token"):
+        samebits.Job(model, counting, samebits.Train(1, 2), weights=weights)
+
+
 def test_without_transformers_such_a_model_is_refused_by_name(tmp_path, monkeypatch):
     (tmp_path / "config.json").write_text('{"model_type": "mixtral"}')
     monkeypatch.setitem(sys.modules, "transformers", None)

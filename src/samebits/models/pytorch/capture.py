@@ -65,7 +65,13 @@ def _arguments(
     """The field for each argument of forward. None is for a transformers model on `Tokens`."""
     accepted = inspect.signature(module.forward).parameters
     unfed = "input_ids" in accepted.keys() - fields.keys() - renamed.keys()
-    if unfed and {"inputs", "targets"} <= fields.keys() and hasattr(module, "config"):
+    if unfed and {"inputs", "targets"} <= fields.keys() and hasattr(module, "can_generate"):
+        if not module.can_generate() or module.config.is_encoder_decoder or "documents" in fields:
+            raise Refused(
+                f"{type(module).__name__} can't learn the next token from this data: that takes a "
+                "causal language model, and rows without documents. Give it fields with the "
+                "names of its arguments, such as input_ids, attention_mask and labels."
+            )
         return None
     takes_any = any(each.kind is each.VAR_KEYWORD for each in accepted.values())
     rest = [name for name in fields if name not in renamed.values()]

@@ -82,7 +82,7 @@ class Imported(Placed):
             _require_known(call)
         self.splits = splits.choose(self._calls, self._wishes)
         self._declare()
-        libraries = [name for name in ("torch", "transformers") if name in sys.modules]
+        libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
         config: Any = getattr(self._module, "config", None)
         if not hasattr(config, "to_json_string"):
