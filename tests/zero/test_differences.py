@@ -65,10 +65,10 @@ def weight_bytes(job, layout, encode=None):
     def work(worker):
         send, sizes = worker.mesh.send, {}
 
-        def noting(peer, step, op, buffers, bulk=False):
+        def noting(peer, step, op, buffers, bulk=False, **more):
             if step == 3 and op.startswith("weights"):
                 sizes[worker.rank, peer, op] = sum(memoryview(each).nbytes for each in buffers)
-            return send(peer, step, op, buffers, bulk)
+            return send(peer, step, op, buffers, bulk, **more)
 
         worker.mesh.send = noting
         if encode:
