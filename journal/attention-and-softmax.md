@@ -102,6 +102,9 @@ Repeats differed by about 0.03, and one gave 0.88 in the first cell of the secon
 A panel has 32 features on AVX-512, so a head of 80 paid for 96 in every product that ends in features. Two half-empty
 tiles now run as one.
 
+Masking a tile while it was still in registers cost AVX2 13% of its backward speed, all in the chains of the scores.
+Masking it once it is stored costs nothing.
+
 **Wrong guesses.** At 2,048 tokens the backward pass touches 3 MB, three times the L2 cache, so it looked bound by memory. But
 neither [making and using probabilities in chunks](experiments/attention-in-chunks.patch) that fit the L1 cache nor
 prefetching gained anything beyond the noise. The exp looked bound by latency, but eight vectors at a time were again no faster than four.

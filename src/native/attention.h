@@ -102,6 +102,18 @@ INLINE int in_full_sight(const Sight *sight, long key) {
     return full;
 }
 
+// Puts `fill` where a tile's keys are not seen. Done in registers, this makes AVX2's chains spill.
+INLINE void hide(Line *tile, const Sight *sight, long key, long to, float fill) {
+#pragma GCC unroll 1
+    for (long i = 0; i < TILE_ROWS; i++) {
+        const int32_t at = key + i >= to || hidden(sight, key + i) ? -1 : key + i;
+        QUERIES(j) {
+            Mask seen = (at >= sight->start.at[j]) & (at < sight->stop.at[j]);
+            tile[i].at[j] = (Floats)((seen & (Mask)tile[i].at[j]) | (~seen & (Mask)splat(fill)));
+        }
+    }
+}
+
 INLINE Words mix(Words x) {
     x = (x ^ x >> 16) * 0x7FEB352D;
     x = (x ^ x >> 15) * 0x846CA68B;
@@ -124,25 +136,17 @@ INLINE Line score(Head head, Operand x, int d_probs) {
     const long stride = head.line_stride;
     const Sight *sight = head.sight;
     const float *a = d_probs ? head.left_values : head.left_keys;
-    const Mask masked = (Mask)splat(d_probs ? 0 : -INFINITY);
     Line top, tile[TILE_ROWS], *out = d_probs ? head.d_probs : head.scores;
     QUERIES(j) top.at[j] = splat(-FLT_MAX);
     pack_b_panels(head.queries, 0, x, head.mode);
     for (long key = head.from; key < head.to; key += TILE_ROWS) {
         Panels panels = {a + key * stride, head.queries, TILE_ROWS, stride, 1};
         micro_kernel(tile, NULL, &panels, words_for(x.depth, head.mode), head.mode);
-        if (!in_full_sight(sight, key)) {
-            CELLS(i, j, TILE_ROWS) {
-                int32_t at = key + i >= head.to || hidden(sight, key + i) ? -1 : key + i;
-                Mask seen = (at >= sight->start.at[j]) & (at < sight->stop.at[j]);
-                tile[i].at[j] = (Floats)((seen & (Mask)tile[i].at[j]) | (~seen & masked));
-            }
-        }
-        if (d_probs) drop(head, tile, key, TILE_ROWS);
-        CELLS(i, j, TILE_ROWS) {
-            out[key - head.from + i].at[j] = tile[i].at[j];
-            top.at[j] = maximum(tile[i].at[j], top.at[j]);
-        }
+        Line *lines = out + key - head.from;
+        CELLS(i, j, TILE_ROWS) lines[i].at[j] = tile[i].at[j];
+        if (!in_full_sight(sight, key)) hide(lines, sight, key, head.to, d_probs ? 0 : -INFINITY);
+        if (d_probs) drop(head, lines, key, TILE_ROWS);
+        CELLS(i, j, TILE_ROWS) top.at[j] = maximum(lines[i].at[j], top.at[j]);
     }
     return top;
 }
