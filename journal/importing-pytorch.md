@@ -61,3 +61,7 @@ Seconds a step on 4 ranks, as the median and range of 8 alternating runs, on a b
 |---|---|---|
 | bf16, TP 2 | 0.89 (0.71 to 1.52) | 0.76 (0.65 to 1.11) |
 | fp32, TP 1 | 1.45 (1.17 to 2.13) | 1.31 (1.22 to 2.72) |
+
+That doesn't settle it, so we also took the CPU time of the single-process trainer, for one row in bf16, as the median of 24 steps. One trainer of each gave 0.556 s imported against 0.475 s. Two of each, stepped in
+random order, gave 0.495 and 0.524 s imported against 0.494 and 0.503 s, and their fastest steps were 0.423 s and 0.424 s. The imported graph has 10 more nodes, all on the targets, and the same activation memory.
+A figure from a quiet machine is still missing.
