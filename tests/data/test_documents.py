@@ -5,7 +5,7 @@ import pytest
 
 from samebits import data
 from samebits.data import json_records
-from samebits.data.documents import pieces
+from samebits.data.encoding import pieces
 from samebits.data.tokenizer import Bytes
 from samebits.errors import Refused
 from tests.data.writers import npy, some_tokens
@@ -75,7 +75,7 @@ def test_a_field_or_an_empty_one_says_how_to_read_such_a_file(tmp_path):
     [
         ("a.bin", b"PAR1" + bytes(96), "Parquet"),
         ("a.bin", b"ARROW1" + bytes(94), "Arrow"),
-        ("a.arrow", bytes(100), "is a table"),
+        ("a.arrow", bytes(100), "run samebits prepare"),
         ("a.pkl", bytes(100), "more than tokens"),
         ("a.csv", b"1,2\n" * 25, "is a table"),
         ("a.bin", LINES.encode() * 2, "is text"),

@@ -11,7 +11,7 @@ from click.testing import CliRunner
 
 from samebits import data
 from samebits.cli import main
-from samebits.data import documents
+from samebits.data import documents, encoding
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from tests.data.tokenizers import TEXT, byte_level, sentence_piece
@@ -49,7 +49,7 @@ def test_json_lines_may_be_packed_joined_and_spaced(tmp_path):
 @pytest.mark.parametrize(("make", "end"), [(byte_level, 0), (sentence_piece, 1)])
 def test_streaming_gives_the_tokens_of_the_whole_text(tmp_path, monkeypatch, make, end):
     monkeypatch.setattr(documents, "_PASSAGE", 100)
-    monkeypatch.setattr(documents, "_GROUP", 5000)
+    monkeypatch.setattr(encoding, "_GROUP", 5000)
     tokenizer = make(tmp_path / "tokenizer")
     tokens = prepared(tmp_path, "a.txt", TEXT.encode(), tokenizer=tmp_path / "tokenizer")
     assert tokens.dtype == np.uint16

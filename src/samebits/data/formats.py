@@ -31,8 +31,8 @@ _NOT_TOKENS = {
     b"\x28\xb5\x2f\xfd": "compressed with zstd. Unpack it first",
     b"\xfd7zXZ\0": "compressed with xz. Unpack it first",
     **{b"BZh%d1AY&SY" % n: "compressed with bzip2. Unpack it first" for n in range(1, 10)},
-    b"PAR1": "a Parquet file. Save its text as JSON Lines, or its tokens with numpy.save",
-    b"ARROW1": "an Arrow file. Save its text as JSON Lines, or its tokens with numpy.save",
+    b"PAR1": "a Parquet file. Run samebits prepare on it",
+    b"ARROW1": "an Arrow file. Run samebits prepare on it",
     b"\x89HDF\r\n": "an HDF5 file. Save the array with numpy.save",
     b"SQLite format 3": "a database. Save its text as JSON Lines",
     b"version https://git-lfs": "a Git LFS pointer. Fetch the file with git lfs pull",
@@ -94,6 +94,11 @@ def require_apart(training: Iterable[Path], held_out: Iterable[Path]) -> None:
 def mask_beside(path: Path) -> Path:
     """Where `prepare` puts the mask of a token file."""
     return path.with_name(f"{path.stem}.mask.npy")
+
+
+def documents_beside(path: Path) -> Path:
+    """Where `prepare` marks the first token of each document of a token file."""
+    return path.with_name(f"{path.stem}.documents.npy")
 
 
 def open_tokens(path: Path, bare: str | None) -> ArrayFile:

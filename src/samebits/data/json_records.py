@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TextIO
 
@@ -13,12 +13,14 @@ MAX_RECORD = 64 << 20
 _READ = 1 << 16
 _SPACE = re.compile(r"\s*")
 _OPENING = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
-# Python's decoder takes the NaN and lone surrogates that Python's encoder writes. No number is
-# used, and as a float none is too long.
-_DECODER = json.JSONDecoder(parse_int=float)
+# Python's decoder takes the NaN and lone surrogates that Python's encoder writes. As a float,
+# no number is too long.
+_DECODER = json.JSONDecoder(parse_int=lambda digits: (int if len(digits) < 600 else float)(digits))
 _FORMS = "A file has one whole object a line, or one array of objects."
 
 Record = dict[str, object]
+# The words that say where a record is, and the record or what is wrong with it.
+Found = tuple[str, Record | Refused]
 
 
 def looks_like_json(start: str) -> bool:
@@ -26,23 +28,29 @@ def looks_like_json(start: str) -> bool:
     return bool(_OPENING.match(start))
 
 
-def records(file: TextIO, path: Path) -> Iterator[tuple[str, Record]]:
-    """Each object, after the words that say where it is."""
+def records(file: TextIO, path: Path) -> Iterator[Found]:
+    """Each object. Bytes that aren't UTF-8 must come from `file` as surrogates."""
     for where, value in _values(file, path):
-        if not isinstance(value, dict):
-            raise Refused(f"{where} is not a JSON object. {_FORMS}")
-        yield where, value
+        if isinstance(value, dict | Refused):
+            yield where, value
+        else:
+            yield where, Refused(f"{where} is not a JSON object. {_FORMS}")
+
+
+def no_field(where: str, name: str, names: Iterable[str]) -> Refused:
+    fields = printable(", ".join(list(names)[:20])) or "none"
+    return Refused(f"{where} has no field {name!r}. Its fields: {fields}. Choose with --field.")
 
 
 def text_in(record: Record, name: str, where: str) -> str:
     """A field's text. Null is an empty one."""
     if name not in record:
-        fields = printable(", ".join(list(record)[:20])) or "none"
-        raise Refused(f"{where} has no field {name!r}. Its fields: {fields}. Choose with --field.")
+        raise no_field(where, name, record)
     if (value := record[name]) is None:
         return ""
     if not isinstance(value, str):
-        kind = {dict: "an object", list: "an array", bool: "a boolean"}.get(type(value), "a number")
+        kinds = {dict: "an object", list: "an array", bool: "a boolean", bytes: "bytes"}
+        kind = kinds.get(type(value), "a number")
         raise Refused(f"{where} has {kind} in its field {name!r}, which must be a string.")
     try:
         value.encode()
@@ -66,11 +74,19 @@ def _values(file: TextIO, path: Path) -> Iterator[tuple[str, object]]:
             return
         if len(line) > MAX_RECORD:
             raise Refused(f"{where} is over the limit of {MAX_RECORD >> 20} Mi characters.")
-        try:
-            value, first = _DECODER.decode(text), False
-        except (ValueError, RecursionError) as error:
-            raise _invalid(where, error) from None
-        yield where, value
+        first = False
+        yield where, _decoded(text, where)
+
+
+def _decoded(line: str, where: str) -> object:
+    try:
+        line.encode()
+        return _DECODER.decode(line)
+    except UnicodeEncodeError as error:
+        around = line[max(error.start - 20, 0) : error.end + 20].encode(errors="surrogateescape")
+        return Refused(f"{where} is not UTF-8 text, near {around!r}. Save it as UTF-8.")
+    except (ValueError, RecursionError) as error:
+        return _invalid(where, error)
 
 
 def _invalid(where: str, error: Exception | str) -> Refused:

@@ -1,8 +1,11 @@
-"""Turns text and JSON Lines into a token file, streaming."""
+"""Turns text and chats into a token file, streaming."""
 
 import os
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from bisect import bisect_left, insort
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from itertools import chain, islice
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -11,17 +14,23 @@ import numpy as np
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
-from samebits.data.documents import Piece, pieces
-from samebits.data.formats import Paths, find, mask_beside
+from samebits.data.encoding import Piece, pieces
+from samebits.data.formats import Paths, documents_beside, find, mask_beside
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
 from samebits.userfiles import expanded, written
 
 MAX_SEQ = 1 << 24
+_NAMED = 10  # of the bad lines that are skipped
+_OPEN_ROWS = 64  # that packing chooses among
+_Write = Callable[[NDArray[Any]], None]
 
 
 class Prepared(msgspec.Struct, frozen=True):
-    """`tokens` leaves out padding. `cut` counts the documents that were too long for a row."""
+    """`tokens` leaves out padding. `cut` counts the documents that were too long for a row.
+
+    `skipped` counts the bad lines, and `problems` says what was wrong with the first few.
+    """
 
     path: Path
     mask: Path | None
@@ -29,6 +38,8 @@ class Prepared(msgspec.Struct, frozen=True):
     documents: int
     tokens: int
     cut: int
+    skipped: int = 0
+    problems: tuple[str, ...] = ()
 
 
 def prepare(
@@ -40,86 +51,144 @@ def prepare(
     field: str | None = None,
     prompt_field: str | None = None,
     seq: int | None = None,
+    pack: bool = False,
+    skip_bad: bool = False,
     overwrite: bool = False,
     on_progress: Callable[[int, int], None] | None = None,
 ) -> Prepared:
     """Writes the tokens of `inputs` to `out`, in NumPy's format.
 
-    A text file is one document, and so is each line of a `.jsonl` file: its `field`, by default
-    "text". With `prompt_field`, that field goes first and is no target. With `seq`, each document
-    is a row of its own, padded or cut. Either of those two also writes a mask beside `out`.
+    A text file is one document, and so is each line or row of other files: its `field`, by default
+    "text". A field with a list of messages is a chat, in which only the assistant's turns are
+    targets. With `prompt_field`, that field goes first and is no target. With `seq`, each document
+    is a row of its own, padded or cut. Any of those three also writes a mask beside `out`.
+    `pack` records where documents begin, and with `seq` puts several whole ones in a row.
     `revision` is the tokenizer's commit, tag or branch on the hub.
     `on_progress` gets the bytes read so far and their total.
     """
     if seq is not None and not 1 <= seq <= MAX_SEQ:
         raise Refused(f"seq must be from 1 to {MAX_SEQ}, not {seq}.")
     paths, out = find(inputs), expanded(out)
-    mask_path = mask_beside(out) if prompt_field or seq else None
-    for path in filter(None, (out, mask_path)):
+
+    def require_free(path: Path) -> Path:
         if path.exists() and any(map(path.samefile, paths)):
             raise Refused(f"{path} is one of the inputs. Choose another name for the output.")
         if path.exists() and not overwrite:
             raise Refused(f"{path} exists. Choose another name, or pass --overwrite.")
+        return path
+
+    require_free(out)
     encoder = (
         load_tokenizer(tokenizer, revision)
         if isinstance(tokenizer, str | os.PathLike)
         else tokenizer
     )
     total = sum(path.stat().st_size for path in paths)
-    row_shape = (seq + 1,) if seq else ()
-    documents = tokens = cut = told = 0
-    with ExitStack() as stack:
-        token_type = np.min_scalar_type(encoder.vocab - 1)
-        write_tokens = stack.enter_context(_npy_writer(out, token_type, row_shape))
-        if mask_path:
-            write_mask = stack.enter_context(_npy_writer(mask_path, np.dtype(bool), row_shape))
-        stream = pieces(paths, encoder, field, prompt_field)
-        for piece in _documents(stream, seq + 2) if seq else stream:
-            values = piece.tokens[: seq + 1] if seq else piece.tokens
-            padding = seq + 1 - len(values) if seq else 0
-            write_tokens(values, 0, padding)
-            if mask_path:
-                prompt = min(piece.prompt, len(values))
-                write_mask(np.ones(len(values) - prompt, bool), prompt, padding)
+    problems: list[str] = []
+    documents = tokens = cut = told = skipped = 0
+
+    def skip(problem: Refused) -> None:
+        nonlocal skipped
+        if not skip_bad:
+            raise Refused(f"{problem} To leave such lines out, pass --skip-bad.") from None
+        if (skipped := skipped + 1) <= _NAMED:
+            problems.append(str(problem))
+
+    def counted(stream: Iterable[Piece]) -> Iterator[Piece]:
+        nonlocal documents, tokens, cut, told
+        for piece in stream:
+            if seq and len(piece.tokens) > seq + 1:
+                piece, cut = piece.head(seq + 1), cut + 1
             documents += piece.last
-            tokens += len(values)
-            cut += len(values) < len(piece.tokens)
+            tokens += len(piece.tokens)
             if on_progress and piece.bytes_read >= told + (1 << 20):
                 on_progress(told := piece.bytes_read, total)
+            yield piece
+
+    with ExitStack() as stack:
+        stream = stack.enter_context(closing(pieces(paths, encoder, field, prompt_field, skip)))
+        first = list(islice(stream, 1))
+        masked = seq or prompt_field or any(piece.chat for piece in first)
+        mask = require_free(mask_beside(out)) if masked else None
+        firsts = require_free(documents_beside(out)) if pack else None
+        types = np.min_scalar_type(encoder.vocab - 1), np.dtype(bool), np.dtype(bool)
+        writers = [
+            stack.enter_context(_npy_writer(path, dtype, seq)) if path else None
+            for path, dtype in zip((out, mask, firsts), types, strict=True)
+        ]
+        whole = chain(first, stream)
+        rows: Iterable[list[Piece]]
+        if seq and pack:
+            rows = _packed(counted(_documents(whole, seq + 2)), seq + 1)
+        else:
+            rows = ([piece] for piece in counted(_documents(whole, seq + 2) if seq else whole))
+        for row in rows:
+            _write(row, seq, *writers)
         if not tokens:
-            raise Refused(f"There is no text in {', '.join(map(str, paths[:3]))}.")
+            why = f" All {skipped:,} lines were bad: {problems[0]}" if skipped else ""
+            raise Refused(f"There is no text in {', '.join(map(str, paths[:3]))}.{why}")
+    if overwrite and not pack:  # They would be taken for those of the new tokens.
+        documents_beside(out).unlink(missing_ok=True)
     if on_progress:
         on_progress(total, total)
-    return Prepared(out, mask_path, encoder.vocab, documents, tokens, cut)
+    return Prepared(out, mask, encoder.vocab, documents, tokens, cut, skipped, tuple(problems))
 
 
-def _documents(stream: Iterator[Piece], most: int) -> Iterator[Piece]:
+def _write(row: list[Piece], seq: int | None, *writers: _Write | None) -> None:
+    tokens, mask, firsts = writers
+    for piece in row:
+        if tokens:
+            tokens(piece.tokens)
+        if mask:
+            mask(piece.targets)
+        if firsts:
+            firsts(np.arange(len(piece.tokens)) < piece.first)
+    if seq:
+        padding = np.zeros(seq + 1 - sum(len(piece.tokens) for piece in row), np.uint8)
+        for write in filter(None, writers):
+            write(padding)
+
+
+def _packed(documents: Iterable[Piece], width: int) -> Iterator[list[Piece]]:
+    """Puts each document in the fullest open row that has room for it."""
+    rows: list[tuple[int, list[Piece]]] = []  # by their room
+    for piece in documents:
+        size = len(piece.tokens)
+        at = bisect_left(rows, size, key=itemgetter(0))
+        room, row = rows.pop(at) if at < len(rows) else (width, [])
+        row.append(piece)
+        insort(rows, (room - size, row), key=itemgetter(0))
+        if len(rows) > _OPEN_ROWS:
+            yield rows.pop(0)[1]
+    yield from (row for _, row in rows)
+
+
+def _documents(stream: Iterable[Piece], most: int) -> Iterator[Piece]:
     """One piece for each document, with at most `most` of its tokens."""
     held: Piece | None = None
     for piece in stream:
         if held:
             tokens = np.concatenate([held.tokens, piece.tokens])
-            piece = piece._replace(tokens=tokens, prompt=held.prompt)
-        held = piece._replace(tokens=piece.tokens[:most])
+            targets = np.concatenate([held.targets, piece.targets])
+            piece = piece._replace(tokens=tokens, targets=targets, first=True)
+        held = piece.head(most)
         if held.last:
             yield held
             held = None
 
 
 @contextmanager
-def _npy_writer(
-    path: Path, dtype: np.dtype[Any], row_shape: tuple[int, ...]
-) -> Iterator[Callable[[NDArray[Any], int, int], None]]:
-    """Gives a function that appends values to the file, with some zeros before and after them."""
+def _npy_writer(path: Path, dtype: np.dtype[Any], seq: int | None) -> Iterator[_Write]:
+    """Gives a function that appends values to the file, which is flat or has rows for `seq`."""
+    row_shape = (seq + 1,) if seq else ()
 
     def write_header(file: BinaryIO, rows: int) -> None:
         # NumPy pads a header so that its first axis can grow in place.
         header = {"descr": dtype.str, "fortran_order": False, "shape": (rows, *row_shape)}
         npy.write_array_header_1_0(file, header)
 
-    def append(values: NDArray[Any], before: int, after: int) -> None:
-        size = dtype.itemsize
-        file.write(bytes(before * size) + values.astype(dtype).tobytes() + bytes(after * size))
+    def append(values: NDArray[Any]) -> None:
+        file.write(values.astype(dtype).data)
 
     with written(path) as file:
         write_header(file, 0)

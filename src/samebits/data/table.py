@@ -10,7 +10,7 @@ import numpy as np
 from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
 from samebits.data.dataset import Dataset, split_off
-from samebits.data.documents import pieces
+from samebits.data.encoding import pieces
 from samebits.data.formats import find, require_apart
 from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
@@ -66,6 +66,7 @@ class TokensTable(_Tokenized, frozen=True):
     held_out: Whole | Patterns = 0
     held_out_mask: Patterns | None = None
     tokenizer: str | None = None
+    documents: bool | Whole = False
 
 
 _Table = PydocTable | ZipfTable | TextTable | TokensTable
@@ -93,6 +94,7 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
                 return train, _text(data.held_out, data, vocab)
         case TokensTable():
             common: dict[str, Any] = {"seq": data.seq, "vocab": vocab, "dtype": data.dtype}
+            common["documents"] = data.documents
             train = Tokens(data.files, mask=data.mask, **common)
             if not isinstance(data.held_out, int):
                 held_out = Tokens(data.held_out, mask=data.held_out_mask, **common)
@@ -178,6 +180,8 @@ def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
         raise too_large
     parts, count = [np.empty(0, np.uint8)], 0
     for piece in pieces(paths, load_tokenizer(*data.named(data.tokenizer)), data.field):
+        if piece.chat:
+            raise Refused(f"{name} holds chats. Run samebits prepare on it, for their loss mask.")
         parts.append(piece.tokens)
         if (count := count + len(piece.tokens)) > MAX_TEXT:
             raise too_large

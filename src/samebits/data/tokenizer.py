@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from itertools import chain
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Protocol
 
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 
 from samebits.config import Table
 from samebits.data import hub, vocabulary
+from samebits.data.chat import ChatTemplate, load_template
 from samebits.errors import Refused
 from samebits.userfiles import expanded
 
@@ -23,6 +25,7 @@ _SETTINGS = (
     *("generation_config.json", "config.json"),
 )
 _USUAL_ENDS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>", "<EOS>", "[EOS]", "<|eos|>")
+_NO_CHATS = "The tokenizer bytes has no chat template. Name a chat model's with --tokenizer."
 
 
 class Tokenizer(Protocol):
@@ -35,6 +38,12 @@ class Tokenizer(Protocol):
         """Each text's tokens. A continued text is the rest of one that was cut before a space."""
 
     def decode(self, tokens: Sequence[int]) -> str: ...
+
+    def located(self, texts: Sequence[str]) -> list[tuple[NDArray[Any], NDArray[Any]]]:
+        """Each text's tokens, and the first character and the end of each, as [tokens, 2]."""
+
+    def chat_template(self) -> ChatTemplate:
+        """What turns messages into this tokenizer's text. Refused if there is none."""
 
     def opening(self, tokens: NDArray[Any]) -> tuple[int, ...]:
         """What goes before a document that starts with `tokens`: nothing, if it has its start."""
@@ -99,6 +108,12 @@ class Bytes:
         # A model's vocabulary may be larger than 256. Byte 255 is never valid UTF-8.
         return bytes(min(token, 255) for token in tokens).decode(errors="replace")
 
+    def located(self, texts: Sequence[str]) -> list[tuple[NDArray[Any], NDArray[Any]]]:
+        raise Refused(_NO_CHATS)
+
+    def chat_template(self) -> ChatTemplate:
+        raise Refused(_NO_CHATS)
+
     def opening(self, tokens: NDArray[Any]) -> tuple[int, ...]:
         return ()
 
@@ -113,6 +128,7 @@ class Published:
         if not path.exists():
             raise Refused(f"{path.parent} has no tokenizer.json. Name another tokenizer, or bytes.")
         library = hub.extra("tokenizers")
+        self._path, self._settings = path, settings
         self._rules, self.keys = rules, settings.get("tokenizer_config.json", {})
         try:
             self.backend = library.Tokenizer.from_file(str(path))
@@ -136,6 +152,10 @@ class Published:
         whole, left, right = self.encode(["a b", "a", " b"], [False] * 3)
         self._adds_space = whole.tolist() != [*left, *right]
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The library's own pickle leaves out some of what the settings changed."""
+        return Published, (self._path.absolute(), self._settings, self._rules)
+
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         texts = [
             text.removeprefix(" ") if rest and self._adds_space else text
@@ -146,6 +166,15 @@ class Published:
 
     def decode(self, tokens: Sequence[int]) -> str:
         return str(self.backend.decode(list(tokens), skip_special_tokens=False))
+
+    def located(self, texts: Sequence[str]) -> list[tuple[NDArray[Any], NDArray[Any]]]:
+        return [
+            (np.array(found.ids, np.uint32), np.fromiter(chain(*found.offsets), int).reshape(-1, 2))
+            for found in self.backend.encode_batch(texts, add_special_tokens=False)
+        ]
+
+    def chat_template(self) -> ChatTemplate:
+        return load_template(self._path.parent, self.keys, self._end_texts)
 
     def opening(self, tokens: NDArray[Any]) -> tuple[int, ...]:
         written = self._rules > 1 and tuple(tokens[: len(self.start)].tolist()) == self.start

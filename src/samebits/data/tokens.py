@@ -4,6 +4,7 @@ import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import accumulate
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -13,17 +14,18 @@ from numpy.typing import NDArray
 from samebits.arithmetic import random
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices
-from samebits.data.formats import ArrayFile, Paths, find, mask_beside, open_tokens
+from samebits.data.formats import ArrayFile, Paths, documents_beside, find, mask_beside, open_tokens
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 
 
-def token_fields(seq: int) -> dict[str, Field]:
+def token_fields(seq: int, documents: bool = False) -> dict[str, Field]:
     """The fields of every language-model dataset."""
     if seq < 1:
         raise Refused(f"seq is {seq}, but a row needs at least one token.")
     tokens = Field((seq,), "int32")
-    return {"inputs": tokens, "targets": tokens, "mask": Field((seq,), "bool")}
+    fields = {"inputs": tokens, "targets": tokens, "mask": Field((seq,), "bool")}
+    return fields | {"documents": tokens} if documents else fields
 
 
 class Tokens(Dataset):
@@ -31,6 +33,9 @@ class Tokens(Dataset):
 
     `mask` names one file for each token file, of the same shape: 1 where the token is a target,
     and 0 where it is not. `dtype` is the token type of files that have no header.
+
+    `documents` keeps attention within each document of a row. It is the token that ends one, or
+    True for the boundaries that `prepare(pack=True)` wrote beside the tokens.
     """
 
     def __init__(
@@ -41,14 +46,21 @@ class Tokens(Dataset):
         vocab: int,
         dtype: str | None = None,
         mask: Paths | None = None,
+        documents: bool | int = False,
     ) -> None:
-        self.fields = token_fields(seq)
+        self.fields = token_fields(seq, documents is not False)
+        self._end = None if isinstance(documents, bool) else documents
+        if self._end is not None and not 0 <= self._end < vocab:
+            raise Refused(f"documents is {documents}, outside the model's vocabulary of {vocab}.")
         self._seq = seq
         arrays = [open_tokens(path, dtype) for path in find(files)]
         self.paths = [array.extent.path for array in arrays]
         _check_not_masks(arrays, masked=mask is not None)
         self._tokens = _Stream(arrays, vocab, "token")
         self._mask = None if mask is None else _Stream(_masks(mask, arrays), 2, "mask value")
+        self._firsts = None
+        if documents is True:
+            self._firsts = _Stream(_masks(_boundaries(self.paths), arrays), 2, "boundary")
         self._stride = _stride(arrays, seq)
         self._rows = _count_rows(self._tokens.length, seq, self._stride, arrays[0].extent.path)
 
@@ -58,12 +70,18 @@ class Tokens(Dataset):
     def read(self, indices: Indices) -> Batch:
         starts, width = indices * self._stride, self._seq + 1
         mask = self._mask.rows(starts, width) if self._mask else None
-        return _shifted(self._tokens.rows(starts, width), mask)
+        rows = self._tokens.rows(starts, width)
+        firsts = self._firsts.rows(starts, width)[:, 1:] > 0 if self._firsts else None
+        return _shifted(rows, mask, firsts if self._end is None else rows[:, :-1] == self._end)
 
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
         if self._mask:
             streams.append(self._mask.seal(memo_for(memo, "mask")))
+        if self._firsts:
+            streams += ["documents", self._firsts.seal(memo_for(memo, "documents"))]
+        elif self._end is not None:
+            streams += ["end", str(self._end)]
         return fingerprint_of("tokens", self._seq, self._stride, *streams)
 
 
@@ -176,6 +194,16 @@ def _check_not_masks(arrays: Sequence[ArrayFile], masked: bool) -> None:
             )
 
 
+def _boundaries(paths: Sequence[Path]) -> list[Path]:
+    for path in paths:
+        if not documents_beside(path).exists():
+            raise Refused(
+                f"{path} has no {documents_beside(path).name} beside it. Prepare it with --pack, "
+                "or set data.documents to the token that ends a document."
+            )
+    return list(map(documents_beside, paths))
+
+
 def _masks(patterns: Paths, arrays: Sequence[ArrayFile]) -> list[ArrayFile]:
     masks = [open_tokens(path, "uint8") for path in find(patterns)]
     if len(masks) != len(arrays):
@@ -218,10 +246,17 @@ def _count_rows(tokens: int, seq: int, stride: int, where: object) -> int:
     return (tokens - seq - 1) // stride + 1
 
 
-def _shifted(rows: NDArray[Any], mask: NDArray[Any] | None = None) -> Batch:
+def _shifted(
+    rows: NDArray[Any], mask: NDArray[Any] | None = None, firsts: NDArray[Any] | None = None
+) -> Batch:
+    """`firsts` marks the targets that begin a document, which no earlier token can predict."""
     targets = rows[:, 1:].astype(np.int32)
-    return {
+    batch: Batch = {
         "inputs": rows[:, :-1].astype(np.int32),
         "targets": targets,
         "mask": np.ones(targets.shape, np.bool_) if mask is None else mask[:, 1:].astype(np.bool_),
     }
+    if firsts is not None:
+        batch["mask"] &= ~firsts
+        batch["documents"] = firsts.cumsum(1, np.int32) - firsts
+    return batch

@@ -1,0 +1,57 @@
+"""Reads some columns of a Parquet or Arrow file, a batch of rows at a time."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from samebits.data import hub
+from samebits.data.json_records import Found, no_field
+from samebits.errors import Refused
+
+SUFFIXES = (".parquet", ".arrow", ".feather")
+_ROWS = 256
+
+
+def rows(
+    file: BinaryIO, path: Path, needed: Sequence[str], optional: Sequence[str]
+) -> Iterator[Found]:
+    """Each row, with the `needed` columns and those `optional` ones that the file has."""
+    arrow, number = hub.extra("pyarrow"), 0
+
+    def chosen(names: list[str]) -> list[str]:
+        for name in needed:
+            if name not in names:
+                raise no_field(str(path), name, names)
+        return [name for name in names if name in (*needed, *optional)]
+
+    batches: Iterator[Any]
+    try:
+        if path.suffix.lower() == ".parquet":
+            reader = hub.extra("pyarrow.parquet").ParquetFile
+            table = reader(file, buffer_size=1 << 20, pre_buffer=False)
+            names = chosen(table.schema_arrow.names)
+            batches = table.iter_batches(_ROWS, columns=names, use_threads=False)
+        else:
+            # Feather has a footer, and the files that `datasets` saves are streams.
+            whole = file.read(6) == b"ARROW1"
+            file.seek(0)
+            table = arrow.ipc.open_file(file) if whole else arrow.ipc.open_stream(file)
+            names = chosen(table.schema.names)
+            batches = map(table.get_batch, range(table.num_record_batches)) if whole else table
+        for batch in batches:
+            for first in range(0, len(batch), _ROWS):
+                for record in _records(batch.select(names).slice(first, _ROWS)):
+                    where = f"{path}, row {(number := number + 1)},"
+                    yield where, record or Refused(f"{where} is not UTF-8 text.")
+    except (arrow.ArrowException, OSError) as error:
+        raise Refused(f"{path} is damaged, or is not Parquet or Arrow: {error}".strip()) from None
+
+
+def _records(batch: Any) -> list[dict[str, object] | None]:
+    """The rows of a batch, with None for one whose strings can't be decoded."""
+    try:
+        return list(batch.to_pylist())
+    except UnicodeDecodeError:
+        if len(batch) == 1:
+            return [None]
+        return [row for at in range(len(batch)) for row in _records(batch.slice(at, 1))]

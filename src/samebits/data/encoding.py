@@ -1,0 +1,153 @@
+"""Turns passages into tokens, and says which of them are targets."""
+
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any, NamedTuple, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits.data.chat import Chat, ChatTemplate
+from samebits.data.documents import Passage, passages
+from samebits.data.tokenizer import Published, Tokenizer
+from samebits.data.workers import in_order
+from samebits.errors import Refused
+
+_GROUP = 1 << 19  # characters that are tokenized together
+
+
+class Piece(NamedTuple):
+    """A passage's tokens, with those that start or end its document."""
+
+    tokens: NDArray[Any]
+    targets: NDArray[np.bool_]
+    chat: bool
+    first: bool
+    last: bool
+    bytes_read: int  # of all files, so far
+
+    def head(self, count: int) -> "Piece":
+        return self._replace(tokens=self.tokens[:count], targets=self.targets[:count])
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Bytes cross a pipe several times faster than small arrays do."""
+        return _piece, (self.tokens.tobytes(), self.tokens.dtype, self.targets.tobytes(), *self[2:])
+
+
+def _piece(tokens: bytes, dtype: np.dtype[Any], targets: bytes, *rest: Any) -> Piece:
+    return Piece(np.frombuffer(tokens, dtype), np.frombuffer(targets, bool), *rest)
+
+
+Group = list[Passage | Refused]
+
+
+def _stop(problem: Refused) -> None:
+    raise problem
+
+
+def pieces(
+    paths: Iterable[Path],
+    tokenizer: Tokenizer,
+    field: str | None = None,
+    prompt: str | None = None,
+    on_bad: Callable[[Refused], None] = _stop,
+) -> Generator[Piece, None, None]:
+    """The tokens of every document, in order. `on_bad` gets each bad line in its turn."""
+    groups = _groups(passages(paths, field, prompt))
+    encode = _Encoder(tokenizer).encode
+    # Bytes are their own tokens, so sending them to other processes would be all of the work.
+    encoded = (
+        in_order(encode, groups)
+        if isinstance(tokenizer, Published)
+        else (encode(g) for g in groups)
+    )
+    with closing(encoded):
+        for group in encoded:
+            for piece in group:
+                if isinstance(piece, Refused):
+                    on_bad(piece)
+                else:
+                    yield piece
+
+
+def _groups(found: Iterable[Passage | Refused]) -> Iterator[Group]:
+    """The first document says whether all are chats."""
+    group: Group = []
+    size, chats = 0, None
+    for passage in found:
+        if isinstance(passage, Passage):
+            text = passage.text
+            chats = isinstance(text, Chat) if chats is None else chats
+            size += len(text if isinstance(text, str) else str(text)) + len(passage.prompt)
+            if isinstance(text, Chat) != chats:
+                kinds = ("text", "messages") if chats else ("messages", "text")
+                problem = "has {}, but the first document has {}. Prepare them apart."
+                passage = Refused(f"{passage.where} {problem.format(*kinds)}")
+        group.append(passage)
+        if (size := size + 64) >= _GROUP:
+            yield group
+            group, size = [], 0
+    yield group
+
+
+class _Encoder(NamedTuple):
+    tokenizer: Tokenizer
+
+    def encode(self, group: Group) -> list[Piece | Refused]:
+        good = [passage for passage in group if isinstance(passage, Passage)]
+        chats = any(isinstance(passage.text, Chat) for passage in good)
+        encoded = self._chats(good) if chats else self._texts(good)
+        return [found if isinstance(found, Refused) else next(encoded) for found in group]
+
+    def _texts(self, group: list[Passage]) -> Iterator[Piece | Refused]:
+        tokenizer = self.tokenizer
+        closings = [tokenizer.closing(str(p.text)) if p.last else ("", ()) for p in group]
+        # A prompt and its answer are one text, since a token can depend on what is beside it.
+        texts = [f"{p.prompt}{p.text}{more}" for p, (more, _) in zip(group, closings, strict=True)]
+        bodies = tokenizer.encode(texts, [not p.first for p in group])
+        prompts = [p.prompt for p in group if p.prompt]
+        heads = iter(tokenizer.encode(prompts, [False] * len(prompts)))
+        for passage, body, (_, end) in zip(group, bodies, closings, strict=True):
+            start = tokenizer.opening(body) if passage.first else ()
+            masked = len(start) + (_shared(next(heads), body) if passage.prompt else 0)
+            if start or end:
+                body = np.concatenate([np.array(start, np.uint32), body, np.array(end, np.uint32)])
+            targets = np.arange(len(body)) >= masked
+            yield Piece(body, targets, False, passage.first, passage.last, passage.bytes_read)
+
+    def _chats(self, group: list[Passage]) -> Iterator[Piece | Refused]:
+        template = self.tokenizer.chat_template()
+        rendered = [_rendered(template, passage) for passage in group]
+        texts = [found[0] for found in rendered if not isinstance(found, Refused)]
+        encoded = iter(self.tokenizer.located(texts))
+        for passage, found in zip(group, rendered, strict=True):
+            if isinstance(found, Refused):
+                yield found
+                continue
+            tokens, places = next(encoded)
+            targets = np.zeros(len(tokens), bool)
+            for start, end in found[1]:  # A token that reaches into a turn is a target.
+                targets |= (places[:, 0] < end) & (places[:, 1] > start)
+            yield Piece(tokens, targets, True, True, True, passage.bytes_read)
+
+
+def _rendered(
+    template: ChatTemplate, passage: Passage
+) -> tuple[str, list[tuple[int, int]]] | Refused:
+    try:
+        text, turns = template.turns(*cast(Chat, passage.text))
+        text.encode()
+    except Refused as problem:
+        return Refused(f"{passage.where} has a bad chat. {problem}")
+    except UnicodeEncodeError as error:
+        return Refused(f"{passage.where} has the lone surrogate {text[error.start]!a}. Remove it.")
+    if not turns:
+        return Refused(f'{passage.where} has no message with the role "assistant" to train on.')
+    return text, turns
+
+
+def _shared(prompt: NDArray[Any], whole: NDArray[Any]) -> int:
+    """How many tokens are the prompt's alone. One that reaches into the answer is a target."""
+    count = min(len(prompt), len(whole))
+    return int(np.argmax(np.append(prompt[:count] != whole[:count], True)))
