@@ -6,8 +6,14 @@ from hypothesis import strategies as st
 
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
-from samebits.layout.assignment import BatchAssignment
+from samebits.layout.assignment import BatchAssignment, by_pace, whole_stages
 from tests.training.harness import layout_of
+
+
+def paced(layout, leaves, paces, most=2):
+    each = [paces[hosts[0]] for hosts in layout.replica_hosts()]
+    subtrees = by_pace(layout, leaves, each, most)
+    return BatchAssignment(layout, leaves, whole_stages(layout, subtrees, segments=1))
 
 
 @st.composite
@@ -20,7 +26,7 @@ def layouts(draw):
 
 @given(layouts(), st.integers(1, 200))
 def test_no_replica_has_more_than_the_batch_forces(layout, leaves):
-    assignment = BatchAssignment(layout, leaves)
+    assignment = BatchAssignment.even(layout, leaves)
     counts = [assignment.leaves_of(replica) for replica in range(layout.replicas)]
     assert (sum(counts), max(counts)) == (leaves, -(-leaves // layout.replicas))
 
@@ -35,7 +41,7 @@ def test_passes_and_shipped_subtrees_rebuild_the_one_tree(layout, leaves, paces)
     def whole(span):
         return span.lo if span.size == 1 else add(*map(whole, span.halves()))
 
-    assignment = BatchAssignment(layout, leaves, paces[: len(layout.ranks)])
+    assignment = paced(layout, leaves, paces)
     finished, stacks = {}, [{} for _ in range(layout.replicas)]
     for replica, stack in enumerate(stacks):
         for each in assignment.micro_batches(replica):
@@ -44,7 +50,7 @@ def test_passes_and_shipped_subtrees_rebuild_the_one_tree(layout, leaves, paces)
             for level in each.addends:
                 value = add(value, stack.pop(level))
             if each.finishes:
-                finished[each.subtree] = value
+                finished[each.stage.leaves] = value
             if not each.streams:
                 assert each.level not in stack
                 stack[each.level] = value
@@ -60,24 +66,24 @@ def test_passes_and_shipped_subtrees_rebuild_the_one_tree(layout, leaves, paces)
 
 
 def test_a_batch_that_divides_evenly_ships_one_subtree_a_host():
-    assignment = BatchAssignment(layout_of([16] * 64, tp=4), 192 * 4)
+    assignment = BatchAssignment.even(layout_of([16] * 64, tp=4), 192 * 4)
     assert {len(assignment.shipped_by(host, 0)) for host in range(64)} == {1}
 
 
 def test_an_awkward_count_ships_few_extra_subtrees():
-    assignment = BatchAssignment(layout_of([1] * 63), 512)
+    assignment = BatchAssignment.even(layout_of([1] * 63), 512)
     assert sum(len(assignment.shipped_by(host, 0)) for host in range(63)) <= 71
 
 
 def test_a_host_at_half_speed_gets_half_the_work():
-    assignment = BatchAssignment(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0])
-    assert assignment.loads == [8, 4, 8]
+    assignment = paced(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0], most=4)
+    assert [assignment.leaves_of(replica) for replica in range(6)] == [8, 8, 4, 4, 8, 8]
 
 
 @pytest.mark.parametrize("seed", range(10))
 def test_uneven_assignments_ship_two_subtrees_a_host_and_end_nearly_together(seed):
     paces = [random.Random(seed + 10 * host).uniform(1.3, 3.2) for host in range(32)]
-    assignment = BatchAssignment(layout_of([1] * 32), 512, paces)
+    assignment = paced(layout_of([1] * 32), 512, paces)
     assert max(len(assignment.shipped_by(host, 0)) for host in range(32)) == 2
-    finish = max(load * pace for load, pace in zip(assignment.loads, paces, strict=True))
+    finish = max(assignment.leaves_of(host) * pace for host, pace in enumerate(paces))
     assert finish < 1.2 * 512 / sum(1 / pace for pace in paces)

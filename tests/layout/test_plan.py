@@ -36,10 +36,11 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
 
 
 def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass():
-    fast, slow = (plan(batch=8, rates={"link_gbit": link}).now for link in (1e12, 1e-3))
+    fast = plan(batch=8, rates={"link_gbit": 1e12, "core_gflops": 1e-3}).now
+    slow = plan(batch=8, rates={"link_gbit": 1e-3}).now
     flops = jobs.small_job().graph.flops
-    assert fast.step_seconds == pytest.approx(flops / 2 / 60e9)
-    assert slow.step_seconds == pytest.approx(slow.traffic * 8 / 1e6)
+    assert fast.step_seconds == pytest.approx(flops / 2 / 1e6, rel=1e-3)
+    assert slow.step_seconds == pytest.approx(slow.transfer_seconds, rel=1e-3)
 
 
 @pytest.mark.parametrize(
@@ -50,9 +51,23 @@ def test_weights_hide_only_behind_the_forward_pass(precision, least, most):
     shape = {"hosts": 64, "ranks": 1024, "memory": 1000, "tp": 16}
     shape["overrides"] = {"train.batch": 64, "train.precision": precision}
     free = samebits.plan(TARGET, rates={"link_gbit": 1}, **shape).now
-    link = free.transfer_seconds / (0.85 * free.compute_seconds)
+    link = free.transfer_seconds / free.compute_seconds / {"fp32": 0.85, "bf16": 0.7}[precision]
     now = samebits.plan(TARGET, rates={"link_gbit": link}, **shape).now
     assert least < now.step_seconds / now.compute_seconds < most
+
+
+def test_each_host_may_have_its_own_rate():
+    shape = {"hosts": 16, "ranks": 128, "memory": 31, "tp": 8}
+    shape["overrides"] = {"train.batch": 48, "train.precision": "bf16", "train.gradients": "bf16"}
+
+    def seconds(rates):
+        return samebits.plan(TARGET, rates={"core_gflops": rates}, **shape).now.step_seconds
+
+    assert seconds([150] * 16) == seconds(150) < seconds([75] + [150] * 15) < 1.1 * seconds(150)
+    with pytest.raises(Refused, match="has 2 rates, and the plan is for 16 hosts"):
+        seconds([150, 75])
+    command = "plan", TARGET, "--hosts", 2, "--ranks", 16, "--memory", 99, "--core-gflops", "9,6"
+    assert "6 to 9 GFLOP/s a core" in jobs.samebits(*command).stdout
 
 
 def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():
@@ -101,11 +116,13 @@ def test_the_command_plans_the_target_and_starts_nothing(tmp_path):
 
 
 LARGE = {"hosts": 16, "ranks": 128, "cores": 8, "memory": 30}
-SMALL_BATCH = {"train.precision": "bf16", "train.batch": 32}
+SMALL_BATCH = {"train.precision": "bf16", "train.gradients": "bf16", "train.batch": 64}
 
 
 def test_a_host_that_is_left_out_adds_no_threads():
-    after = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH).after_loss.layout
+    after = samebits.plan(
+        TARGET, **LARGE, tp=16, overrides=SMALL_BATCH | {"model.kv_heads": 16}
+    ).after_loss.layout
     assert 0 in after.ranks
     assert max(after.threads) == 1 and "1 thread a rank" in after.describe()
 

@@ -5,8 +5,9 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic import tree
-from samebits.layout.assignment import BatchAssignment, MicroBatch, Part
+from samebits.layout.assignment import Part, evenly
 from samebits.layout.costs import CostModel
+from samebits.layout.stages import Stage
 from samebits.training.totals import Totals
 from samebits.transport import window
 from samebits.transport.frames import checksum
@@ -61,7 +62,7 @@ def test_frames_keep_their_bytes_while_they_wait_in_line(monkeypatch):
 
 def test_a_finished_subtree_leaves_before_the_final_pass_begins():
     job, layout = job_of(*llama(), batch=8), layout_of([1, 1, 1])
-    subtrees = BatchAssignment(layout, 8).subtrees
+    subtrees = [sorted(nodes, key=lambda node: node.size) for nodes in evenly(layout, 8)]
     assert any(len(nodes) > 1 for nodes in subtrees)
 
     def work(worker):
@@ -88,7 +89,7 @@ def test_a_finished_subtree_leaves_before_the_final_pass_begins():
 def test_hosts_finish_backward_before_others_begin_and_owners_hold_no_more_than_estimated():
     """Two hosts are a whole pass late, which leaves the most subtrees without a sibling."""
     job, layout = job_of(*llama(layers=3), batch=6, gradients="bf16"), layout_of([1] * 6)
-    subtrees = BatchAssignment(layout, 6).subtrees
+    subtrees = evenly(layout, 6)
     late = {rank for rank, (leaf,) in enumerate(subtrees) if leaf.lo in (1, 3)}
 
     def work(worker):
@@ -145,9 +146,11 @@ def test_each_bucket_of_a_leaf_may_come_from_another_host_in_every_step():
             worker._loss_totals,
         )
         order = leaves[worker.rank :] + leaves[: worker.rank]
-        worker._micro_batches = [MicroBatch(leaf, leaf, 0, 0, True) for leaf in order]
+        worker.adopt([Stage(x, tree.Span(0, buckets.segments), worker.rank, 1) for x in leaves])
+        own = [each._replace(level=0, streams=True) for each in worker._micro_batches]
+        worker._micro_batches = own = own[worker.rank :] + own[: worker.rank]
+        worker.assignment.micro_batches = lambda _: own
         worker._loss_totals = lambda subject, all: totals(subject, {order[0]: all[order[0]]})
-        worker._balancer.observe = lambda *_: None
 
         def draw(worker, step):
             hosts = np.random.default_rng(step).integers(3, size=(len(buckets.buckets), 3))

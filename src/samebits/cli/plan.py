@@ -14,6 +14,11 @@ from samebits.layout.plan import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
 _RATES = Rates()
 
 
+def _one_or_more(_: object, __: object, value: str) -> float | tuple[float, ...]:
+    rates = tuple(map(click.FLOAT, value.split(",")))
+    return rates if len(rates) > 1 else rates[0]
+
+
 @click.command("plan", context_settings={"show_default": True})
 @options.config
 @click.option("--hosts", type=options.COUNT, default=1, help="Equal hosts.")
@@ -21,7 +26,12 @@ _RATES = Rates()
 @click.option("--cores", type=options.COUNT, help="Of each host. [default: one a rank]")
 @click.option("--memory", type=float, help="GiB of each host. [default: what is free here]")
 @options.tp
-@click.option("--core-gflops", default=_RATES.core_gflops, help="A core's rate in training.")
+@click.option(
+    "--core-gflops",
+    default=f"{_RATES.core_gflops:g}",
+    callback=_one_or_more,
+    help="A core's rate in training, or each host's with commas between.",
+)
 @click.option(
     "--link-gbit",
     type=float,
@@ -63,7 +73,9 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
         yield "stops", found.after_loss
 
     link = f", {rates.link_gbit:g} Gbit/s a host" * (hosts > 1)
-    given = f"{rates.core_gflops:g} GFLOP/s a core{link}, {rates.store_gbytes:g} GB/s of storage"
+    each = rates.core_gflops
+    core = f"{min(each):g} to {max(each):g}" if isinstance(each, tuple) else f"{each:g}"
+    given = f"{core} GFLOP/s a core{link}, {rates.store_gbytes:g} GB/s of storage"
     yield f"\nProjected from {given}", ""
     yield "step", _speed(found.now)
     if isinstance(found.after_loss, Situation):

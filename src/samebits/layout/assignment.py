@@ -1,40 +1,31 @@
 """Which replica computes which leaves of the batch, and in what micro-batches."""
 
 import heapq
-import math
 from collections.abc import Iterable, Sequence
-from functools import cached_property
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.layout.layout import Layout
-
-# A host sends a whole gradient for each of its subtrees. So it gets more than two, which following
-# the paces to the leaf would take, only if the step then ends earlier by these factors.
-WORTH_OF_SUBTREES = {2: 1.0, 3: 1.15, 4: 1.3}
+from samebits.layout.stages import Stage, by_replica
 
 
 class MicroBatch(NamedTuple):
-    """One micro-batch of a `subtree`. Its gradient is added to the `addends` levels.
+    """One pass of a `stage`. Its gradient is added to the `addends` levels.
 
     The sum is left at `level`, unless it `streams`: then it leaves while backward writes it.
     """
 
     leaves: Span
-    subtree: Span
+    stage: Stage
     level: int
     merges: int
+    finishes: bool  # it is the last of its stage
     streams: bool
 
     @property
     def addends(self) -> range:
         return range(self.level + self.merges - 1, self.level - 1, -1)
-
-    @property
-    def finishes(self) -> bool:
-        """Whether it is the last of its subtree."""
-        return self.leaves.hi == self.subtree.hi
 
 
 class Part(NamedTuple):
@@ -46,117 +37,146 @@ class Part(NamedTuple):
 
 
 class BatchAssignment:
-    """Whole subtrees of the batch, assigned largest first to hosts and then to their replicas.
+    """A step's stages, and the micro-batches and shipped subtrees that follow from them."""
 
-    `paces` has each host's time for one leaf, in any unit. Slower hosts get fewer leaves.
-    """
-
-    def __init__(self, layout: Layout, leaves: int, paces: Sequence[float] | None = None) -> None:
-        self.layout = layout
-        self.root = Span(0, leaves)
-        self.subtrees: list[list[Span]] = [[] for _ in range(layout.replicas)]
+    def __init__(self, layout: Layout, leaves: int, stages: Sequence[Stage]) -> None:
+        self.layout, self.root, self.stages = layout, Span(0, leaves), stages
+        self._own = by_replica(stages)
         self._shipped: dict[tuple[int, int], list[Span]] = {}
-        homes = [
-            ranks for host in range(len(layout.ranks)) if (ranks := layout.dp_group_on(host, 0))
-        ]
-        sizes = [len(ranks) for ranks in homes]
-        if paces is None:
-            quotas = [-(-leaves * size // layout.replicas) for size in sizes]
-            assigned = _assign([self.root], quotas)
-        else:
-            ends = [(ranks[0], ranks[-1] + layout.tp - 1) for ranks in homes]
-            slowest = [max(paces[layout.host_of(a) : layout.host_of(b) + 1]) for a, b in ends]
-            assigned = _assign_by_pace(self.root, sizes, slowest)
-        for ranks, subtrees in zip(homes, assigned, strict=True):
-            most = -(-leaves_in(subtrees) // len(ranks))
-            for rank, nodes in zip(ranks, _assign(subtrees, [most] * len(ranks)), strict=True):
-                # The largest goes last, since transfers overlap only the last backward pass.
-                joined = tree.join(self.root, nodes)
-                self.subtrees[rank // layout.tp] = sorted(joined, key=lambda node: node.size)
+
+    @classmethod
+    def even(cls, layout: Layout, leaves: int, segments: int = 1) -> "BatchAssignment":
+        return cls(layout, leaves, whole_stages(layout, evenly(layout, leaves), segments))
 
     def leaves_of(self, replica: int) -> int:
-        return leaves_in(self.subtrees[replica])
-
-    @cached_property
-    def loads(self) -> list[int]:
-        """For each host, the most leaves that any of its ranks works on."""
-        hosts = map(self.layout.ranks_on, range(len(self.layout.ranks)))
-        tp = self.layout.tp
-        return [max((self.leaves_of(rank // tp) for rank in each), default=0) for each in hosts]
+        """How many it works on, for some of the layers or for all."""
+        return leaves_in(stage.leaves for stage in self._own.get(replica, ()))
 
     def micro_batches(self, replica: int) -> list[MicroBatch]:
-        """The replica's micro-batches, in order.
+        """The replica's micro-batches: those of its whole stages in order, and then the others'.
 
         Backward waits for room for what streams. So a subtree that has to wait for another
         replica's keeps its level instead, unless it is the last: or each could wait for the other.
+        The stage of a pipeline never streams, and has levels that no other stage uses.
         """
-        passes = []
+        own = self._own.get(replica, [])
+        whole = [stage for stage in own if not stage.lanes]
+        passes: list[MicroBatch] = []
         depth = 0
-        for node in self.subtrees[replica]:
-            spans = tree.split(node, self.layout.micro_batch)
-            last = node == self.subtrees[replica][-1]
+        for stage in whole:
             # After the last one, nothing needs the level that its micro-batches have filled.
-            streams = len(spans) == 1 if last else self._leaves_alone(replica, node)
-            for span, merges in zip(spans, tree.merges(node, spans), strict=True):
-                passes.append(
-                    MicroBatch(span, node, depth - merges, merges, streams and span == spans[-1])
-                )
-                depth += 1 - merges
-            depth -= streams
+            streams = len(stage.passes) == 1 if stage == whole[-1] else self._leaves_alone(stage)
+            passes += _micro_batches(stage, depth, streams)
+            depth += not streams
+        for stage in own:
+            if stage.lanes:
+                depth = max((each.level + 1 for each in passes), default=0)
+                passes += _micro_batches(stage, depth, streams=False)
         return passes
 
-    def _leaves_alone(self, replica: int, node: Span) -> bool:
+    def _leaves_alone(self, stage: Stage) -> bool:
         layout = self.layout
-        ranks = layout.group_of(replica * layout.tp)
-        return all(node in self.shipped_by(layout.host_of(r), r % layout.tp) for r in ranks)
+        ranks = layout.group_of(stage.replica * layout.tp)
+        return all(stage.leaves in self.shipped_by(layout.host_of(r), r % layout.tp) for r in ranks)
 
     def depth(self) -> int:
         """The most stack levels that any replica needs."""
-        replicas = range(self.layout.replicas)
-        return 1 + max(each.level for replica in replicas for each in self.micro_batches(replica))
+        return 1 + max(each.level for replica in self._own for each in self.micro_batches(replica))
 
-    def _computed_on(self, host: int, tp_rank: int) -> list[tuple[Span, int]]:
+    def _stages_on(self, host: int, tp_rank: int) -> list[Stage]:
         ranks = self.layout.dp_group_on(host, tp_rank)
-        return [(node, rank) for rank in ranks for node in self.subtrees[rank // self.layout.tp]]
+        return [stage for rank in ranks for stage in self._own.get(rank // self.layout.tp, ())]
 
-    def parts_on(self, host: int, tp_rank: int) -> list[Part]:
-        """What one data-parallel group's ranks on `host` compute, from left to right."""
-        nodes = self.shipped_by(host, tp_rank)
-        return [
-            Part(leaves, rank, next(node for node in nodes if leaves.hi <= node.hi))
-            for leaves, rank in sorted(self._computed_on(host, tp_rank))
-        ]
+    def parts_on(self, host: int, tp_rank: int, segment: int = 0) -> list[Part]:
+        """What one data-parallel group's ranks on `host` compute of a segment, left to right."""
+        stages = self._stages_on(host, tp_rank)
+        return sorted(
+            Part(stage.leaves, stage.replica * self.layout.tp + tp_rank, node)
+            for node, inside in joined(self.root, stages, segment).items()
+            for stage in inside
+        )
 
     def shipped_by(self, host: int, tp_rank: int) -> list[Span]:
-        """What leaves `host` for that group's owners: its parts, with siblings merged."""
+        """What leaves `host` of that group's whole stages, with siblings merged."""
         if (key := (host, tp_rank)) not in self._shipped:
-            self._shipped[key] = tree.join(self.root, (node for node, _ in self._computed_on(*key)))
+            nodes = (stage.leaves for stage in self._stages_on(*key) if not stage.lanes)
+            self._shipped[key] = tree.join(self.root, nodes)
         return self._shipped[key]
 
-    def shipped_early(self, host: int, tp_rank: int) -> list[Span]:
-        """Those of them that leave before any replica begins its last subtree."""
-        tp, parts = self.layout.tp, self.parts_on(host, tp_rank)
-        late = {part.node for part in parts if part.leaves == self.subtrees[part.rank // tp][-1]}
-        return [node for node in self.shipped_by(host, tp_rank) if node not in late]
+
+def _micro_batches(stage: Stage, depth: int, streams: bool) -> list[MicroBatch]:
+    """Above `depth` levels that are taken. Two siblings add alike in either order."""
+    spans, passes = stage.passes, []
+    for span, merges in zip(spans, tree.merges(stage.leaves, sorted(spans)), strict=True):
+        last = span == spans[-1]
+        passes.append(MicroBatch(span, stage, depth - merges, merges, last, streams and last))
+        depth += 1 - merges
+    return passes
+
+
+def joined(root: Span, stages: Sequence[Stage], segment: int) -> dict[Span, list[Stage]]:
+    """The subtrees in which one host's `stages` leave it, for a segment.
+
+    A whole stage is never joined with a pipeline's, for which its backward pass might then wait.
+    """
+    found = {}
+    for whole in (True, False):
+        alike = [each for each in stages if each.has(segment) and whole != bool(each.lanes)]
+        for node in tree.join(root, (each.leaves for each in alike)):
+            found[node] = [each for each in alike if node.lo <= each.leaves.lo < node.hi]
+    return found
 
 
 def leaves_in(nodes: Iterable[Span]) -> int:
     return sum(node.size for node in nodes)
 
 
-def _assign_by_pace(root: Span, replicas: list[int], paces: list[float]) -> list[list[Span]]:
-    """Put the deadline off, from the one that all would meet if leaves could be cut, until the
-    hosts can meet it with few subtrees each."""
-    homes = list(zip(replicas, paces, strict=True))
-    deadline = max(min(paces), root.size / math.fsum(count / pace for count, pace in homes))
+def whole_stages(layout: Layout, subtrees: Sequence[Sequence[Span]], segments: int) -> list[Stage]:
+    return [
+        Stage(node, Span(0, segments), replica, min(node.size, layout.micro_batch))
+        for replica, nodes in enumerate(subtrees)
+        for node in nodes
+    ]
+
+
+def evenly(layout: Layout, leaves: int) -> list[list[Span]]:
+    """Each replica's subtrees. They go largest first to hosts, and then to their replicas."""
+    root, homes = Span(0, leaves), _homes(layout)
+    quotas = [-(-leaves * len(replicas) // layout.replicas) for replicas in homes]
+    return _to_replicas(root, homes, _assign([root], quotas))
+
+
+def by_pace(layout: Layout, leaves: int, paces: Sequence[float], most: int) -> list[list[Span]]:
+    """The same for replicas that take `paces` for a leaf, with at most so many subtrees a host.
+
+    The deadline is put off, from the one that all would meet if leaves could be cut, until they do.
+    """
+    root, homes = Span(0, leaves), _homes(layout)
+    slowest = [(len(each), max(paces[replica] for replica in each)) for each in homes]
+    deadline = max(min(paces), leaves / sum(count / pace for count, pace in slowest))
     while True:
-        for most, worth in WORTH_OF_SUBTREES.items():
-            quotas = [count * int(deadline / worth / pace) for count, pace in homes]
-            if sum(quotas) >= root.size:
-                assigned = _assign([root], quotas, most)
-                if sum(map(leaves_in, assigned)) == root.size:
-                    return assigned
+        quotas = [count * int(deadline / pace) for count, pace in slowest]
+        if sum(quotas) >= leaves:
+            assigned = _assign([root], quotas, most)
+            if sum(map(leaves_in, assigned)) == leaves:
+                return _to_replicas(root, homes, assigned)
         deadline *= 1.02
+
+
+def _homes(layout: Layout) -> list[list[int]]:
+    """The replicas that begin on each host, if any do."""
+    groups = (layout.dp_group_on(host, 0) for host in range(len(layout.ranks)))
+    return [[rank // layout.tp for rank in ranks] for ranks in groups if ranks]
+
+
+def _to_replicas(
+    root: Span, homes: list[list[int]], assigned: list[list[Span]]
+) -> list[list[Span]]:
+    found = []
+    for replicas, subtrees in zip(homes, assigned, strict=True):
+        quotas = [-(-leaves_in(subtrees) // len(replicas))] * len(replicas)
+        found += [tree.join(root, nodes) for nodes in _assign(subtrees, quotas)]
+    return found
 
 
 def _assign(

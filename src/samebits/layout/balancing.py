@@ -1,91 +1,126 @@
-"""Less work for a slow host. Every rank sees the same times, and derives the same assignment.
-
-That takes arithmetic that is the same everywhere: no powers, and no `sum` of floats.
-"""
+"""Less work for a slow host. Rank 0 measures the hosts' speeds, and decides each step's stages."""
 
 from collections import deque
 from collections.abc import Mapping
-from operator import mul
 from statistics import median_low
+from typing import NamedTuple
 
-from samebits.layout.assignment import BatchAssignment
+from samebits.layout.search import Room, even_stages, fastest
+from samebits.layout.stages import Stage, by_replica
+from samebits.layout.timing import Speeds, Workload, predict
 
-# A host's expected pace moves this far towards each new one.
-SMOOTHING = 0.3
-# A new assignment must promise this much, since it costs new programs and buffers.
-WORTHWHILE = 0.9
-WORTH_KEEPING = 0.97
-# Steps between two searches, which is also enough to see what an assignment costs on the link.
-REST = 3
-# After this many steps, a host left with no work is tried again, and so is an uneven assignment.
+# A speed is the median of this many steps', so that a late step or two changes nothing.
+SAMPLES = 5
+# New stages must promise this much, since they cost new programs. Uneven ones must keep some of it.
+WORTHWHILE = 0.95
+WORTH_KEEPING = 0.98
+# What a search takes, and making programs. Steps run for REST times as long before the next search.
+SEARCH_SECONDS_A_REPLICA = 0.003
+CHANGE_SECONDS_A_USE = 0.003
+REST = 30
+# After this many steps, a host left with no work is tried again, and so are stages that didn't pay.
 RETRY = 64
+LEAST_LOAD = 0.05  # leaves; a host's time for fewer says little about its pace
+
+
+class _Step(NamedTuple):
+    paces: Mapping[int, float]
+    seconds: float
 
 
 class LoadBalancer:
-    """A step is its slowest host's compute, and a wait for the link. An uneven assignment shortens
-    the first, but sends more gradients and hides less, so the wait is measured for each kind."""
+    """What the simulation leaves out of a step is measured, apart for even and uneven stages."""
 
-    def __init__(self, even: BatchAssignment, levels: int) -> None:
-        self.assignment = self._even = even
-        self._levels = levels
-        self._steps = self._searched = self._last_uneven = 0
-        self._paces: list[float] = []  # each host's expected seconds for a leaf
-        self._previous: dict[int, float] = {}
-        self._seen = [0] * len(even.loads)
-        self._waits = {is_even: deque[float](maxlen=2 * REST) for is_even in (True, False)}
+    def __init__(self, work: Workload, room: Room) -> None:
+        self._work, self._room = work, room
+        self._even = even_stages(work)
+        self._paces = [deque[float](maxlen=SAMPLES) for _ in work.layout.ranks]
+        self._bytes = deque[float](maxlen=SAMPLES)
+        self._seen = [0] * len(self._paces)
+        self._steps = self._last_uneven = 0
+        self._unexplained: dict[bool, float] = {}  # seconds, by whether the stages were even
+        self._adopt(self._even)
 
-    def observe(self, compute: Mapping[int, float], seconds: float) -> None:
-        """Take in one step's `seconds`, and the `compute` seconds of each host that had leaves."""
+    def remember(self, paces: Mapping[int, float], byte: float) -> None:
+        """Start from the speeds that hosts had in an earlier generation."""
+        self._record(paces, byte)
+        if paces:
+            self._search()
+
+    def observe(self, compute: Mapping[int, float], seconds: float, byte: float) -> None:
+        """Take in a step's `seconds`, each host's `compute` seconds, and a byte's on a link."""
         self._steps += 1
-        if self._steps == 1 or len(self._seen) == 1:  # the first step also faults memory in
-            return
-        self._measure({host: took / self.assignment.loads[host] for host, took in compute.items()})
-        self._waits[self.assignment is self._even].append(seconds - max(compute.values()))
-        if self.assignment is not self._even:
+        loads = self._loads
+        paces = {host: took / loads[host] for host, took in compute.items() if host in loads}
+        if self._steps == 2:  # the first step also faulted memory in
+            for samples in (*self._paces, self._bytes):
+                samples.clear()
+        self._record(paces, byte)
+        self._age += 1
+        if self._age > 1:  # the first step of any stages also makes their programs
+            self._recent.append(_Step(paces, seconds))
+        if self.stages is not self._even:
             self._last_uneven = self._steps
         elif self._steps - self._last_uneven >= RETRY:
-            self._waits[False].clear()
-        if self._steps - self._searched >= REST:
-            self.assignment = self._choose()
+            self._unexplained.pop(False, None)
+        self._rest -= seconds
+        if self._rest <= 0 and any(self._paces) and (self._recent or self._steps == 1):
+            self._search()
 
-    def _measure(self, paces: dict[int, float]) -> None:
-        typical = median_low(paces.values())
-        self._paces = self._paces or [typical] * len(self._seen)
-        for host, expected in enumerate(self._paces):
+    def speeds(self) -> Speeds | None:
+        """A host that hasn't been timed is taken to be like the others."""
+        known = [median_low(samples) for samples in self._paces if samples]
+        if not known:
+            return None
+        paces = (median_low(samples or known) for samples in self._paces)
+        return Speeds(tuple(paces), median_low(self._bytes or [0.0]))
+
+    def _record(self, paces: Mapping[int, float], byte: float) -> None:
+        for host, samples in enumerate(self._paces):
             if host in paces:
-                # The middle one of three, so that one late step changes nothing.
-                pace = median_low([paces[host], self._previous.get(host, expected), expected])
-                self._paces[host] += SMOOTHING * (pace - expected)
+                samples.append(paces[host])
                 self._seen[host] = self._steps
             elif self._steps - self._seen[host] >= RETRY:
-                self._paces[host] = typical
-        self._previous = paces
+                samples.clear()
+        if byte:
+            self._bytes.append(byte)
 
-    def _choose(self) -> BatchAssignment:
-        pays = self._seconds(self.assignment) < WORTH_KEEPING * self._seconds(self._even)
-        best = self.assignment if pays else self._even
-        to_beat = WORTHWHILE * self._seconds(best)
-        layout, leaves = self._even.layout, self._even.root.size
-        rounds = (int((to_beat - self._wait(even=False)) / pace) for pace in self._paces)
-        if sum(map(mul, layout.ranks, rounds)) >= leaves * layout.tp:  # or none is in time
-            self._searched = self._steps
-            new = BatchAssignment(layout, leaves, self._paces)
-            if self._seconds(new) < to_beat and self._fits(new):
-                return new
-        return best
+    def _search(self) -> None:
+        work, speeds = self._work, self.speeds()
+        if speeds is None:
+            return
+        self._rest = REST * SEARCH_SECONDS_A_REPLICA * work.layout.replicas
+        if len(self._recent) > 1:
+            gaps = (self._gap(step, speeds) for step in self._recent)
+            self._unexplained[self.stages is self._even] = median_low(gaps)
+        even_gap = self._unexplained.get(True, 0.0)
+        uneven_gap = self._unexplained.get(False, even_gap)
+        if True not in self._unexplained:
+            even_gap = uneven_gap
 
-    def _seconds(self, assignment: BatchAssignment) -> float:
-        compute: float = max(map(mul, assignment.loads, self._paces))
-        return compute + self._wait(even=assignment is self._even)
+        best, seconds = self._even, predict(work, self._even, speeds).seconds + even_gap
+        if self.stages is not self._even:
+            kept = predict(work, self.stages, speeds).seconds + uneven_gap
+            if kept < WORTH_KEEPING * seconds:
+                best, seconds = self.stages, kept
+        ideal = work.leaves / sum(1 / pace for pace in work.replica_paces(speeds))
+        if ideal + uneven_gap < WORTHWHILE * seconds:
+            new, promised = fastest(work, self._room, speeds)
+            if promised + uneven_gap < WORTHWHILE * seconds and new not in (self._even, best):
+                best = new
+        if best is not self.stages:
+            self._adopt(best)
 
-    def _wait(self, even: bool) -> float:
-        return median_low(self._waits[even] or self._waits[True])
+    def _gap(self, step: _Step, speeds: Speeds) -> float:
+        paces = tuple(step.paces.get(host, pace) for host, pace in enumerate(speeds.paces))
+        return step.seconds - predict(self._work, self.stages, Speeds(paces, speeds.byte)).seconds
 
-    def _fits(self, assignment: BatchAssignment) -> bool:
-        """As many more gradients as there are replicas take one more level's room to receive.
-        A quarter of a level is let pass."""
-        more = sum(map(len, assignment.subtrees)) - sum(map(len, self._even.subtrees))
-        return (
-            assignment.depth() + int(max(0, more) / assignment.layout.replicas + 0.75)
-            <= self._levels
-        )
+    def _adopt(self, stages: list[Stage]) -> None:
+        work, own = self._work, by_replica(stages)
+        self.stages = stages
+        self._age, self._recent = 0, deque[_Step](maxlen=SAMPLES)
+        self._rest = REST * CHANGE_SECONDS_A_USE * work.uses
+        self._loads: dict[int, float] = {}  # each host's busiest replica's, in leaves
+        for replica, hosts in enumerate(work.layout.replica_hosts()):
+            if (load := work.load(own.get(replica, ()))) >= LEAST_LOAD:
+                self._loads |= {host: max(load, self._loads.get(host, 0.0)) for host in hosts}

@@ -9,8 +9,8 @@ from samebits.arithmetic import tree
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.layout.assignment import BatchAssignment, leaves_in
-from samebits.layout.costs import CostModel, rough_seconds
+from samebits.layout.assignment import evenly, leaves_in
+from samebits.layout.costs import CostModel, checkpoint_bytes, rough_seconds
 from samebits.layout.layout import HostShape, Layout
 from samebits.spec import Spec
 
@@ -21,7 +21,8 @@ TIE = 1.03
 WORTH_OF_MEMORY = 0.1
 # This fraction of a host's memory is left for the estimate's errors, which would get a rank killed.
 HEADROOM = 0.05
-SPARE_LEVELS = 3
+# More memory than for this many more passes and gradients is of no use in moving work.
+SPARE_PASSES = 4
 
 
 def choose_layout(
@@ -67,19 +68,30 @@ class _Fit(NamedTuple):
 
 
 def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
-    """Memory that is left over becomes a backlog for the link, and then spare levels, for taking
-    over a slow host's leaves."""
+    """Memory that is left over is for the host's part of a checkpoint, then for a backlog for the
+    link and for taking over others' work."""
     costs = CostModel(spec, layout)
     used = costs.hosts
     room = {host: _usable(hosts[host]) - costs.memory(host).total for host in used}
-    spare = min(room[host] // max(1, costs.level_bytes(host)) for host in used)
-    spare = max(0, min(spare, 1 + SPARE_LEVELS)) if len(used) > 1 else 0
-    layout = replace(layout, backlog=spare > 0, spare_levels=max(0, spare - 1))
+    if len(used) > 1:
+        spare = {host: _spare(costs, host, room[host]) for host in used}
+        layout = replace(
+            layout,
+            backlog=all(spare[host] >= costs.level_bytes(host) for host in used),
+            replica_bytes=min(costs.replica_bytes(host, spare[host]) for host in used),
+        )
     tightest = min(room, key=room.__getitem__)
     # Between hosts, no speed is traded: a smaller pass hides less of a link of unknown speed.
     needed = _usable(hosts[tightest]) - room[tightest]
     cost = seconds * (needed**WORTH_OF_MEMORY if len(used) == 1 else 1)
     return _Fit(layout, tightest, room[tightest], cost)
+
+
+def _spare(costs: CostModel, host: int, room: int) -> int:
+    held = checkpoint_bytes(costs.spec) * costs.layout.ranks[host] // costs.layout.size
+    busiest = max(costs.memory(each).activations for each in costs.hosts)
+    useful = SPARE_PASSES * (busiest + costs.level_bytes(host))
+    return min(room - held if room >= held else room, useful)
 
 
 def _usable(host: HostShape) -> int:
@@ -113,7 +125,7 @@ def _candidates(
     for tp in graph.degrees if wishes.tp is None else (wishes.tp,):
         for ranks in _placements(hosts, tp, wished=wishes.tp is not None):
             shape = Layout(ranks, tp, (1,) * len(hosts), 1, isa=wishes.isa)
-            busiest = max(BatchAssignment(shape, graph.leaves).subtrees, key=leaves_in)
+            busiest = max(evenly(shape, graph.leaves), key=leaves_in)
             for micro_batch in _micro_batches(busiest, wishes):
                 threads = tuple(
                     wishes.threads or _threads(graph, tp, micro_batch, used and host.cores // used)

@@ -1,7 +1,8 @@
 """The cost model: a layout's memory, traffic, balance and time, from the spec alone."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from statistics import fmean
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
@@ -10,6 +11,9 @@ from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.assignment import BatchAssignment, leaves_in
 from samebits.layout.layout import HostShape, Layout
+from samebits.layout.search import Room, even_stages, fastest
+from samebits.layout.stages import by_replica
+from samebits.layout.timing import Speeds, Workload, predict
 from samebits.optim import optimizer
 from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
@@ -22,6 +26,14 @@ HOST_BYTES = 40 << 20
 RANK_BYTES = 7 << 20
 # A rank that computes also has the kernels' scratch space, its programs, and part-used huge pages.
 COMPUTING_BYTES = 7 << 20
+# Backward's own values take about as much as this many segments' activations, in a stage of any
+# length. With recomputation, they take this fraction of a whole pass's.
+FIXED_SEGMENTS = 2
+FIXED_WHEN_RECOMPUTING = 0.6
+# What is sent of a bfloat16 weight's 16 bits, as a difference from the last step's.
+WEIGHT_DIFFERENCES = 0.2
+# Of a host's cores, for sending a byte, and for receiving and adding another.
+CORE_SECONDS_A_BYTE = 2e-9
 
 # For `rough_seconds`, which only ranks layouts: ratios matter, and absolute values don't.
 CORE_FLOPS = 1e11  # in float32, and twice that in bfloat16
@@ -34,6 +46,9 @@ PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # traffic between cores, and waiting for the slowest rank in every layer.
 COST_OF_DOUBLING_TP = 1.4
 COST_OF_SPANNING_HOSTS = 3.0
+# A replica with one leaf has nothing to do while another host computes some of its layers. So hosts
+# that differ in speed can't be evened out.
+COST_OF_ONE_LEAF = 1.1
 COST_OF_RECOMPUTING = 4 / 3
 THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 
@@ -64,13 +79,19 @@ class Balance(NamedTuple):
         return self.mean / self.most
 
 
+class StepSeconds(NamedTuple):
+    compute: float  # on the busiest replica
+    link: float  # on the busiest host
+    total: float
+
+
 class CostModel:
     """One layout, with the batch assigned evenly. Making it is the slow part: ask it a lot."""
 
-    def __init__(self, spec: Spec, layout: Layout) -> None:
+    def __init__(self, spec: Spec, layout: Layout, buckets: Buckets | None = None) -> None:
         self.spec, self.layout = spec, layout
-        self.assignment = BatchAssignment(layout, spec.graph.leaves)
-        self._buckets = Buckets(spec.graph, layout)
+        self._buckets = buckets or Buckets(spec.graph, layout)
+        self.assignment = BatchAssignment.even(layout, spec.graph.leaves, self._buckets.segments)
         hosts = range(len(layout.ranks))
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
@@ -79,10 +100,16 @@ class CostModel:
             for host, tp_ranks in enumerate(self._tp_ranks)
         ]
         self._subtrees = sum(len(nodes) for shipped in self._shipped for nodes in shipped)
+        self._memory: dict[int, Memory] = {}
         self._waiting: dict[int, int] = {}
         self._dense = sum(dense_sizes(spec.graph, tp=1))
 
     def memory(self, host: int) -> Memory:
+        if host not in self._memory:
+            self._memory[host] = self._estimate_memory(host)
+        return self._memory[host]
+
+    def _estimate_memory(self, host: int) -> Memory:
         spec, layout, buckets = self.spec, self.layout, self._buckets
         ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
         owned = len(ranks) / layout.size
@@ -97,7 +124,7 @@ class CostModel:
         gradients = activations = 0
         for rank in ranks:
             passes = self.assignment.micro_batches(rank // layout.tp)
-            gradients += sum(buckets.written_by(passes).values())
+            gradients += sum(map(len, buckets.written_by(passes).values()))
             if passes:
                 leaves = max(each.leaves.size for each in passes)
                 activations += self._pass_bytes(leaves, rank in local)
@@ -120,16 +147,28 @@ class CostModel:
         """What one more stack level for every replica would take."""
         return self._buckets.dtype.itemsize * self._buckets.dense_size * self.layout.ranks[host]
 
-    def traffic(self, host: int, *, early: bool = True) -> int:
+    def replica_bytes(self, host: int, spare: int) -> int:
+        """What each replica's stages may take, if the host gives them `spare` bytes more."""
+        memory = self.memory(host)
+        now = memory.activations + memory.gradients - self._beside_stages(host)
+        return max(0, (now + spare) * self.layout.tp // self.layout.ranks[host])
+
+    def most_memory(self, host: int) -> int:
+        """With all that moving work between hosts may take."""
+        layout, memory = self.layout, self.memory(host)
+        stages = layout.replica_bytes * layout.ranks[host] // layout.tp + self._beside_stages(host)
+        more = stages - memory.activations - memory.gradients
+        return memory.total + max(0, more) * bool(layout.replica_bytes)
+
+    def _beside_stages(self, host: int) -> int:
+        ring = self._buckets.ring_size * self._buckets.dtype.itemsize
+        return (ring + COMPUTING_BYTES) * self.layout.ranks[host]
+
+    def traffic(self, host: int) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
-        activations of a replica that spans hosts. Without `early`, less the gradients that
-        leave before the final passes."""
+        activations of a replica that spans hosts."""
         layout = self.layout
         nodes = sum(map(len, self._shipped[host]))
-        if not early:
-            nodes -= sum(
-                len(self.assignment.shipped_early(host, each)) for each in self._tp_ranks[host]
-            )
         owned = layout.ranks[host] / layout.size
         gradients = self._buckets.dtype.itemsize * self._dense / layout.tp * nodes * (1 - owned)
         others = (other for other in range(len(layout.ranks)) if other != host)
@@ -141,29 +180,54 @@ class CostModel:
         most = max(map(self.assignment.leaves_of, range(replicas)))
         return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
 
-    def replica_seconds(self, leaf: float, byte: float) -> Iterator[float]:
-        """Each replica's step, from the seconds of a `leaf` of compute and a `byte` on the link.
+    def step(self, speeds: Speeds, cores: int) -> StepSeconds:
+        """With the stages that balancing settles on, for hosts that have `speeds` when alone."""
+        work = self.workload()
+        stages = fastest(work, self.room(), speeds)[0] if len(self.hosts) > 1 else even_stages(work)
+        timing, own = predict(work, stages, speeds), by_replica(stages)
+        paces = work.replica_paces(speeds)
+        compute = max(work.load(each) * paces[replica] for replica, each in own.items())
+        network = fmean(timing.sent.values()) * CORE_SECONDS_A_BYTE / cores
+        link = max(timing.sent.values()) * speeds.byte
+        return StepSeconds(compute, link, max(timing.seconds, compute + network))
 
-        The all-gather hides behind its first forward pass, and the reduce-scatter behind its last
-        backward pass. Nothing hides embeddings, or one bucket of each.
-        """
-        graph, layout = self.spec.graph, self.layout
-        hosts, buckets = len(self.hosts), len(self._buckets.buckets)
+    def workload(self) -> Workload:
+        """For simulating a step. Nothing hides the embeddings, or one bucket of weights."""
+        graph, buckets = self.spec.graph, self._buckets
+        away = 1 - 1 / len(self.hosts)
         copies = {
-            info.name: info.copy_bytes * byte * (hosts - 1) / hosts
+            info.name: info.copy_bytes * away * (WEIGHT_DIFFERENCES if info.downcast else 1)
             for info in graph.parameters
             if info.trainable
         }
-        weights = sum(copies.values())
+        weights, count = sum(copies.values()), max(1, len(buckets.buckets))
         embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
-        forward = leaf / 3 / slowdown(layout, cores=1)
-        late = max(self.traffic(host, early=False) for host in self.hosts) * byte
-        gradients = max(0, late - weights)
-        for replica in range(layout.replicas):
-            if sizes := [each.leaves.size for each in self.assignment.micro_batches(replica)]:
-                before = max(embeddings + weights / buckets, weights - sizes[0] * forward)
-                after = max(gradients / buckets, gradients - sizes[-1] * (leaf - forward))
-                yield before + sum(sizes) * leaf + after
+        element = buckets.dtype.itemsize * self.layout.tp * away
+        total, last = buckets.cuts[-1].flops, buckets.segments
+        return Workload(
+            layout=self.layout,
+            leaves=graph.leaves,
+            uses=len(graph.uses),
+            compute=[
+                cut.flops / total if total else at / last for at, cut in enumerate(buckets.cuts)
+            ],
+            gradients=[buckets.offsets[cut.use] * element for cut in buckets.cuts],
+            crossing=[cut.nbytes * graph.leaf_rows for cut in buckets.cuts],
+            bucket=buckets.dense_size * element / count,
+            weights=weights,
+            first_weights=embeddings + weights / count,
+            forward=1 / 3 / slowdown(self.layout, cores=1),
+        )
+
+    def room(self) -> Room:
+        layout, buckets = self.layout, self._buckets
+        leaves = min(layout.micro_batch, self.spec.graph.leaves)
+        pooled = all(map(layout.groups_fit_on, self.hosts))
+        return Room(
+            leaf=(self._pass_bytes(leaves, pooled) - COMPUTING_BYTES) * layout.tp / leaves,
+            fixed=FIXED_WHEN_RECOMPUTING if layout.recompute else FIXED_SEGMENTS / buckets.segments,
+            level=buckets.dtype.itemsize * buckets.dense_size * layout.tp,
+        )
 
     def _most_waiting(self, tp_rank: int) -> int:
         """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
@@ -234,6 +298,7 @@ def rough_seconds(
         if used
     ]
     seconds *= slowdown(layout, min(cores))
+    seconds *= COST_OF_ONE_LEAF if len(cores) > 1 and leaves_in(busiest) == 1 else 1
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
     link = LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8

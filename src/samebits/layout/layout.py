@@ -28,7 +28,7 @@ class Layout(msgspec.Struct, frozen=True):
     micro_batch: int  # the most leaves in one pass
     recompute: bool = False
     isa: str | None = None
-    spare_levels: int = 0  # gradient copies a replica may hold beyond an even assignment's
+    replica_bytes: int = 0  # for one's activations and gradients, when work moves between hosts
     backlog: bool = False  # whether a whole gradient may wait for the link, and not just a part
 
     @property
@@ -56,6 +56,14 @@ class Layout(msgspec.Struct, frozen=True):
         """The ranks of the replica that `rank` is part of."""
         first = rank - rank % self.tp
         return range(first, first + self.tp)
+
+    def replica_hosts(self) -> list[range]:
+        """For each replica, from the host of its first rank to that of its last."""
+        ends = list(accumulate(self.ranks))
+        return [
+            range(bisect_right(ends, first), bisect_right(ends, first + self.tp - 1) + 1)
+            for first in range(0, self.size, self.tp)
+        ]
 
     def local_groups_on(self, host: int) -> range:
         """The ranks on `host` whose whole group is there, and so can share memory."""

@@ -18,6 +18,7 @@ from samebits.job import Job, resolve
 from samebits.layout.choose import choose_layout
 from samebits.layout.costs import CostModel, checkpoint_bytes, leaf_seconds, least_traffic, slowdown
 from samebits.layout.layout import HostShape, Layout
+from samebits.layout.timing import Speeds
 from samebits.spec import Spec
 from samebits.store.entries import Retention, RunState
 from samebits.store.retention import retention_for, save_interval
@@ -36,7 +37,8 @@ _SAVES_A_PREEMPTION = 3  # when the new host joins, and at the start of each of 
 class Rates(Section, frozen=True):
     """What the hardware sustains."""
 
-    core_gflops: Positive = 60.0  # a rank of one thread, over a whole training step
+    # A rank of one thread, over a whole training step with no other host: one rate, or each host's.
+    core_gflops: Positive | tuple[Positive, ...] = 60.0
     link_gbit: Positive | None = None  # a host, each way; by default layout.link_gbit
     store_gbytes: Positive = 2.0  # all hosts together, reading or writing
 
@@ -130,6 +132,11 @@ def plan(
     """
     shapes = config.convert(_Hosts(hosts, ranks, cores, memory), _Hosts).shapes()
     rates = config.convert(rates or {}, Rates, "rates")
+    if isinstance(rates.core_gflops, tuple) and len(rates.core_gflops) != hosts:
+        raise Refused(
+            f"core_gflops has {len(rates.core_gflops)} rates, and the plan is for {hosts} hosts. "
+            "Give one rate for all of them, or one for each."
+        )
     job, settings = resolve(job, overrides)
     wishes = settings.layout if tp is None else replace(settings.layout, tp=tp)
     link = rates.link_gbit or wishes.link_gbit
@@ -167,8 +174,11 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     costs = CostModel(spec, layout)
     balance = costs.balance()
     cores = min(max(layout.threads), host.cores / max(layout.ranks))
-    leaf = leaf_seconds(spec.graph, layout, rates.core_gflops * 1e9) * slowdown(layout, cores)
+    hosts, given = len(layout.ranks), rates.core_gflops
+    gflops = given[:hosts] if isinstance(given, tuple) else (given,) * hosts
+    leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
     byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
+    step = costs.step(Speeds(tuple(leaf / rate for rate in gflops), byte), host.cores)
     traffic = max(map(costs.traffic, costs.hosts))
     return Situation(
         layout,
@@ -177,9 +187,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
         least_traffic(spec, len(costs.hosts)),
         balance.most * spec.graph.leaf_rows,
         balance.efficiency,
-        balance.most * leaf,
-        traffic * byte,
-        max(traffic * byte, *costs.replica_seconds(leaf, byte)),
+        *step,
     )
 
 

@@ -17,7 +17,6 @@ from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.pipeline import schedule
 from samebits.runtime.views import View
 from samebits.system import pages
-from samebits.system.timeline import Timeline
 from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 
@@ -44,6 +43,7 @@ class Bound:
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
     ) -> None:
         calls, self._offsets, nbytes, shared_bytes = schedule(b)
+        self.arena_bytes, self.shared_bytes = nbytes, shared_bytes
         # A smaller pass can outgrow the arena: each rank keeps whole what is too small to share.
         self._memory = (
             arena if arena and len(arena.memory) >= nbytes else Arena.private(nbytes)
@@ -59,18 +59,6 @@ class Bound:
         with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
             for call in self.calls:
                 call()
-        return self.run.results
-
-    def traced(self, timeline: Timeline) -> list[Array]:
-        """The same as a call. Forward ends when the loss and its mask have been reported."""
-        self.run.results, calls = [], iter(self.calls)
-        with np.errstate(all="ignore"):
-            with timeline.span("forward"):
-                while len(self.run.results) < 2:
-                    next(calls)()
-            with timeline.span("backward"):
-                for call in calls:
-                    call()
         return self.run.results
 
     def _array(self, view: View) -> Array:
@@ -143,13 +131,12 @@ class Program:
         first_row: int,
         sink: GradientSink | None = None,
         before_use: Callable[[str], None] | None = None,
-        timeline: Timeline | None = None,
     ) -> tuple[np.float32, int]:
         """The summed loss and the number of targets, of rows that are one subtree of the batch."""
         run = self._bound.run
         run.batch, run.step, run.first_row = batch, step, first_row
         run.sink, run.before_use = sink, before_use
-        loss, mask = self._bound.traced(timeline) if timeline and timeline.on else self._bound()
+        loss, mask = self._bound()
         return loss[0], int(np.count_nonzero(mask))
 
 

@@ -17,7 +17,7 @@ import numpy as np
 from samebits.arithmetic.floats import Array
 from samebits.graph.cuts import Cut, nodes_between
 from samebits.graph.graph import Graph, learning_nodes
-from samebits.runtime.builder import Builder
+from samebits.runtime.builder import Builder, Call
 from samebits.runtime.gradients import GradientSink
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes.recompute import blocks_of
@@ -31,8 +31,9 @@ class Pause(Enum):
     """Why a pass has stopped. In a program's list of calls, it marks the place."""
 
     AT_CUT = 0
-    FOR_ACTIVATIONS = 1
-    FOR_GRADIENTS = 2
+    AT_LOSS = 1
+    FOR_ACTIVATIONS = 2
+    FOR_GRADIENTS = 3
 
     def __call__(self) -> None:
         pass
@@ -92,7 +93,7 @@ class StageProgram:
                 call()
 
     def loss(self) -> tuple[np.float32, int]:
-        """After a pass of the last stage: the summed loss, and the number of targets."""
+        """From `AT_LOSS` on: the summed loss, and the number of targets."""
         loss, mask = self.bound.run.results
         return loss[0], int(np.count_nonzero(mask))
 
@@ -126,9 +127,10 @@ class StageProgram:
                 lowering.give_gradient(index, gradient)
         else:
             lowering.report_loss()
+            b.call(Pause.AT_LOSS)
         for after, before in pairwise(cuts):
-            if after is not last:
-                b.call(Pause.AT_CUT)
+            if after is not last:  # in line with the weight gradients, which may be deferred
+                b.calls.append(Call(Pause.AT_CUT, (), {}, weight_gradient=True))
             inside = (index for index in learning if before.node <= index < after.node)
             lowering.backward_over(inside, after.use, blocks)
         if first.crossing:

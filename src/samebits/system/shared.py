@@ -90,6 +90,16 @@ def will_use(part: NDArray[Any], index: int = 0, count: int = 1) -> None:
             _system("madvise", memory[first:last], _COLLAPSE)
 
 
+def release(part: NDArray[Any]) -> None:
+    """Give back the whole pages in a contiguous `part`, shared or private. They become zeros."""
+    memory = part.reshape(-1).view(np.uint8)[-part.ctypes.data % mmap.PAGESIZE :]
+    if len(memory := memory[: len(memory) - len(memory) % mmap.PAGESIZE]):
+        try:
+            _system("madvise", memory, mmap.MADV_REMOVE)
+        except OSError:  # it is private
+            _system("madvise", memory, mmap.MADV_DONTNEED)
+
+
 def _system(name: str, memory: NDArray[np.uint8], *arguments: int) -> None:
     call = ctypes.CDLL(None, use_errno=True)[name]
     call.restype = ctypes.c_long

@@ -3,6 +3,7 @@
 import numpy as np
 
 from samebits.layout.layout import Layout
+from samebits.layout.stages import MOST_LANES
 from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
 from samebits.system import shared
@@ -10,30 +11,49 @@ from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.zero.memory import ZeroMemory
 
-# Room for a rank's totals: a partial digest, its subtrees' losses, and a time for each host.
+# Room for a rank's totals: a partial digest, its subtrees' losses, times for each host, and stages.
 TOTALS_BYTES = 8192
-TOTALS_BYTES_A_HOST = 16
+TOTALS_BYTES_A_HOST = 32
+TOTALS_BYTES_A_REPLICA = 512
+# When work moves, a replica's lanes hardly come to more than this many of its usual passes.
+MOST_PASSES_OPEN = 8
+
+
+class RememberedSpeeds:
+    """This host's speed and its link's. Whoever forks ranks keeps them between generations."""
+
+    def __init__(self) -> None:
+        self.values = shared.array(2, np.float64)  # a leaf's seconds for one rank, and a byte's
 
 
 class HostMemory(ZeroMemory):
     """Made once for each host, before its ranks are forked. Pages cost nothing until touched."""
 
-    def __init__(self, spec: Spec, layout: Layout, host: int) -> None:
+    def __init__(
+        self, spec: Spec, layout: Layout, host: int, speeds: RememberedSpeeds | None = None
+    ) -> None:
         graph, ranks = spec.graph, layout.ranks_on(host)
         rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
         firsts = layout.local_groups_on(host)[:: layout.tp] if layout.tp > 1 else ()
         sizes = activation_bytes(
             graph, rows, layout.tp, layout.recompute, layout.groups_fit_on(host)
         )
-        self.arena_bytes = sizes.own
+        own, common = (
+            max(size, min(MOST_PASSES_OPEN * size, layout.replica_bytes // ranks_using))
+            for size, ranks_using in zip(sizes, (layout.tp, 1), strict=True)
+        )
+        # One for whole passes, those of pipelines, and one in which a group agrees which is next.
+        self.lanes = 2 + MOST_LANES if layout.replica_bytes else 1
+        self.speeds = (speeds or RememberedSpeeds()).values
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
             super().__init__(graph, layout, host)
-            self.groups = {first: GroupMemory(layout.tp, sizes.shared) for first in firsts}
-            self.arenas = {rank: shared.array(sizes.own, np.uint8) for rank in ranks}
+            self.groups = {first: GroupMemory(layout.tp, common, self.lanes) for first in firsts}
+            self.arenas = {rank: shared.array(own, np.uint8) for rank in ranks}
         self.spec_hash = spec.hash
 
         room = TOTALS_BYTES + TOTALS_BYTES_A_HOST * len(layout.ranks)
+        room += TOTALS_BYTES_A_REPLICA * layout.replicas * bool(layout.replica_bytes)
         self.totals = shared.array((len(ranks) + 1, room), np.uint8)
         self.totals_in = Barriers([len(ranks)])
         self.result_out = Barriers([1])

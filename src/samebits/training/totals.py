@@ -1,6 +1,6 @@
 """The all-reduce of a step's totals. No rank learns them until every rank has given its part."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import reduce
 from operator import add, or_
 
@@ -11,6 +11,7 @@ from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.layout.layout import Layout
+from samebits.layout.stages import Stage
 from samebits.optim.clipping import add_squares
 from samebits.state import digest
 from samebits.training.host_memory import HostMemory
@@ -35,6 +36,11 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     seconds: float = 0.0  # the longest that a rank took to get to this point, waits included
     partial_digest: bytes = b""
     mismatch: str = ""
+    held: tuple[int, float] = (0, 0.0)  # what ranks had waiting for the link: see `Mesh.held`
+    # Speeds, which hosts offer at the start and rank 0 answers with, and the next stages if new.
+    paces: dict[int, float] = {}
+    byte: float = 0.0
+    stages: tuple[Stage, ...] = ()
 
     @property
     def exact_sum(self) -> int | None:
@@ -45,6 +51,9 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
         """The whole batch's summed loss, once every part is in."""
         ((_, loss),) = self.losses
         return loss
+
+
+Answer = Callable[[Totals], Totals]
 
 
 def in_decimal(exact_sum: int | None) -> str | None:
@@ -84,6 +93,9 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         compute,
         max(part.seconds for part in parts),
         digest.add_encoded(digests).tobytes() if digests else b"",
+        held=(sum(part.held[0] for part in parts), sum(part.held[1] for part in parts)),
+        paces={host: pace for part in parts for host, pace in part.paces.items()},
+        byte=max(part.byte for part in parts),
     )
 
 
@@ -98,8 +110,11 @@ class TotalsAllReduce:
         self._heads = [ranks[0] for host in hosts if (ranks := layout.ranks_on(host))][1:]
         self._rounds = 0
 
-    def all_reduce(self, part: Totals) -> Totals:
-        """Everyone's total. Refused on every rank if they don't agree on the subject."""
+    def all_reduce(self, part: Totals, answer: Answer = lambda total: total) -> Totals:
+        """Everyone's total. Refused on every rank if they don't agree on the subject.
+
+        Between hosts, rank 0 passes it through `answer` first.
+        """
         memory, spin = self._memory, self._mesh.spin
         self._rounds += 1
         self._write(self._slot, part)
@@ -110,14 +125,14 @@ class TotalsAllReduce:
         else:
             memory.totals_in.wait(0, self._rounds, spin)
             parts = [self._read(slot) for slot in range(len(memory.totals) - 1)]
-            total = self._between_hosts(merge(self._root, parts))
+            total = self._between_hosts(merge(self._root, parts), answer)
             self._write(-1, total)
             memory.result_out.arrive()
         if total.mismatch:
             raise Refused(total.mismatch)
         return total
 
-    def _between_hosts(self, ours: Totals) -> Totals:
+    def _between_hosts(self, ours: Totals, answer: Answer) -> Totals:
         mesh, number = self._mesh, self._rounds
         if self._rank:
             mesh.send(0, number, "totals", [msgspec.msgpack.encode(ours)])
@@ -126,6 +141,7 @@ class TotalsAllReduce:
             return ours
         arriving = [mesh.receive(head, number, "totals") for head in self._heads]
         total = merge(self._root, [ours, *(_decode(each.wait()) for each in arriving)])
+        total = total if total.mismatch else answer(total)
         encoded = msgspec.msgpack.encode(total)
         for sent in [mesh.send(head, number, "result", [encoded]) for head in self._heads]:
             sent.wait()

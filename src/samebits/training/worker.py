@@ -1,11 +1,10 @@
 """One rank: the sharded step, from the forward pass to the new weights."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import cached_property
+from itertools import pairwise
 
-import numpy as np
 from msgspec.structs import replace
 
 from samebits.arithmetic import kernels, selftest
@@ -15,10 +14,9 @@ from samebits.data import Dataset
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.layout.assignment import BatchAssignment
-from samebits.layout.balancing import LoadBalancer
 from samebits.layout.layout import Layout
+from samebits.layout.stages import Stage
 from samebits.optim import optimizer
-from samebits.runtime.program import Arena, Program
 from samebits.runtime.scoring import Scorer
 from samebits.state import digest, held_out
 from samebits.state.non_finite import naming_bad_data
@@ -26,11 +24,11 @@ from samebits.state.record import StepRecord
 from samebits.store import Manifest, Store
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
-from samebits.tensor_parallel.group import Alone, Group
-from samebits.tensor_parallel.shared_memory import SharedGroup
-from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.host_memory import HostMemory
+from samebits.training.lanes import Lanes
 from samebits.training.loop import StepPart
+from samebits.training.rebalancing import Rebalancing
+from samebits.training.stage_runner import Losses, StageRunner
 from samebits.training.totals import Totals, TotalsAllReduce, in_decimal, merge
 from samebits.transport.mesh import Mesh
 from samebits.zero.accumulator import GradientAccumulator
@@ -52,30 +50,32 @@ class Worker:
         kernels.configure(layout.isa, layout.threads[memory.host])
         selftest.check()
         self.job, self.layout, self.rank = job, layout, rank
-        self.group = _group(layout, rank, memory, mesh)
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
         self._span = mesh.timeline.span
         ranks = layout.ranks_on(memory.host)
         if len(ranks) >= layout.tp:  # the host has every tp_rank, and so reads all of the copy
             shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
         # Where ranks outnumber cores, the kernel's scheduler evens them out.
-        self._steals = mesh.spin and len(ranks) > 1
-        if self._steals:
+        if steals := mesh.spin and len(ranks) > 1:
             memory.board.join(rank - ranks.start)
+        self._lanes = Lanes(job.spec, layout, memory, mesh, steals)
+        self.group = self._lanes.group
         self._all_gather = WeightAllGather(layout, rank, memory, mesh)
         self.optimizer = ShardedOptimizer(job.spec, layout, rank, memory, self._all_gather.own)
         self._totals = TotalsAllReduce(layout, rank, memory, mesh)
-        self._balancer = LoadBalancer(memory.even_assignment, memory.levels)
+        self._rebalancing = Rebalancing(job.spec, layout, memory, mesh, self._totals)
         self._clock = Stopwatch(mesh.timeline)
         self._accumulator = GradientAccumulator(layout, rank, memory, self._clock)
+        self._runner = StageRunner(
+            job, self._lanes, mesh, self._accumulator, self._clock, self._before_use
+        )
         graph = job.spec.graph
         self._reduce_scatter = ReduceScatter(graph, layout, rank, memory, self.optimizer, mesh)
         self._thread = ThreadPoolExecutor(1, "gradients")
-        self._programs: dict[int, Program] = {}
         self._scorers: dict[int, Scorer] = {}
         self._snapshot: Snapshot | None = None
         self._steps = 0
-        self._adopt(memory.even_assignment)
+        self.adopt(memory.even_assignment.stages)
 
     def initialize(self) -> str:
         """Start from the initial weights, each made by its owner alone. Returns their digest."""
@@ -95,7 +95,7 @@ class Worker:
         buckets = self._all_gather.expect(step)
         subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
         with self._span("totals"):
-            total = self._totals.all_reduce(
+            total = self._rebalancing.start(
                 Totals(subject, self.rank, partial_digest=ours.tobytes())
             )
         found = digest.finish(digest.add_encoded([total.partial_digest]))
@@ -106,6 +106,8 @@ class Worker:
             )
         for bucket in buckets:
             self._all_gather.send(bucket, step)
+        if total.stages:
+            self.adopt(total.stages)
         return found
 
     def step(self, step: int, flags: int = 0) -> StepPart:
@@ -129,7 +131,7 @@ class Worker:
         buckets = self._all_gather.expect(step)
         ours = replace(ours, squares=in_decimal(squares), flags=flags, seconds=whole.seconds())
         with self._span("totals"):
-            total = self._totals.all_reduce(ours)
+            total = self._rebalancing.step(ours)
         finite = total.exact_sum is not None and math.isfinite(total.loss)
         decision = self._decide(step, total) if finite else None
 
@@ -141,9 +143,8 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
             decision = self._decide(step, total)
 
-        self._balancer.observe(total.compute, total.seconds)
-        if self._balancer.assignment is not self.assignment:
-            self._adopt(self._balancer.assignment)
+        if total.stages:
+            self.adopt(total.stages)
         hosts = range(len(self.layout.ranks))
         record = StepRecord(
             step,
@@ -192,25 +193,15 @@ class Worker:
             raise
 
     def _forward_and_backward(self, step: int) -> Totals:
-        """This replica's micro-batches, one after another."""
         subject = f"step {step}"
         if not self._micro_batches:
             return Totals(subject, self.rank)
-        leaf_rows = self._spec.graph.leaf_rows
-        programs = [self._program(each.leaves.size * leaf_rows) for each in self._micro_batches]
-        self._accumulator.begin(self._shipments, self._steps)
-        self._clock.restart()
-        results = {}
-        for each, program in zip(self._micro_batches, programs, strict=True):
-            sink = self._accumulator.sink(each)
-            batch, first_row = self.job.batch(step, each.leaves), each.leaves.lo * leaf_rows
-            results[each.leaves] = program.run(
-                batch, step, first_row, sink, self._before_use, self.mesh.timeline
-            )
+        self._accumulator.begin(self._shipments, self._micro_batches, self._steps)
+        results = self._runner.run(self.assignment, step)
         compute = {self._memory.host: self._clock.seconds()}
         return replace(self._loss_totals(subject, results), compute=compute)
 
-    def _loss_totals(self, subject: str, results: Mapping[Span, tuple[np.float32, int]]) -> Totals:
+    def _loss_totals(self, subject: str, results: Losses) -> Totals:
         if self.group.index:  # every rank of a replica has the same losses
             return Totals(subject, self.rank)
         losses = tuple((span, float(loss)) for span, (loss, _) in results.items())
@@ -222,8 +213,9 @@ class Worker:
         """The mean loss, without dropout, over the rows of the first `batches` batches."""
         graph, parts = self._spec.graph, []
         end = held_out.rows_used(graph, dataset, batches)
+        own = self._memory.even_assignment.micro_batches(self.rank // self.layout.tp)
         for first in range(0, end, graph.batch):
-            for each in self._micro_batches:
+            for each in own:
                 lo, hi = (min(first + edge * graph.leaf_rows, end) for edge in each.leaves)
                 if lo < hi:
                     parts += held_out.score(
@@ -260,50 +252,25 @@ class Worker:
         self._totals.all_reduce(Totals("the end", self.rank))
         self._thread.shutdown()
 
-    def _adopt(self, assignment: BatchAssignment) -> None:
-        self.assignment = assignment
-        self._micro_batches = assignment.micro_batches(self.rank // self.layout.tp)
-        self._memory.gradients[self.rank].will_use(self._micro_batches)
-        parts = assignment.parts_on(self._memory.host, self.rank % self.layout.tp)
-        self._shipments = Shipments([parts] * len(self._memory.buckets.buckets), self.rank)
-
-    @cached_property
-    def _arena(self) -> Arena:
-        if not self._steals:
-            return Arena.private(self._memory.arena_bytes)
-        shared.will_use(self._memory.arenas[self.rank])
-        return Arena(self._memory.arenas[self.rank])
-
-    def _program(self, rows: int) -> Program:
-        if rows not in self._programs:
-            with self._span("lower"):
-                self._programs[rows] = Program(
-                    self._spec.graph,
-                    rows,
-                    self.group,
-                    self._memory.weights,
-                    seed=self._spec.train.seed,
-                    recompute=self.layout.recompute,
-                    arena=self._arena,
-                )
-        return self._programs[rows]
+    def adopt(self, stages: Sequence[Stage]) -> None:
+        """Compute these from the next step on."""
+        layout, memory, buckets = self.layout, self._memory, self._memory.buckets
+        self.assignment = BatchAssignment(layout, self._spec.graph.leaves, stages)
+        self._micro_batches = self.assignment.micro_batches(self.rank // layout.tp)
+        memory.gradients[self.rank].will_use(self._micro_batches)
+        parts = []
+        for segment, (last, first) in enumerate(pairwise(buckets.cuts)):
+            count = len(set(buckets.bucket_of[last.use : first.use]))
+            parts += [self.assignment.parts_on(memory.host, self.rank % layout.tp, segment)] * count
+        self._shipments = Shipments(parts, self.rank)
 
     def _scorer(self, rows: int) -> Scorer:
         if rows not in self._scorers:
             graph, weights = self._spec.graph, self._memory.weights
-            self._scorers[rows] = Scorer(graph, rows, self.group, weights, self._arena)
+            self._scorers[rows] = Scorer(graph, rows, self.group, weights, self._lanes.arena)
         return self._scorers[rows]
 
     def _before_use(self, parameter: str) -> None:
         if self._all_gather.is_awaited(parameter):
             with self._clock.paused("weight wait"):
                 self._all_gather.wait_for(parameter)
-
-
-def _group(layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> Group:
-    ranks = layout.group_of(rank)
-    if layout.tp == 1:
-        return Alone()
-    if ranks[0] in memory.groups:
-        return SharedGroup(memory.groups[ranks[0]], rank % layout.tp, mesh.spin, mesh.timeline)
-    return MeshGroup(mesh, ranks)

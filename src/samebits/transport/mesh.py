@@ -172,6 +172,11 @@ class Mesh:
         """How many peers this rank has been connected to."""
         return len(self._links)
 
+    @property
+    def held(self) -> tuple[int, float]:
+        """The bytes of bulk frames that have had to wait for the link, and for how long any did."""
+        return self._window.held_bytes, self._window.held_seconds
+
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
         if header.tag.generation != self._generation:
             raise BadFrame(f"it sent a frame of generation {header.tag.generation}")

@@ -32,6 +32,9 @@ class Window(Generic[Frame]):
     def __init__(self) -> None:
         self.size: float = LEAST_BYTES
         self._queue: deque[tuple[int, int, Frame]] = deque()
+        # Of frames that had to wait, and the time in which any did: they give the link's speed.
+        self.held_bytes, self.held_seconds = 0, 0.0
+        self._held_since: float | None = None
         self._unasked = self._awaited = self._acks = 0
         self._asked: defaultdict[int, deque[tuple[float, int]]] = defaultdict(deque)
 
@@ -40,8 +43,11 @@ class Window(Generic[Frame]):
 
     def release(self, now: float) -> Iterator[tuple[Frame, bool]]:
         """The frames that may leave, oldest first, and whether each must ask for an ack."""
+        since, self._held_since = self._held_since, None
+        self.held_seconds += 0.0 if since is None else now - since
         while self._queue and (self._awaited < self.size or self._acks < LEAST_FRAMES):
             peer, nbytes, frame = self._queue.popleft()
+            self.held_bytes += 0 if since is None else nbytes
             self._unasked += nbytes
             if asks := self._unasked >= max(ACK_BYTES, self.size / MOST_ACKS):
                 self._asked[peer].append((now, self._unasked))
@@ -49,6 +55,8 @@ class Window(Generic[Frame]):
                 self._acks += 1
                 self._unasked = 0
             yield frame, asks
+        if self._queue:
+            self._held_since = now
 
     def awaits(self, peer: int) -> bool:
         return bool(self._asked[peer])

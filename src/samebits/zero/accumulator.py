@@ -4,7 +4,7 @@ A gradient that waits for a later micro-batch lies at a level of a stack. One th
 goes to a ring buffer, whose buckets are written over as soon as they have left.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
@@ -26,11 +26,11 @@ class GradientAccumulator:
         self._shipments: Shipments | None = None
         self.calls: dict[object, Callable[[], object]] = {}
 
-    def begin(self, shipments: Shipments, steps: int) -> None:
+    def begin(self, shipments: Shipments, micro_batches: Sequence[MicroBatch], steps: int) -> None:
         """Get ready for this worker's nth step. All that the last one shipped has arrived."""
         if shipments is not self._shipments:
             self._shipments, self._own, self._count = shipments, shipments.own, len(shipments.all)
-            self._ring_size = self.buckets.ring_for(len({leaves for _, leaves in self._own}))
+            self._ring_size = len(self.buckets.written_by(micro_batches).get(None, ()))
             self.calls.clear()
         self._steps = steps
         self._head = 0
@@ -45,7 +45,7 @@ class GradientAccumulator:
         uses, sparse = self.buckets.buckets[bucket]
         if (level := self.buckets.level_of(micro_batch)) is not None:
             return level if sparse else self.buffers.at_level(level)
-        shipment, _ = self._own[bucket, micro_batch.subtree]
+        shipment, _ = self._own[bucket, micro_batch.stage.leaves]
         if sparse:  # Its size depends on the data, so each has a place of its own, before the ring.
             self._claim(range(-bucket - 1, -bucket), shipment)
             return self.buffers.levels
@@ -101,4 +101,4 @@ class MicroBatchSink:
 
     def _done(self, use: int) -> None:
         if self._micro_batch.finishes and use == self._buckets.buckets[self._bucket].uses[-1]:
-            self._accumulator.finished(self._bucket, self._micro_batch.subtree, self._place)
+            self._accumulator.finished(self._bucket, self._micro_batch.stage.leaves, self._place)

@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 from samebits.arithmetic.precision import Format
+from samebits.graph import cuts
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo, padded_size
 from samebits.layout.assignment import MicroBatch
@@ -56,7 +57,12 @@ class Buckets:
         one_host = max(layout.ranks) == layout.size
         elements = OWNER_ELEMENTS if one_host else _between_hosts(graph, layout, self.dense_size)
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
-        self.buckets = _group(dense, target)
+        found = cuts.find(graph)
+        self.buckets = _group(dense, target, [] if one_host else [cut.use for cut in found])
+        # Work moves between hosts in whole buckets, so these are the cuts at which it can.
+        edges = {bucket.uses.start for bucket in self.buckets if not one_host}
+        self.cuts = [found[0], *(cut for cut in found[1:-1] if cut.use in edges), found[-1]]
+        self.segments = len(self.cuts) - 1
         self.bucket_of = [index for index, each in enumerate(self.buckets) for _ in each.uses]
 
         self.offsets = list(accumulate(dense, initial=0))
@@ -88,19 +94,24 @@ class Buckets:
         return self.offsets[uses.stop] - self.offsets[uses.start]
 
     def ring_for(self, subtrees: int) -> int:
-        """The ring of a rank that computes so many subtrees in a step. With a long one, a link that
-        is slower than backward can catch up during the next forward pass."""
+        """The ring of a rank that has so many whole stages. With a long one, a link that is slower
+        than backward can catch up during the next forward pass."""
         return self._long_ring if subtrees > 1 else self.ring_size
 
     def level_of(self, micro_batch: MicroBatch) -> int | None:
         """The level that it writes, or None for the ring."""
         return None if micro_batch.streams and not self._alone else micro_batch.level
 
-    def written_by(self, micro_batches: Sequence[MicroBatch]) -> dict[int | None, int]:
-        """How much of each level, and of the ring, a rank with these micro-batches uses."""
-        ring = self.ring_for(sum(each.finishes for each in micro_batches))
-        levels = map(self.level_of, micro_batches)
-        return {level: ring if level is None else self.dense_size for level in levels}
+    def written_by(self, micro_batches: Sequence[MicroBatch]) -> dict[int | None, range]:
+        """The part of each level, and of the ring, that a rank with these micro-batches uses."""
+        ring = self.ring_for(sum(each.finishes and not each.stage.lanes for each in micro_batches))
+        found: dict[int | None, range] = {}
+        for each in micro_batches:
+            level, edges = self.level_of(each), (self.cuts[at].use for at in each.stage.segments)
+            found[level] = (
+                range(ring) if level is None else range(*(self.offsets[use] for use in edges))
+            )
+        return found
 
 
 def sparse_header(shape: tuple[int, ...]) -> int:
@@ -121,12 +132,26 @@ def _aligned(elements: int) -> int:
     return padded_size(elements, 32)
 
 
-def _group(sizes: list[int], target: int) -> list[Bucket]:
-    """Runs of about `target` elements. A size of 0 marks a sparse use, which goes alone."""
+def _group(sizes: list[int], target: int, cut_at: Sequence[int]) -> list[Bucket]:
+    """Runs of about `target` elements. A size of 0 marks a sparse use, which goes alone.
+
+    The uses between two cuts stay together, unless they are too many for one bucket. Then they stay
+    apart from others. Either way, most buckets end at a cut.
+    """
+    weights, starts = list(sizes), set()  # a use that must stay with the one before weighs nothing
+    for start, stop in pairwise(cut_at):
+        if (size := sum(sizes[start:stop])) > 1.5 * target:
+            starts |= {start, stop}
+            weights[stop - 1] *= sizes[stop - 1] > target / 16  # such as a norm's gain
+        elif start < stop:
+            weights[start:stop] = [size * (size > target / 16 or start not in starts)] + [0] * (
+                stop - start - 1
+            )
     buckets: list[Bucket] = []
     filled = 0
-    for use, size in enumerate(sizes):
-        if size and filled and filled + size / 2 <= target:
+    for use, (size, weight) in enumerate(zip(sizes, weights, strict=True)):
+        fits = not weight or (use not in starts and filled + weight / 2 <= target)
+        if size and filled and fits:
             buckets[-1] = Bucket(range(buckets[-1].uses.start, use + 1), False)
             filled += size
         else:

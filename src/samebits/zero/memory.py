@@ -9,6 +9,7 @@ from samebits.arithmetic.kernels import Array
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, MicroBatch
 from samebits.layout.layout import Layout
+from samebits.layout.stages import SPARE_LEVELS
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import shared
 from samebits.system.shared import Barriers
@@ -28,6 +29,7 @@ class GradientBuffers:
         self._buckets, self.levels = buckets, levels
         self._dense = shared.array(self.at_level(levels) + buckets.ring_for(2), buckets.dtype)
         self._sparse_levels = shared.array((levels + 1, buckets.sparse_offsets[-1]), np.float32)
+        self._used: dict[int | None, range] = {}
 
     def at_level(self, level: int) -> int:
         return level * self._buckets.dense_size
@@ -37,10 +39,19 @@ class GradientBuffers:
         return self.at_level(self.levels) + start - self._buckets.offsets[use]
 
     def will_use(self, micro_batches: Sequence[MicroBatch]) -> None:
-        """Ask for huge pages where these micro-batches write. Sparse uses stay mostly empty."""
-        for level, size in self._buckets.written_by(micro_batches).items():
-            start = self.at_level(self.levels if level is None else level)
-            shared.will_use(self._dense[start : start + size])
+        """Ask for huge pages where these micro-batches write, and give back what the last ones
+        used elsewhere. Sparse uses stay mostly empty."""
+        before, self._used = self._used, self._buckets.written_by(micro_batches)
+
+        def space(level: int | None) -> Array:
+            return self._dense[self.at_level(self.levels if level is None else level) :]
+
+        for level, old in before.items():
+            new = self._used.get(level, range(0))
+            shared.release(space(level)[old.start : min(old.stop, new.start)])
+            shared.release(space(level)[max(old.start, new.stop) : old.stop])
+        for level, new in self._used.items():
+            shared.will_use(space(level)[new.start : new.stop])
 
     def dense(self, use: int, place: int) -> Array:
         shape, start = self._buckets.shapes[use], place + self._buckets.offsets[use]
@@ -75,8 +86,8 @@ class ZeroMemory:
         self.host = host
         self.buckets = Buckets(graph, layout)
         self.partition = Partition(graph, layout, self.buckets)
-        self.even_assignment = BatchAssignment(layout, graph.leaves)
-        self.levels = self.even_assignment.depth() + layout.spare_levels
+        self.even_assignment = BatchAssignment.even(layout, graph.leaves, self.buckets.segments)
+        self.levels = self.even_assignment.depth() + SPARE_LEVELS * bool(layout.replica_bytes)
         self.relayed: dict[int, list[int]] = {rank: [] for rank in ranks}
         owners = {owner for runs in self.partition.runs for owner in runs}
         for other in layout.hosts_after(host) if ranks else ():

@@ -13,11 +13,9 @@ import numpy as np
 
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import Part
+from samebits.layout.stages import MOST_SUBTREES
 from samebits.system import shared
 from samebits.system.shared import Counters
-
-# For each bucket, a host may ship this many subtrees, and each of its ranks may compute as many.
-MOST_SUBTREES = 64
 
 
 class Shipment(NamedTuple):

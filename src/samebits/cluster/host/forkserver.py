@@ -38,7 +38,7 @@ from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor, Pipe
-from samebits.training.host_memory import HostMemory
+from samebits.training.host_memory import HostMemory, RememberedSpeeds
 
 Report = Ready | Stepped | Stopping | Written
 
@@ -91,6 +91,7 @@ class ForkServer:
         self._child_monitors: list[ChildMonitor] = []
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
         self._step = 0
+        self._speeds = RememberedSpeeds()
         self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
@@ -121,7 +122,7 @@ class ForkServer:
         self._orders = SharedOrders()
         self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
-        memory = HostMemory(self._job.spec, layout, start.host)
+        memory = HostMemory(self._job.spec, layout, start.host, self._speeds)
         context = RankContext(
             self._job,
             self._store,

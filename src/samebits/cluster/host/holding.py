@@ -2,8 +2,6 @@
 
 from itertools import cycle
 
-from msgspec.structs import replace
-
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import GenerationPlan
 from samebits.errors import Damaged
@@ -68,6 +66,4 @@ class Holding:
 
 def _unused_memory(spec: Spec, layout: Layout, host: int, memory: int) -> int:
     """What is left when the layout has taken all that it may."""
-    costs = CostModel(spec, replace(layout, backlog=False))
-    spare = (layout.backlog + layout.spare_levels) * costs.level_bytes(host)
-    return int(memory * (1 - HEADROOM)) - costs.memory(host).total - spare
+    return int(memory * (1 - HEADROOM)) - CostModel(spec, layout).most_memory(host)
