@@ -1,5 +1,7 @@
 """The Llama's options, as the families of transformers that have them."""
 
+import json
+
 import pytest
 
 import samebits
@@ -7,8 +9,10 @@ from samebits.data import Zipf
 from samebits.errors import Refused
 from samebits.models.llama import Llama, LlamaConfig, RopeScaling, Yarn
 from tests import needs
+from tests.data.tokenizers import byte_level
 from tests.models.folders import loaded
 
+TEXT = "Ten  anne\u0301es, 12345!"
 OPTIONS = [
     ("qwen3", {"qk_norm": True, "qkv_bias": True, "yarn": Yarn(4, 32), "rope_theta": 20.0}),
     ("qwen3", {"qk_norm": True, "window": 3, "layers_without_window": (1,)}),
@@ -19,20 +23,20 @@ OPTIONS = [
 ]
 
 
-def job(**options):
-    model = Llama(LlamaConfig(32, 2, 4, 48, 256, kv_heads=1, init_std=0.3, **options))
+def job(vocab=256, **options):
+    model = Llama(LlamaConfig(32, 2, 4, 48, vocab, kv_heads=1, init_std=0.3, **options))
     return samebits.Job(model, Zipf(seq=40, vocab=256), samebits.Train(3, 4, precision="fp32"))
 
 
 @pytest.mark.parametrize(("family", "options"), OPTIONS)
 def test_an_export_generates_in_transformers_as_here_and_loads_again(tmp_path, family, options):
     torch, transformers = needs.module("torch"), needs.module("transformers")
-    run, out, text = tmp_path / "run", tmp_path / "out", "Ten  anne\u0301es, 12345!"
+    run, out = tmp_path / "run", tmp_path / "out"
     samebits.train_reference(job(**options), run)
     samebits.export(run, out, tokenizer="bytes")
-    peer, prompt = loaded(out), list(text.encode())
+    peer, prompt = loaded(out), list(TEXT.encode())
     assert peer.config.model_type == family
-    assert transformers.AutoTokenizer.from_pretrained(out).encode(text) == prompt
+    assert transformers.AutoTokenizer.from_pretrained(out).encode(TEXT) == prompt
 
     (ours,) = samebits.generate(run, [prompt], max_tokens=15, stop=[])
     with torch.no_grad():
@@ -41,6 +45,22 @@ def test_an_export_generates_in_transformers_as_here_and_loads_again(tmp_path, f
     assert logits[len(prompt) - 1 : -1].argmax(-1).tolist() == list(ours.tokens)
     config = samebits.pretrained(out)[0].config
     assert {key: getattr(config, key) for key in options} == options
+
+
+@pytest.mark.parametrize(
+    ("options", "keys"),
+    [({"qk_norm": True}, {}), ({"window": 4}, {"tokenizer_class": "Qwen2Tokenizer"})],
+)
+def test_a_familys_own_tokenizer_class_does_not_change_the_tokens(tmp_path, options, keys):
+    read = needs.module("transformers").AutoTokenizer.from_pretrained
+    run, out, source = tmp_path / "run", tmp_path / "out", tmp_path / "tokenizer"
+    source.mkdir()
+    byte_level(source)
+    (source / "config.json").unlink(missing_ok=True)
+    (source / "tokenizer_config.json").write_text(json.dumps(keys))
+    samebits.train_reference(job(512, **options), run)
+    samebits.export(run, out, tokenizer=source)
+    assert read(out).encode(TEXT) == read(source).encode(TEXT)
 
 
 def test_norms_on_heads_leave_tp_free_to_exceed_the_key_heads(tmp_path):

@@ -17,6 +17,7 @@ ROLES = ("bos", "eos", "unk", "sep", "pad", "cls", "mask")
 _LISTS = ("extra_special_tokens", "additional_special_tokens")
 _FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 _END_OF_TEXT = "<|endoftext|>"
+_UNLESS_NAMED = {"gpt2": "GPT2Tokenizer", "qwen3": "Qwen2Tokenizer"}  # by model_type
 _DEFAULTS = {
     "GPT2Tokenizer": dict.fromkeys(("bos_token", "eos_token", "unk_token"), _END_OF_TEXT),
     "Qwen2Tokenizer": dict.fromkeys(("eos_token", "unk_token", "pad_token"), _END_OF_TEXT),
@@ -97,13 +98,13 @@ def _special_tokens(keys: Table) -> Iterator[Any]:
 
 
 def _class_of(tokenizer: Any, keys: Table, model: Table) -> str:
-    if type(tokenizer.model).__name__ != "BPE":
+    if type(tokenizer.model).__name__ != "BPE" or model.get("model_type") == "mistral":
         return GENERIC
     if model.get("model_type") == "qwen2":  # whatever class the files name
         return "Qwen2Tokenizer"
     named = keys.get("tokenizer_class") or model.get("tokenizer_class")
     if not named:
-        return "GPT2Tokenizer" if model.get("model_type") == "gpt2" else GENERIC
+        return _UNLESS_NAMED.get(str(model.get("model_type")), GENERIC)
     kind = str(named).removesuffix("Fast")
     by_bytes = "ByteLevel" in f"{tokenizer.pre_tokenizer} {tokenizer.decoder}"
     return GENERIC if kind == "LlamaTokenizer" and by_bytes else kind
