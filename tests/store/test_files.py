@@ -275,3 +275,19 @@ def test_a_large_file_is_whole_however_its_memory_is_aligned(tmp_path, start, ta
     memory[:] = data
     assert open_store(tmp_path).create("large", [memory, b"end"])
     assert (tmp_path / "large").read_bytes() == data + b"end"
+
+
+def test_a_request_that_fails_only_after_all_its_patience_is_still_tried_again(
+    tmp_path, monkeypatch
+):
+    now, tries = [0.0], []
+    monkeypatch.setattr("samebits.store.files.time.monotonic", lambda: now[0])
+
+    def slow_upload():
+        tries.append(now[0])
+        now[0] += 36
+        if len(tries) == 1:
+            raise ConnectionResetError
+        return "done"
+
+    assert open_store(tmp_path, patience=15).retry("write a shard", slow_upload) == "done"

@@ -1,6 +1,7 @@
 """The store as the rest of samebits sees it: files by name, with retries, on any backend."""
 
 import errno
+import math
 import os
 import random
 import re
@@ -129,14 +130,17 @@ class Store:
         return f"{self.url}/{name}"
 
     def retry(self, what: str, attempt: Callable[[], Result]) -> Result:
-        """`attempt`, until it works. A rejection is final only if no such request ever worked."""
-        began, kind = time.monotonic(), what.partition(" ")[0]
-        deadline = began + self.patience
-        pause = 0.01
+        """`attempt`, until it works. A rejection is final only if no such request ever worked.
+
+        Patience counts from the first failure, since a slow upload can take longer to fail.
+        """
+        kind, began, pause = what.partition(" ")[0], math.inf, 0.01
         while True:
             try:
                 result = attempt()
             except OSError as error:
+                began = min(began, time.monotonic())
+                deadline = began + self.patience
                 problem = f"Can't {what} in the store {self.url}: {error.strerror or error}."
                 if error.errno in _PERMANENT:
                     raise Refused(f"{problem} It must be a directory that you can use.") from None
