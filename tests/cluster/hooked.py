@@ -15,11 +15,11 @@ from pathlib import Path
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the hooks
 
 from samebits.cli import main
+from samebits.cluster.host import shard_exchange
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.optim import optimizer
 from samebits.store.directory import Directory
-from samebits.store.held import HoldingStore
 from samebits.userfiles import opened
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 
@@ -94,8 +94,7 @@ def install(traps):
     hook(optimizer, "update", lambda *_, **__: "update")
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
-    for reader in (Directory, HoldingStore):
-        hook(reader, "read_into", lambda _, name, *__: name.endswith(".shard") and "load")
+    hook(shard_exchange, "read_blocks", lambda *_: "load")
 
 
 if __name__ == "__main__":

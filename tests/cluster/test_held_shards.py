@@ -27,7 +27,7 @@ def restart_in_a_save(run, meanwhile):
     meanwhile(checkpoint, caught)
     kill(*ranks_of(launcher.pid)[:1], caught)
     run.release("shard")
-    run.goes_on(2, after=1)
+    assert run.goes_on(2, after=1).generation == 2
     assert run.entries(Generation)[1].checkpoint == checkpoint
     run.stop()
 

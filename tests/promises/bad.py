@@ -82,11 +82,19 @@ def infect(file):
 
     def bad_preadv(descriptor, buffers, *more):
         count = preadv(descriptor, buffers, *more)
-        path = os.readlink(f"/proc/self/fd/{descriptor}")
-        shard = path.endswith(".shard") or path.startswith("/memfd:")  # or the host's own copy
+        shard = os.readlink(f"/proc/self/fd/{descriptor}").endswith(".shard")
         if count and shard and illness(file) == "misreads":
             memoryview(next(filter(len, buffers))).cast("B")[0] ^= 1
         return count
+
+    def bad_pread(descriptor, count, offset, pread=os.pread):
+        """It can't find its own copies of shards either, and so has to read the store's."""
+        own = os.readlink(f"/proc/self/fd/{descriptor}").startswith("/memfd:")
+        if own and illness(file) == "misreads":
+            return bytes(count)
+        return pread(descriptor, count, offset)
+
+    os.pread = bad_pread
 
     def bad_open(path, *more, **named):
         if "/disk/run" in str(path) and illness(file) == "store errors":

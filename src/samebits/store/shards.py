@@ -133,8 +133,12 @@ def read_blocks(
         if read != sum(block.size for block in blocks):
             raise _damaged(store, shard, "was cut short or deleted while it was being read")
         for block, arrays in zip(blocks, views, strict=True):
-            if _checksum(arrays) != block.checksum:
+            if not is_intact(block, arrays):
                 raise _damaged(store, shard, f"is damaged: block {block.id} fails its checksum")
+
+
+def is_intact(block: StoredBlock, arrays: Sequence[Buffer]) -> bool:
+    return _checksum([as_bytes(array) for array in arrays]) == block.checksum
 
 
 def check_header(store: Store, shard: Shard) -> None:

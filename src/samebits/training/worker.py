@@ -21,7 +21,7 @@ from samebits.runtime.scoring import Scorer
 from samebits.state import digest, held_out
 from samebits.state.non_finite import naming_bad_data
 from samebits.state.record import StepRecord
-from samebits.store import Manifest, Store
+from samebits.store import Manifest, Store, read_blocks
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
 from samebits.training.host_memory import HostMemory
@@ -34,7 +34,7 @@ from samebits.transport.mesh import Mesh
 from samebits.zero.accumulator import GradientAccumulator
 from samebits.zero.all_gather import WeightAllGather
 from samebits.zero.reduce_scatter import ReduceScatter
-from samebits.zero.sharded_optimizer import ShardedOptimizer
+from samebits.zero.sharded_optimizer import Reader, ShardedOptimizer
 from samebits.zero.shipments import Shipments
 from samebits.zero.snapshot import Snapshot
 
@@ -82,14 +82,15 @@ class Worker:
         with self._span("initialize"):
             return self._start(0, self.optimizer.initialize(self.job), None)
 
-    def load(self, store: Store, manifest: Manifest) -> str:
+    def load(self, store: Store, manifest: Manifest, read: Reader = read_blocks) -> str:
         """Start from a checkpoint of any layout. Returns its digest."""
         if manifest.spec != self._memory.spec_hash:
             raise Damaged(
                 f"The checkpoint of step {manifest.step} is of another spec than the run's."
             )
         with self._span("load"):
-            return self._start(manifest.step, self.optimizer.load(store, manifest), manifest.digest)
+            ours = self.optimizer.load(store, manifest, read)
+            return self._start(manifest.step, ours, manifest.digest)
 
     def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:
         buckets = self._all_gather.expect(step)

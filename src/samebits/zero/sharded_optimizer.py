@@ -6,7 +6,7 @@ weights, which forward and backward read.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,10 +21,12 @@ from samebits.optim import clipping, optimizer
 from samebits.spec import Spec
 from samebits.state import digest
 from samebits.state.blocks import Block
-from samebits.store import Manifest, Store, read_blocks
+from samebits.store import Manifest, Store
 from samebits.zero.all_gather import Checksum, WeightShard
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
+
+Reader = Callable[[Store, Manifest, Mapping[int, Sequence[Array]]], None]  # as `read_blocks` is
 
 
 class _Stretch(NamedTuple):
@@ -126,8 +128,8 @@ class ShardedOptimizer:
             each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
         return self._finish_loading()
 
-    def load(self, store: Store, manifest: Manifest) -> digest.Partial:
-        read_blocks(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
+    def load(self, store: Store, manifest: Manifest, read: Reader) -> digest.Partial:
+        read(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
         return self._finish_loading()
 
     def _finish_loading(self) -> digest.Partial:

@@ -4,7 +4,6 @@ from itertools import cycle
 
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import GenerationPlan
-from samebits.errors import Damaged
 from samebits.layout.choose import HEADROOM
 from samebits.layout.costs import CostModel, checkpoint_bytes
 from samebits.layout.layout import Layout
@@ -13,14 +12,14 @@ from samebits.store import Checkpoint, Manifest, Store, read_manifest
 from samebits.store.checkpoints import manifest_name
 from samebits.store.held import HeldFiles, HoldingStore
 from samebits.system.shared import Barriers
-from samebits.training.worker import Worker, WrongDigest
 
 
 class Holding:
     """One generation's use of the fork server's two `slots`, which its ranks inherit.
 
     Saves take turns in them, so the last committed one stays whole while the next is written. With
-    memory for only one they replace it, and with none nothing is held.
+    memory for only one they replace it, and with none nothing is held. `loaded` has what this host
+    holds of the checkpoint that the generation starts from.
     """
 
     def __init__(
@@ -31,12 +30,12 @@ class Holding:
             room = _unused_memory(spec, layout, host, host_shapes(plan.hosts)[host].memory)
         part = checkpoint_bytes(spec) * layout.ranks[host] // layout.size
         folder = plan.checkpoint and plan.checkpoint.folder
-        other, self._loaded = sorted(slots, key=lambda slot: slot.folder == folder)
+        other, self.loaded = sorted(slots, key=lambda slot: slot.folder == folder)
         other.clear()
-        if self._loaded.folder != folder or self._loaded.nbytes > room:
-            self._loaded.clear()
-        both_fit = max(self._loaded.nbytes, part) + part <= room
-        self._turns = cycle([other] * both_fit + [self._loaded] * (part <= room))
+        if self.loaded.folder != folder or self.loaded.nbytes > room:
+            self.loaded.clear()
+        both_fit = max(self.loaded.nbytes, part) + part <= room
+        self._turns = cycle([other] * both_fit + [self.loaded] * (part <= room))
         self._manifest, self._manifest_read = HeldFiles(), Barriers([1])
 
     def manifest(self, store: Store, checkpoint: Checkpoint, first: bool) -> Manifest:
@@ -48,16 +47,6 @@ class Holding:
             self._manifest_read.arrive()
         self._manifest_read.wait(0, 1)
         return read_manifest(HoldingStore(store, self._manifest), checkpoint)
-
-    def load(self, worker: Worker, store: Store, manifest: Manifest) -> None:
-        """Only the store's own bytes can show that a checkpoint is damaged."""
-        try:
-            worker.load(HoldingStore(store, self._loaded), manifest)
-        except Damaged as error:
-            # Every held byte has passed its checksum by the time that the digest is compared.
-            if isinstance(error, WrongDigest) or not self._loaded.nbytes:
-                raise
-            worker.load(store, manifest)
 
     def for_next_save(self, store: Store) -> Store:
         slot = next(self._turns, None)

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 
 from samebits.cluster.host.holding import Holding
+from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.host.tracing import Tracer
 from samebits.cluster.protocol.colocation import ranks_beside
 from samebits.cluster.protocol.messages import (
@@ -139,7 +140,9 @@ class Rank:
                 with span("manifest"):
                     first = self._rank == context.layout.ranks_on(context.host).start
                     manifest = context.holding.manifest(context.store, plan.checkpoint, first)
-                context.holding.load(worker, context.store, manifest)
+                owners = context.memory.relayed[self._rank]
+                exchange = ShardExchange(worker, owners, context.holding.loaded)
+                worker.load(context.store, manifest, exchange.read)
             except Damaged as error:
                 self._report(self._trouble(error, "damaged"))
                 return
