@@ -9,7 +9,7 @@ For the 2B model on 16 hosts of 8 ranks. The CPU figures are one rank of that la
 | noticing a silent host | 17 | nothing: `cluster.timeout`, and four heartbeats |
 | choosing a layout | 0.8, less once it is cached | nothing |
 | the partition, in the fork server | 0.6 | nothing |
-| first touch of the weights' copy | 1.5 | nothing |
+| first touch of the weights' copy | 1.5 | it runs beside the reading |
 | the manifest, of 130,000 blocks, read by every rank | | one rank a host reads it |
 | reading 24 GB, at 1.2 GB/s | 20 | only the lost host's 1.5 GB comes from the store, and up to 1.4 GB a host from peers: about 5 s |
 | the first all-gather, at 2.4 Gbit/s | 13 | a third fewer bytes ([differences](weight-differences.md)) |

@@ -53,8 +53,10 @@ class Worker:
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
         self._span = mesh.timeline.span
         ranks = layout.ranks_on(memory.host)
-        if len(ranks) >= layout.tp:  # the host has every tp_rank, and so reads all of the copy
-            shared.will_use(memory.weight_bytes, rank - ranks.start, len(ranks))
+        self._thread = ThreadPoolExecutor(1, "gradients")
+        # Only a host with every tp_rank reads all of the copy. Its first touch can take seconds.
+        used = memory.weight_bytes if len(ranks) >= layout.tp else memory.weight_bytes[:0]
+        self._touching = self._thread.submit(shared.will_use, used, rank - ranks.start, len(ranks))
         # Where ranks outnumber cores, the kernel's scheduler evens them out.
         if steals := mesh.spin and len(ranks) > 1:
             memory.board.join(rank - ranks.start)
@@ -71,7 +73,6 @@ class Worker:
         )
         graph = job.spec.graph
         self._reduce_scatter = ReduceScatter(graph, layout, rank, memory, self.optimizer, mesh)
-        self._thread = ThreadPoolExecutor(1, "gradients")
         self._scorers: dict[int, Scorer] = {}
         self._snapshot: Snapshot | None = None
         self._steps = 0
@@ -80,6 +81,7 @@ class Worker:
     def initialize(self) -> str:
         """Start from the initial weights, each made by its owner alone. Returns their digest."""
         with self._span("initialize"):
+            self._touching.result()
             return self._start(0, self.optimizer.initialize(self.job), None)
 
     def load(self, store: Store, manifest: Manifest, read: Reader = read_blocks) -> str:
@@ -89,7 +91,9 @@ class Worker:
                 f"The checkpoint of step {manifest.step} is of another spec than the run's."
             )
         with self._span("load"):
-            ours = self.optimizer.load(store, manifest, read)
+            self.optimizer.read(store, manifest, read)
+            self._touching.result()
+            ours = self.optimizer.finish_loading()
             return self._start(manifest.step, ours, manifest.digest)
 
     def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:

@@ -126,13 +126,13 @@ class ShardedOptimizer:
         for each in self._stretches():
             piece = each.piece
             each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
-        return self._finish_loading()
+        return self.finish_loading()
 
-    def load(self, store: Store, manifest: Manifest, read: Reader) -> digest.Partial:
+    def read(self, store: Store, manifest: Manifest, read: Reader) -> None:
+        """Fill the master weights and moments. `finish_loading` must follow."""
         read(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
-        return self._finish_loading()
 
-    def _finish_loading(self) -> digest.Partial:
+    def finish_loading(self) -> digest.Partial:
         """Write the working copy and the checksums from new master weights, and digest them."""
         for each in self._stretches():
             if each.piece.info.downcast:
