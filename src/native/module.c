@@ -103,6 +103,10 @@ static PyObject *join_board(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *helped(PyObject *module, PyObject *unused) {
+    return PyFloat_FromDouble(host.helped);
+}
+
 // A job, and the buffers that it keeps alive.
 typedef struct {
     Job job;
@@ -269,6 +273,7 @@ static PyMethodDef functions[] = {
     {"join_board", join_board, METH_VARARGS,
      "join_board(board, ranges of shared addresses, rank): from now on this thread offers its "
      "large jobs to the other ranks, and takes theirs while it waits."},
+    {"helped", helped, METH_NOARGS, "The seconds that this process has spent on others' jobs."},
     {"load", word_load, METH_VARARGS, "load(words, index): the word."},
     {"store", word_store, METH_VARARGS, "store(words, index, value)"},
     {"add", word_add, METH_VARARGS, "add(words, index, amount): the new value, wrapped."},

@@ -53,6 +53,7 @@ static struct {
     Board *board; // NULL if this process works alone
     long rank, ranks, ranges;
     const uintptr_t (*range)[2]; // the memory that all ranks have
+    double helped;               // seconds, in all
 } host;
 static _Thread_local int joined; // only the thread that computes offers work, and steals it
 
@@ -114,6 +115,12 @@ static int help_another_rank(void) {
     return 0;
 }
 
+static double now(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+}
+
 // Helps until the word leaves `old`, or there has been nothing to do for `spins` looks and then
 // for `seconds`. Offers wake nobody, which would cost every job a system call: sleepers take naps.
 static void help_while(Word *word, uint32_t old, long spins, double seconds) {
@@ -121,7 +128,9 @@ static void help_while(Word *word, uint32_t old, long spins, double seconds) {
     double slept = 0;
     host.board->idle++;
     for (long spun = 0; *word == old;) {
+        const double began = now();
         if (help_another_rank()) {
+            host.helped += now() - began;
             slept = spun = 0;
         } else if (spun < spins) {
             spin(word, old, 64);

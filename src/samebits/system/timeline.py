@@ -12,6 +12,8 @@ from time import perf_counter
 
 from msgspec import Struct
 
+from samebits.arithmetic import wait
+
 TICK = 0.05  # seconds over which traffic is added up
 _NOTHING = nullcontext()
 
@@ -44,6 +46,7 @@ class Timeline:
         self.on = False
         self._lock = threading.Lock()
         self._nested = 0.0  # of the main thread's innermost open span
+        self._depth, self._helped = 0, 0.0
         self._recording = _empty()
 
     def span(self, name: str, **details: float) -> AbstractContextManager[None]:
@@ -75,14 +78,28 @@ class Timeline:
 
     @contextmanager
     def _measure(self, name: str, details: dict[str, float] | None) -> Iterator[None]:
-        main, outer, began = _in_main_thread(), self._nested, perf_counter()
+        if main := _in_main_thread():
+            self._count_help()
+        outer, began = self._nested, perf_counter()
         if main:
             self._nested = 0.0
+            self._depth += 1
         yield
+        if main:
+            self._count_help()
+            self._depth -= 1
         ended = perf_counter()
         self._add(name, began, ended, details, self._nested)
         if main:
             self._nested = outer + ended - began
+
+    def _count_help(self) -> None:
+        """Work for other ranks is done inside waits, but isn't waiting."""
+        seconds, self._helped = wait.helped() - self._helped, wait.helped()
+        if seconds and self._depth:
+            self._nested += seconds
+            with self._lock:
+                self._recording.seconds["helping"] += seconds
 
     def _add(
         self, name: str, began: float, ended: float, details: dict[str, float] | None, nested: float

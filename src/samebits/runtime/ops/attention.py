@@ -148,9 +148,12 @@ class _Heads:
         """The key or value heads that this rank's queries use."""
         if not self.spans_ranks:
             return self._by_head(x)
-        whole = self._by_head(all_gather(self.b, f"{self.site.label}.{what}", x, 3))
+        whole = self.b.rows(all_gather(self.b, f"{self.site.label}.{what}", x, 3))
         # Copied even by a rank that uses all heads, so that all let go of `whole` together.
-        return self.b.copy(whole.cut(1, self.used.start, self.used.stop))
+        used = whole.cut(1, self.used.start * self.dim, self.used.stop * self.dim)
+        out = self.b.new(used.shape)
+        self.b.call(kernels.convert, out.result, used)
+        return self._by_head(out)
 
     def _shared(self, x: View, what: str) -> View:
         """For each head that this rank uses, the tree over all query heads that share it."""

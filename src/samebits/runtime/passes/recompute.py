@@ -1,6 +1,7 @@
 """Computes values again in the backward pass, so that they needn't be kept until then."""
 
 import re
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from itertools import groupby
@@ -16,20 +17,23 @@ _CHEAP = (kernels.norm, kernels.activation)
 
 def cheap_results(calls: Sequence[Call]) -> list[Call]:
     """Weight gradients read the results of norms and activations from a second call."""
-    # Repeating a call that ranks divide would make them wait for each other again.
-    makers = {x.args[0].buffer: x for x in calls if x.function in _CHEAP and not x.divisible}
+    makers = {x.args[0].buffer: x for x in calls if x.function in _CHEAP}
     recomputed: dict[Buffer, Buffer] = {}
     activations: dict[tuple[object, ...], int] = {}  # by its inputs, where each is recomputed
     result: list[Call] = []
+    # A call that ranks divide goes after the last such call, so that nobody has to wait for it.
+    early: dict[int, list[Call]] = defaultdict(list)
+    divided = 0
     for call in calls:
         if call.weight_gradient:
             for view in call.views():
                 if maker := makers.pop(view.buffer, None):
                     out, *inputs = maker.args
                     recomputed[out.buffer] = buffer = replace(out.buffer)
-                    if maker.function is kernels.activation:
+                    again = replace(maker, args=(out._replace(buffer=buffer), *inputs))
+                    if maker.function is kernels.activation and not maker.divisible:
                         activations[tuple(inputs)] = len(result)
-                    result.append(replace(maker, args=(out._replace(buffer=buffer), *inputs)))
+                    (early[divided] if maker.divisible else result).append(again)
             call = call.mapped(lambda x: x._replace(buffer=recomputed.get(x.buffer, x.buffer)))
         elif call.function is kernels.activation_backward and not call.divisible:
             at = activations.pop(call.args[2:5], None)
@@ -37,8 +41,10 @@ def cheap_results(calls: Sequence[Call]) -> list[Call]:
                 # Its gradient is ready by then, and this kernel gives the forward result too.
                 result[at] = replace(call, options={"out": result[at].args[0]})
                 continue
+        if call.divisible:
+            divided = len(result)
         result.append(call)
-    return result
+    return [each for index, call in enumerate(result) for each in (call, *early[index])]
 
 
 def _writes(calls: Sequence[Call], x: View) -> bool:
