@@ -45,6 +45,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 ## Tensor parallelism and ZeRO
 
 - [A TP group inside a host](tp-inside-a-host.md)
+- [Ranks steal work while they wait](work-stealing.md)
 - [One step loop, one start of a rank, and the optimizer's rules](one-step-loop.md)
 - [How gradients reach their owners](gradient-exchange.md)
 - [Sharded gradients, in bfloat16](sharded-gradients.md)

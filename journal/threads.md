@@ -3,6 +3,8 @@
 **Decision:** a thread takes the same part of every job, and the parts' sizes follow the threads'
 recent speeds. One rank a core is still faster on every model that we timed, so it stays the default.
 
+The parts' weights have since given way to [work stealing](work-stealing.md).
+
 ## The problem
 
 The target has up to four cores a rank, and threads had never been timed. On 16 Zen 4 cores, a step of

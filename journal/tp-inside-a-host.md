@@ -4,6 +4,8 @@
 split product pools its operands, not its partial sums. This is the third design. The first was a
 plain all-reduce, and the second gave each member whole leaves.
 
+Its claimed blocks have since given way to [work stealing](work-stealing.md).
+
 ## The problem
 
 Model S at TP 8 should keep 85% of the best layout's speed. One member's pass, timed alone on one

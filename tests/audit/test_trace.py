@@ -9,6 +9,7 @@ import samebits
 from samebits.audit.trace import clock_offsets
 from samebits.store import open_store
 from samebits.store.traces import read_traces
+from samebits.system import timeline
 from tests import jobs
 
 TRACED = {"trace.first": 3, "trace.last": 4, "trace.starts": True}
@@ -47,6 +48,19 @@ def test_a_ranks_columns_add_up_to_its_step(run):
     for trace in read_traces(open_store(run), 3, 3):
         (step,) = (event for event in trace.recording.events if event.name == "step")
         assert sum(trace.recording.seconds.values()) == pytest.approx(step.ended - step.began)
+
+
+def test_work_for_other_ranks_is_not_counted_as_waiting(monkeypatch):
+    clock = {"now": 0.0, "helped": 0.0}
+    monkeypatch.setattr(timeline, "perf_counter", lambda: clock["now"])
+    monkeypatch.setattr(timeline.wait, "helped", lambda: clock["helped"])
+    line = timeline.Timeline()
+    line.on, clock["helped"] = True, 100.0
+    with line.span("step"):
+        clock.update(now=3.0, helped=101.0)
+        with line.tally("TP wait"):
+            clock.update(now=10.0, helped=103.0)
+    assert line.take().seconds == {"step": 2.0, "TP wait": 5.0, "helping": 3.0}
 
 
 def test_a_hosts_wrong_wall_clock_moves_nothing(run):

@@ -107,6 +107,16 @@ def test_each_pass_saves_something(name, monkeypatch):
     assert cost(on) < cost(off)
 
 
+def test_a_group_keeps_no_norms_result_for_backward():
+    def shared_bytes(layers):
+        model = Llama(LlamaConfig(256, layers, 4, 32, 37))
+        graph = harness.trace(model, TOKENS, precision="bf16")
+        return program.activation_bytes(graph, 4, 4).shared
+
+    residual = TOKENS["inputs"].size * 256 * 4
+    assert (shared_bytes(12) - shared_bytes(2)) / 10 < 2.2 * residual  # with both norms, 3
+
+
 def test_every_precision_that_a_config_may_name_has_a_value():
     assert set(get_args(config.Train.__annotations__["precision"])) == set(PRECISIONS)
 
