@@ -42,9 +42,9 @@ LINK_BYTES = 3e9
 PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
 MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
 PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
-# Each doubling of a TP group adds this over the root of the model's width: for narrower products,
-# traffic between cores, and waiting for the slowest rank in every layer.
-COST_OF_DOUBLING_TP = 1.4
+# Each doubling of a TP group adds this over the model's width: for narrower products, traffic
+# between cores, and waiting for the slowest rank in calls that are too small to steal from.
+COST_OF_DOUBLING_TP = 20
 COST_OF_SPANNING_HOSTS = 3.0
 # A replica with one leaf has nothing to do while another host computes some of its layers. So hosts
 # that differ in speed can't be evened out.
@@ -287,7 +287,7 @@ def rough_seconds(
     seconds = leaves_in(busiest) * leaf_seconds(graph, layout, CORE_FLOPS)
     seconds *= PRECISIONS[graph.precision].linear.dtype.itemsize / 4
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
-    seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / math.sqrt(width)
+    seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / width
     elements = sum(dense_sizes(graph, tp))
     seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
     seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
