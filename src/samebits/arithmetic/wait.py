@@ -5,6 +5,15 @@ whatever a process wrote before changing a word is visible to one that has seen 
 After `join_board`, a thread computes for other ranks while it waits: see `shared.WorkBoard`.
 """
 
-from samebits.arithmetic._native import add, board_bytes, helped, join_board, load, store, wait, wake
+from samebits.arithmetic._native import (
+    add,
+    board_bytes,
+    helped,
+    join_board,
+    load,
+    store,
+    wait,
+    wake,
+)
 
 __all__ = ["add", "board_bytes", "helped", "join_board", "load", "store", "wait", "wake"]
