@@ -18,7 +18,8 @@ SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dr
     ("precision", "layout"),
     [("fp32", layout_of([2, 2, 2, 2], tp=2)), ("bf16", layout_of([4, 4], micro_batch=1))],
 )
-def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout):
+def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout, monkeypatch):
+    monkeypatch.setattr("samebits.layout.costs.WEIGHT_DIFFERENCES", 1)
     job = job_of(*llama(**SHAPE), batch=16, precision=precision)
 
     def work(worker):
@@ -92,3 +93,9 @@ def test_balance_shows_what_losing_a_host_costs():
     whole, short = (CostModel(spec, layout_of([8] * n, tp=8)).balance() for n in (64, 63))
     assert (whole.most, whole.efficiency, whole.subtrees) == (3, 1.0, 64)
     assert (short.most, round(short.efficiency, 2)) == (4, 0.76)
+
+
+def test_bfloat16_weights_count_as_differences():
+    job = job_of(*llama(**SHAPE), batch=16, precision="bf16")
+    traffic = CostModel(job.spec, layout_of([4, 4])).traffic(0)
+    assert traffic / least_traffic(job.spec, 2) == pytest.approx((4 + 0.4) / (4 + 2), rel=0.03)

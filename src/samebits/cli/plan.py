@@ -99,7 +99,7 @@ def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
         least = text.size(situation.least_traffic)
         yield (
             "traffic",
-            f"{text.size(situation.traffic)} from a host each step; ZeRO's least is {least}",
+            f"{text.size(situation.traffic)} from a host each step; plain ZeRO would send {least}",
         )
     rows = text.count(situation.busiest_rows, "row")
     yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}"

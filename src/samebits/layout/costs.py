@@ -1,7 +1,7 @@
 """The cost model: a layout's memory, traffic, balance and time, from the spec alone."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from statistics import fmean
 from typing import NamedTuple
 
@@ -134,7 +134,7 @@ class CostModel:
             exchange += owned * sum(info.copy_bytes for info in spec.graph.parameters)
         being_written = len(ranks) * writers(max(1, len(ranks))) * SHARD_BYTES
         return Memory(
-            weights=self._copy_bytes(host, trainable_only=False),
+            weights=self._copy_bytes(host, lambda info: info.copy_bytes),
             state=int(4 * state * owned),
             snapshot=min(int(checkpoint_bytes(spec) * owned), being_written),
             gradients=buckets.dtype.itemsize * gradients,
@@ -172,7 +172,7 @@ class CostModel:
         owned = layout.ranks[host] / layout.size
         gradients = self._buckets.dtype.itemsize * self._dense / layout.tp * nodes * (1 - owned)
         others = (other for other in range(len(layout.ranks)) if other != host)
-        weights = owned * sum(self._copy_bytes(other, trainable_only=True) for other in others)
+        weights = owned * sum(self._copy_bytes(other, _sent_bytes) for other in others)
         return int(gradients + weights)
 
     def balance(self) -> Balance:
@@ -196,9 +196,7 @@ class CostModel:
         graph, buckets = self.spec.graph, self._buckets
         away = 1 - 1 / len(self.hosts)
         copies = {
-            info.name: info.copy_bytes * away * (WEIGHT_DIFFERENCES if info.downcast else 1)
-            for info in graph.parameters
-            if info.trainable
+            info.name: _sent_bytes(info) * away for info in graph.parameters if info.trainable
         }
         weights, count = sum(copies.values()), max(1, len(buckets.buckets))
         embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
@@ -251,12 +249,12 @@ class CostModel:
         own, shared = activation_bytes(graph, rows, tp, self.layout.recompute, pooled)
         return own + shared // tp + COMPUTING_BYTES
 
-    def _copy_bytes(self, host: int, trainable_only: bool) -> int:
+    def _copy_bytes(self, host: int, bytes_of: Callable[[ParameterInfo], int]) -> int:
         tp_ranks = len(self._tp_ranks[host])
         return sum(
-            info.copy_bytes * (tp_ranks if info.split else self.layout.tp) // self.layout.tp
+            bytes_of(info) * (tp_ranks if info.split else self.layout.tp) // self.layout.tp
             for info in self.spec.graph.parameters
-            if tp_ranks and (info.trainable or not trainable_only)
+            if tp_ranks
         )
 
 
@@ -315,6 +313,11 @@ def least_traffic(spec: Spec, hosts: int) -> int:
 
 def checkpoint_bytes(spec: Spec) -> int:
     return sum(4 * _size(info) * optimizer.slots(spec, info) for info in spec.graph.parameters)
+
+
+def _sent_bytes(info: ParameterInfo) -> int:
+    """Of its weights, to each host in each step."""
+    return info.trainable * int(info.copy_bytes * (WEIGHT_DIFFERENCES if info.downcast else 1))
 
 
 def _size(info: ParameterInfo) -> int:

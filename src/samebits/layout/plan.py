@@ -15,7 +15,7 @@ from samebits import config
 from samebits.config import Count, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
-from samebits.layout.choose import choose_layout
+from samebits.layout.choose import HEADROOM, choose_layout
 from samebits.layout.costs import CostModel, checkpoint_bytes, leaf_seconds, least_traffic, slowdown
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.timing import Speeds
@@ -151,7 +151,9 @@ def plan(
             after_loss = _situation(spec, smaller, shapes[0], rates)
         except Refused as refusal:
             after_loss = str(refusal)
-    saving = {count: _saving(spec, settings, now, rates, count) for count in PREEMPTIONS_A_DAY}
+    saving = {
+        count: _saving(spec, settings, now, shapes[0], rates, count) for count in PREEMPTIONS_A_DAY
+    }
     worst = saving[max(saving)]
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
@@ -205,7 +207,9 @@ def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
     return spare, tuple(batches)
 
 
-def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day: int) -> Saving:
+def _saving(
+    spec: Spec, settings: Settings, now: Situation, host: HostShape, rates: Rates, a_day: int
+) -> Saving:
     """At each preemption the host vanishes without a word, and a new one joins later."""
     policy, step, size = settings.checkpoint, now.step_seconds, checkpoint_bytes(spec)
     move = size / (rates.store_gbytes * 1e9)
@@ -217,7 +221,12 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
     if keep_every := _retention(settings).keep_every:
         intervals.append(keep_every * step)
     interval = max(min(intervals), step, move)
-    restart = _RESTART_SECONDS + move
+    hosts, load = len(now.layout.ranks), move
+    if hosts > 1 and sum(now.memory.values()) + size / hosts <= (1 - HEADROOM) * host.memory:
+        # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
+        link = (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
+        load = max(move, size / link) / hosts
+    restart = _RESTART_SECONDS + load
     leaving = settings.cluster.timeout + restart + move + interval / 2
     lost = leaving + move + restart
     saves = _DAY / interval + _SAVES_A_PREEMPTION * a_day
