@@ -20,7 +20,7 @@ import samebits
 from benchmarks.generate import SMOL
 from benchmarks.peer.setup import Setup
 from samebits.arithmetic.tree import Span
-from samebits.data import Tokens, batch_rows
+from samebits.data import Tokens, sample_order
 from samebits.state.blocks import blocks_of
 from samebits.system import machine
 
@@ -127,7 +127,7 @@ def time_tokens(folder: Path) -> None:
     timed("the same at a restart", lambda: again.seal(memo)[:8])
     timed(
         "read 10,000 shuffled rows of 2,048",
-        lambda: batch_rows(again, 0, Span(0, 10_000)),
+        lambda: again.read(sample_order(len(again), 0, Span(0, 10_000))),
     )
 
 

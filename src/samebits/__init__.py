@@ -23,7 +23,7 @@ _HOMES = {
     "audit.verify": ["verify"],
     "cluster.host.launch": ["Interrupted"],
     "config": ["DecayGroup", "Optimizer", "ParameterGroup", "Schedule", "Train"],
-    "data": ["Arrays", "Tokens", "hold_out"],
+    "data": ["Arrays", "Mixture", "Tokens", "hold_out"],
     "data.prepare": ["prepare"],
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
     "inference": ["evaluate", "generate", "predict"],

@@ -81,6 +81,7 @@ class Job:
             self._graphs[max(self._graphs)],
             data="",
             model=model_table(model),
+            mixture=self.data.shares,
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
         self._sealed = False
@@ -153,7 +154,7 @@ class Job:
         if not self._sealed:
             weights = None if self.weights is None else self.weights.seal(memo)
             self._spec = msgspec.structs.replace(
-                self._spec, data=self.data.seal(memo), weights=weights
+                self._spec, data=self.data.seal(memo), weights=weights, mixture=self.data.shares
             )
             # The memo could take held-out files for the training files, or for those that they
             # replace. Rows that were held out of the training files are sealed by now.
@@ -190,9 +191,15 @@ class Job:
 
     def batch(self, step: int, leaves: Span) -> dict[str, NDArray[Any]]:
         """The rows of some leaves of a step's global batch."""
-        train, first = self._spec.train, self._spec.rows(step).lo
-        positions = Span(*(first + edge * train.leaf_rows for edge in leaves))
-        return datasets.batch_rows(self.data, train.seed, positions)
+        batch = self.data.read(self._rows(step, leaves))
+        if self.data.remote and step < self._spec.train.steps:
+            # A rank's leaves seldom change from one step to the next.
+            self.data.prefetch(self._rows(step + 1, leaves))
+        return batch
+
+    def _rows(self, step: int, leaves: Span) -> NDArray[np.int64]:
+        spec, first = self._spec, self._spec.rows(step).lo
+        return spec.order(self.data, Span(*(first + at * spec.train.leaf_rows for at in leaves)))
 
     def require_targets(self, after: int = 0, evaluation: Evaluation | None = None) -> None:
         """Refuses data in which the steps `after` one, or the held-out loss, would find nothing."""
@@ -200,9 +207,7 @@ class Job:
         first, end = spec.rows(after + 1).lo, spec.rows(train.steps).hi
         most = min(2 * len(self.data), max(_ROWS_SEARCHED, train.batch))  # at least a whole epoch
         positions = Span(first, min(end, first + most))
-        searched = {
-            "training": (self.data, datasets.sample_order(len(self.data), train.seed, positions))
-        }
+        searched = {"training": (self.data, spec.order(self.data, positions))}
         if evaluation and self.held_out is not None:
             scored = min(len(self.held_out), evaluation.batches * train.batch)
             searched["held-out"] = self.held_out, np.arange(scored)
@@ -282,7 +287,7 @@ def _with_stored_model(
         weights = models.from_table(sources["model"], base)[1]
     data, held_out = datasets.from_table(sources["data"], base, vocab_of(spec))
     asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
-    job = Job.stored(msgspec.structs.replace(spec, **asked), data, weights)
+    job = Job.stored(msgspec.structs.replace(spec, **asked, mixture=data.shares), data, weights)
     job.held_out, job.sources, job._sealed = held_out, sources, False
     return job
 

@@ -5,16 +5,20 @@ it is not at its default, so a new key changes no hash. Its default must keep th
 """
 
 import re
+from bisect import bisect_right
 from collections.abc import Iterator
 from functools import cached_property
 from typing import Annotated, Any
 
 import msgspec
+import numpy as np
 from blake3 import blake3
 from msgspec.structs import asdict, replace
 
 from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer, Schedule, Section, Table, Train, Whole
+from samebits.data.dataset import Dataset, Indices, sample_order
+from samebits.data.shares import Phase, Share, whole_weights
 from samebits.errors import Damaged, Refused
 from samebits.graph.graph import Graph
 from samebits.models import to_table
@@ -40,16 +44,22 @@ class _Versioned(msgspec.Struct):
 
 
 class Place(Section, frozen=True):
-    """The steps up to `step` have taken `rows` rows of the sample order."""
+    """The steps up to `step` have taken `rows` rows of the sample order.
+
+    A mixture's next weights hold from position `since`, when its sources had given `taken` rows,
+    by their fingerprints.
+    """
 
     step: Whole = 0
     rows: Annotated[int, msgspec.Meta(ge=0, lt=2**62)] = 0
+    since: int = 0
+    taken: tuple[tuple[str, int], ...] = ()
 
 
 class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """`data` and `weights` are content fingerprints; `model` describes a built-in model.
 
-    `start` is where a fork took over from steps that had another batch size.
+    `start` is where a fork took over from steps that had another batch size or mixture.
     """
 
     arithmetic: int
@@ -61,16 +71,68 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     weights: str | None = None
     model: dict[str, Any] | None = None
     start: Place = Place()
+    mixture: tuple[Share, ...] = ()
 
     def rows(self, step: int) -> Span:
         """The positions in the sample order that make up a step's batch. Steps count from 1."""
         first = self.start.rows + (step - 1 - self.start.step) * self.train.batch
         return Span(first, first + self.train.batch)
 
+    def order(self, data: Dataset, positions: Span) -> Indices:
+        """The rows of `data` at these positions of the sample order."""
+        if not self.mixture:
+            return sample_order(len(data), self.train.seed, positions)
+        sizes, parts, at = [share.rows for share in self.mixture], [], positions.hi
+        while at > positions.lo:
+            phase = self._phase_at(at - 1)
+            span = Span(max(phase.first, positions.lo), at)
+            parts.append(phase.rows(sizes, self.train.seed, span))
+            at = span.lo
+        return np.concatenate(parts[::-1])
+
+    def epochs(self, data: Dataset) -> dict[str, float]:
+        """How many times the run will have gone through each source, or through all its "data"."""
+        end = self.rows(self.train.steps).hi
+        if not self.mixture:
+            return {"data": end / len(data)}
+        taken = zip(self.mixture, self._phase_at(end).taken_before(end), strict=True)
+        return {share.name: count / share.rows for share, count in taken}
+
     def after(self, parent: "Spec", step: int) -> "Spec":
         """This spec for a fork, whose first batch follows the `parent`'s batch of `step`."""
         plain, rows = replace(self, start=Place()), parent.rows(step + 1).lo
-        return plain if plain.rows(step + 1).lo == rows else replace(self, start=Place(step, rows))
+        placed = replace(self, start=Place(step, rows))
+        if self.mixture:
+            weights = whole_weights(self.mixture, step + 1)
+            since, taken = parent._handed_over(rows, _in_use(self.mixture, weights))
+            placed = replace(self, start=Place(step, rows, since, tuple(sorted(taken.items()))))
+            if plain._phase_at(rows) != placed._phase_at(rows):
+                return placed
+        return plain if plain.rows(step + 1).lo == rows else placed
+
+    def _handed_over(self, rows: int, weights: list[tuple[str, int]]) -> tuple[int, dict[str, int]]:
+        """The phase of a fork with these `weights` after so many `rows`: its start and counts."""
+        if not self.mixture:
+            return rows, {self.data: rows}
+        phase = self._phase_at(rows - 1)
+        since = phase.first if _in_use(self.mixture, phase.weights) == weights else rows
+        taken = zip(self.mixture, phase.taken_before(since), strict=True)
+        return since, dict(self.start.taken) | {share.data: count for share, count in taken}
+
+    def _phase_at(self, position: int) -> Phase:
+        return self._phases[max(bisect_right(self._phases, position, key=lambda p: p.first) - 1, 0)]
+
+    @cached_property
+    def _phases(self) -> list[Phase]:
+        start, taken = self.start, dict(self.start.taken)
+        counts = tuple(taken.get(share.data, 0) for share in self.mixture)
+        phases = [Phase(start.since, whole_weights(self.mixture, start.step + 1), counts)]
+        for step in sorted({step for share in self.mixture for step, _ in share.weights}):
+            weights = whole_weights(self.mixture, step)
+            if step > start.step and weights != phases[-1].weights:
+                first = self.rows(step).lo
+                phases.append(Phase(first, weights, phases[-1].taken_before(first)))
+        return phases
 
     def encode(self) -> bytes:
         return msgspec.json.encode(_written(self, ""), order="sorted")
@@ -96,6 +158,10 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     @cached_property
     def hash(self) -> str:
         return blake3(self.encode()).hexdigest()
+
+
+def _in_use(shares: tuple[Share, ...], weights: tuple[int, ...]) -> list[tuple[str, int]]:
+    return [(share.data, weight) for share, weight in zip(shares, weights, strict=True) if weight]
 
 
 def model_table(model: Module) -> Table | None:

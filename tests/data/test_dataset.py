@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from samebits.arithmetic import random
 from samebits.arithmetic.tree import Span
-from samebits.data import Arrays, batch_rows, hold_out, sample_order
+from samebits.data import Arrays, hold_out, sample_order
 from samebits.errors import Refused
 from tests.data.writers import everything
 
@@ -18,7 +18,9 @@ def test_each_epoch_has_every_row_once_however_a_batch_is_cut(rows, batch, cut):
     spans = [Span(lo, min(lo + cut, batch)) for lo in range(0, batch, cut)]
     steps = range(1, 3 * rows // batch + 2)
     places = [Span(*((s - 1) * batch + edge for edge in x)) for s in steps for x in spans]
-    seen = np.concatenate([batch_rows(data, 5, positions)["x"] for positions in places])
+    seen = np.concatenate(
+        [data.read(sample_order(len(data), 5, positions))["x"] for positions in places]
+    )
     assert seen.tolist() == sample_order(rows, 5, Span(0, len(seen))).tolist()
     for epoch in range(3):
         assert sorted(seen[epoch * rows : (epoch + 1) * rows]) == list(range(rows))
@@ -51,7 +53,7 @@ def test_shuffling_a_trillion_rows_takes_little_memory():
 
 def test_held_out_rows_are_never_trained_on():
     train, held_out = hold_out({"x": np.arange(10)}, 3)
-    assert set(batch_rows(train, 0, Span(0, 50))["x"]) == set(range(7))
+    assert set(train.read(sample_order(len(train), 0, Span(0, 50)))["x"]) == set(range(7))
     assert everything(held_out)["x"].tolist() == [7, 8, 9]
     assert train.fingerprint != hold_out({"x": np.arange(10)}, 4)[0].fingerprint
     with pytest.raises(Refused, match="hold out 10 rows of 10"):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from samebits import DecayGroup, Job, Optimizer, ParameterGroup, Schedule, Train, nn
 from samebits.arithmetic import random
-from samebits.data import Zipf
+from samebits.data import Mixture, Zipf
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig, RopeScaling, Yarn
 
@@ -143,11 +143,20 @@ def packed(precision):
     return Job(Packed(), data, Train(STEPS, 3, seed=6, precision=precision), Optimizer(lr=1e-3))
 
 
+def mixture():
+    """Sources that repeat, under weights that change, begin late and end early."""
+    x = random.normal(7, "x", 0, 0, 300 * 7).reshape(300, 7)
+    a, b, c = ({"x": part, "label": part[:, :3].argmax(-1)} for part in np.split(x, [13, 200]))
+    data = Mixture(c=(c, 0.7), a=(a, [(1, 0.1), (200, 0)]), b=(b, [(50, 1 / 3), (120, 2)]))
+    return Job(Numbers(), data, Train(STEPS, 6, seed=7, leaf_rows=2), Optimizer(lr=5e-3))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
     for precision in ("fp32", "bf16")
 } | {"picking-fp32": picking, "gradients-bf16": gradients}
+JOBS["mixture-fp32"] = mixture
 JOBS["wsd-fp32"] = partial(recipe, Schedule("wsd", 30, 0.02, decay=70))
 JOBS["piecewise-fp32"] = partial(
     recipe, Schedule("piecewise", points=((0, 0), (33, 1), (250, 0.3)))

@@ -2,7 +2,8 @@
 
 from samebits.data.arrays import Arrays, Source, as_dataset, hold_out
 from samebits.data.chunks import Memo
-from samebits.data.dataset import Batch, Dataset, batch_rows, sample_order
+from samebits.data.dataset import Batch, Dataset, sample_order
+from samebits.data.mixture import Mixture
 from samebits.data.table import from_table, pin, resolve, tokenizer_of
 from samebits.data.tokens import Tokens, Zipf, token_fields
 
@@ -11,11 +12,11 @@ __all__ = [
     "Batch",
     "Dataset",
     "Memo",
+    "Mixture",
     "Source",
     "Tokens",
     "Zipf",
     "as_dataset",
-    "batch_rows",
     "from_table",
     "hold_out",
     "pin",

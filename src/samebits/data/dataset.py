@@ -3,7 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from functools import cached_property, lru_cache
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,9 @@ from samebits.data.chunks import Memo, fingerprint_of
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 
+if TYPE_CHECKING:
+    from samebits.data.shares import Share
+
 Batch = dict[str, NDArray[Any]]
 Indices = NDArray[np.int64]
 _WINDOW = 2048
@@ -23,6 +26,7 @@ class Dataset(ABC):
     """Numbered rows that never change. Each has the same named fields."""
 
     fields: Mapping[str, Field]
+    remote = False  # whether a read waits for a bucket, so that `prefetch` helps
 
     @abstractmethod
     def __len__(self) -> int: ...
@@ -35,6 +39,18 @@ class Dataset(ABC):
     def seal(self, memo: Memo | None = None) -> str:
         """Fixes the content and returns its fingerprint. `read` then refuses anything else."""
 
+    def prefetch(self, indices: Indices) -> None:  # noqa: B027
+        """Starts to fetch rows that will soon be read."""
+
+    def origin(self, row: int) -> tuple[str | None, int]:
+        """The name of a row's source, or None outside a mixture, and its number there."""
+        return None, row
+
+    @property
+    def shares(self) -> "tuple[Share, ...]":
+        """A mixture's sources and their weights. They have fingerprints once it is sealed."""
+        return ()
+
     @cached_property
     def fingerprint(self) -> str:
         return self.seal()
@@ -44,7 +60,7 @@ class Rows(Dataset):
     """A range of another dataset's rows."""
 
     def __init__(self, whole: Dataset, span: Span) -> None:
-        self.fields = whole.fields
+        self.fields, self.remote = whole.fields, whole.remote
         self._whole = whole
         self._span = span
 
@@ -54,12 +70,17 @@ class Rows(Dataset):
     def read(self, indices: Indices) -> Batch:
         return self._whole.read(indices + self._span.lo)
 
+    def prefetch(self, indices: Indices) -> None:
+        self._whole.prefetch(indices + self._span.lo)
+
     def seal(self, memo: Memo | None = None) -> str:
         return fingerprint_of("rows", *self._span, self._whole.seal(memo))
 
 
 def split_off(dataset: Dataset, rows: int) -> tuple[Dataset, Dataset]:
     """`dataset` without its last `rows` rows, and those rows."""
+    if dataset.shares:
+        raise Refused("Rows can't be held out of a mixture. Hold them out of its sources.")
     total = len(dataset)
     if not 0 < rows < total:
         raise Refused(f"Can't hold out {rows} rows of {total}: both parts need at least one.")
@@ -77,13 +98,8 @@ def sample_order(rows: int, seed: int, positions: Span) -> Indices:
     return np.concatenate(parts)
 
 
-@lru_cache(maxsize=8)
+@lru_cache(maxsize=256)
 def _permuted(rows: int, seed: int, epoch: int, window: int) -> Indices:
     """Permuting a thousand places costs little more than permuting one."""
     places = np.arange(window * _WINDOW, min((window + 1) * _WINDOW, rows))
     return random.permute(seed, "data", epoch, rows, places)
-
-
-def batch_rows(dataset: Dataset, seed: int, positions: Span) -> Batch:
-    """The rows at these positions of the sample order. `Spec.rows` gives a step's."""
-    return dataset.read(sample_order(len(dataset), seed, positions))

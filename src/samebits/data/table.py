@@ -1,17 +1,19 @@
 """The `[data]` table of a config."""
 
-from collections.abc import Mapping
-from contextlib import nullcontext, suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
+from msgspec.structs import asdict
 
 from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
 from samebits.data.dataset import Dataset, split_off
 from samebits.data.encoding import pieces
 from samebits.data.formats import find, require_apart
+from samebits.data.mixture import InTurns, Mixture
 from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
 from samebits.errors import Refused, SamebitsError
@@ -69,12 +71,26 @@ class TokensTable(_Tokenized, frozen=True):
     documents: bool | Whole = False
 
 
-_Table = PydocTable | ZipfTable | TextTable | TokensTable
+class MixtureTable(_Tokenized, frozen=True):
+    """Each source is a table of another kind, with a `weight`. The other keys are for them all."""
+
+    kind: str
+    seq: Count
+    sources: dict[str, Any]
+    dtype: TokenType | None = None
+    documents: bool | Whole = False
+    held_out: Whole | Patterns = 0
+    held_out_mask: Patterns | None = None
+    tokenizer: str | None = None
+
+
+_Table = PydocTable | ZipfTable | TextTable | TokensTable | MixtureTable
 _KINDS: Mapping[str, type[_Table]] = {
     "tokens": TokensTable,
     "text": TextTable,
     "pydoc": PydocTable,
     "zipf": ZipfTable,
+    "mixture": MixtureTable,
 }
 
 
@@ -83,6 +99,8 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
     data = _checked(resolve(table, base))
     train: Dataset
     match data:
+        case MixtureTable():
+            return _mixture(data, vocab)
         case PydocTable():
             train = _pydoc(data, vocab)
         case ZipfTable():
@@ -106,6 +124,63 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
     return split_off(train, rows) if rows and isinstance(rows, int) else (train, None)
 
 
+def _mixture(data: MixtureTable, vocab: int) -> tuple[Dataset, Dataset | None]:
+    sources: dict[str, Any] = {}
+    kept: dict[str, Dataset] = {}
+    common = {key: value for key, value in asdict(data).items() if key not in ("kind", "sources")}
+    for name, own in sorted(data.sources.items()):
+        keys = _KINDS[own["kind"]].__struct_fields__
+        table = {key: value for key, value in common.items() if key in keys and value is not None}
+        if not isinstance(data.held_out, int) and own["kind"] != "tokens":
+            del table["held_out"]
+        table |= {key: value for key, value in own.items() if key != "weight"}
+        with _in_source(name):
+            train, held_out = from_table(table, Path(), vocab)
+        sources[name] = train, own["weight"]
+        if held_out is not None:
+            kept[name] = held_out
+    if isinstance(data.held_out, int):
+        return Mixture(**sources), InTurns(kept) if kept else None
+    if not kept:
+        raise Refused("A mixture's held_out can name token files only if a source has some too.")
+    return Mixture(**sources), kept[min(kept)]  # Each source was checked against the same files.
+
+
+def _resolved_source(name: str, own: object, data: MixtureTable, base: Path) -> Table:
+    with _in_source(name):
+        if not isinstance(own, dict) or "weight" not in own:
+            raise Refused("It must be a table with a weight.")
+        if whole := own.keys() & {
+            "seq",
+            "sources",
+            "held_out_mask",
+            "tokenizer",
+            *_Tokenized.__struct_fields__,
+        }:
+            raise Refused(f"Its {min(whole)} belongs in [data], for all sources.")
+        if "held_out" in own and not all(
+            isinstance(x, int) for x in (own["held_out"], data.held_out)
+        ):
+            raise Refused("Its held_out must be a number of rows, and so must any in [data].")
+        table = {key: value for key, value in own.items() if key != "weight"} | {"seq": data.seq}
+        resolved = resolve(table, base)
+    return {key: value for key, value in (own | resolved).items() if key != "seq"}
+
+
+@contextmanager
+def _in_source(name: str) -> Iterator[None]:
+    try:
+        yield
+    except Refused as problem:
+        raise Refused(f"In data.sources.{name}: {problem}") from None
+
+
+def _tokenizes(table: Table) -> bool:
+    """Whether a resolved table has text, whose tokens are made at each start."""
+    tables = table.get("sources", {}).values() or [table]
+    return any(own.get("kind") in ("text", "pydoc") for own in tables)
+
+
 def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
     """`table` with each pattern replaced by the absolute paths that it matches.
 
@@ -116,6 +191,9 @@ def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
     for key in _PATH_KEYS:
         if isinstance(patterns := getattr(data, key, None), str | tuple):
             resolved[key] = [str(path) for path in find(patterns, base)]
+    if isinstance(data, MixtureTable):
+        sources = data.sources.items()
+        resolved["sources"] = {n: _resolved_source(n, own, data, base) for n, own in sources}
     if (name := table.get("tokenizer", tokenizer)) and not isinstance(data, ZipfTable):
         resolved["tokenizer"] = name if name == BYTES else hub.resolve(name, base)
     return resolved
@@ -136,7 +214,7 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
         if "revision" in model:
             table = {"tokenizer_revision": model["revision"]} | table
     # Training on token files doesn't need their tokenizer, so it may be out of reach.
-    with suppress(SamebitsError) if table["kind"] == "tokens" else nullcontext():
+    with nullcontext() if _tokenizes(table) else suppress(SamebitsError):
         commits = hub.pin(name, table.get("tokenizer_revision"), commits)
     return table | {"commits": commits} if commits else table
 
@@ -144,7 +222,7 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
 def tokenizer_of(sources: Table) -> Named | None:
     """The tokenizer of a run with these `[model]` and `[data]` tables, if they name one."""
     data, model = sources.get("data", {}), sources.get("model", {})
-    default = BYTES if data.get("kind") in ("text", "pydoc") else model.get("pretrained")
+    default = BYTES if _tokenizes(data) else model.get("pretrained")
     if not (name := data.get("tokenizer", default)):
         return None
     inherited = model.get("revision") if name == model.get("pretrained") else None
@@ -154,7 +232,10 @@ def tokenizer_of(sources: Table) -> Named | None:
 
 
 def _checked(table: Table) -> _Table:
-    kind = table.get("kind", "tokens" if "files" in table else None)
+    implied = "mixture" if "sources" in table else "tokens" if "files" in table else None
+    kind = table.get("kind", implied)
+    if kind == "mixture" and "files" in table:
+        raise Refused("A mixture has files only in its sources. Set data.sources.NAME.files.")
     if not isinstance(kind, str) or kind not in _KINDS:
         given = "The config needs data.kind" if kind is None else f"data.kind can't be {kind!r}"
         raise Refused(f"{given}. The kinds are {', '.join(_KINDS)}.")

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from samebits.data import Dataset, sample_order
+from samebits.data import Dataset
 from samebits.errors import NonFinite
 from samebits.spec import Spec
 
@@ -19,15 +19,17 @@ def naming_bad_data(spec: Spec, data: Dataset, step: int) -> Iterator[None]:
     try:
         yield
     except NonFinite:
-        for row in sample_order(len(data), spec.train.seed, spec.rows(step)):
+        for row in spec.order(data, spec.rows(step)):
             fields = {k: x for k, x in data.read(np.array([row])).items() if x.dtype.kind == "f"}
             if not fields:
                 break
             for name, values in fields.items():
                 if len(bad := values[~np.isfinite(values)]):
+                    source, own = data.origin(row)
+                    where = f"the source {source}" if source else "its data"
                     raise NonFinite(
                         f"The result of step {step} is not finite, so no weight was updated. "
-                        f"Row {row} of its data holds {bad[0]} in {name!r}. Unless the model masks "
+                        f"Row {own} of {where} holds {bad[0]} in {name!r}. Unless the model masks "
                         'that out, mend the data or set train.non_finite = "skip" in a new run.'
                     ) from None
         raise

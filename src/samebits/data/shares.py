@@ -1,0 +1,83 @@
+"""Which source of a mixture stands at each position of the sample order, and which of its rows."""
+
+import math
+from collections.abc import Iterator, Sequence
+from fractions import Fraction
+from itertools import accumulate, pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic.tree import Span
+from samebits.config import Count, NonNegative, Section
+from samebits.data.dataset import Indices, sample_order
+
+Weights = tuple[tuple[Count, NonNegative], ...]  # a step, and the weight from that step on
+
+
+class Share(Section, frozen=True):
+    """A source's part in a mixture, as the spec holds it. `data` is the source's fingerprint."""
+
+    name: str
+    weights: Weights
+    rows: int
+    data: str
+
+    def weight(self, step: int) -> float:
+        return next((weight for first, weight in reversed(self.weights) if first <= step), 0.0)
+
+
+def whole_weights(shares: Sequence[Share], step: int) -> tuple[int, ...]:
+    """The least whole numbers in the ratio of a step's weights, which are read as decimals."""
+    exact = [Fraction(repr(share.weight(step))) for share in shares]
+    scale = math.lcm(*(weight.denominator for weight in exact))
+    whole = [int(weight * scale) for weight in exact]
+    return tuple(weight // math.gcd(*whole) for weight in whole)
+
+
+class Phase(NamedTuple):
+    """The positions from `first` on that have the same weights. Before it, each source had given
+    `taken` rows.
+    """
+
+    first: int
+    weights: tuple[int, ...]
+    taken: tuple[int, ...]
+
+    def taken_before(self, position: int) -> tuple[int, ...]:
+        """How many rows each source has given before a position."""
+        taken = list(self.taken)
+        for source, first, _ in self._deal(Span(position, position)):
+            taken[source] += first
+        return tuple(taken)
+
+    def rows(self, sizes: Sequence[int], seed: int, positions: Span) -> Indices:
+        """The rows at these positions, numbered through sources of these sizes, end to end."""
+        found, starts = np.empty(positions.size, np.int64), [0, *accumulate(sizes)]
+        for source, first, places in self._deal(positions):
+            if places:
+                own = Span(self.taken[source] + first, self.taken[source] + first + len(places))
+                found[places] = starts[source] + sample_order(sizes[source], seed, own)
+        return found
+
+    def _deal(self, positions: Span) -> Iterator[tuple[int, int, list[int]]]:
+        """Each source, how many of the phase's earlier positions it had, and which of these it has.
+
+        Positions are divided between two halves of the sources, and so on down a binary tree.
+        """
+        active = [source for source, weight in enumerate(self.weights) if weight]
+        nodes = [(active, positions.lo - self.first, list(range(positions.size)))]
+        while nodes:
+            sources, first, places = nodes.pop()
+            if len(sources) == 1:
+                yield sources[0], first, places
+                continue
+            halves = sources[: len(sources) // 2], sources[len(sources) // 2 :]
+            part, rest = (sum(self.weights[source] for source in half) for half in halves)
+            # Of the first n positions, the left half has the nearest whole number to its share.
+            counts = range(first, first + len(places) + 1)
+            lefts = [(2 * n * part + part + rest) // (2 * (part + rest)) for n in counts]
+            dealt: tuple[list[int], list[int]] = [], []
+            for place, (before, after) in zip(places, pairwise(lefts), strict=True):
+                dealt[before == after].append(place)
+            nodes += zip(halves, (lefts[0], first - lefts[0]), dealt, strict=True)
