@@ -96,6 +96,8 @@ class Inputs:
             return build(table)
         except Refused as error:
             option = "--data PATH" if section == "data" else "--set model.pretrained=FOLDER"
+            if "sources" in table:
+                option = "--set data.sources.NAME.files=PATH"
             if table.get("mask"):
                 option += ", and for masks with --set data.mask=PATH"
             if table.get("kind") in ("text", "pydoc") and table.get("tokenizer"):

@@ -138,13 +138,18 @@ def _split_layout(
     tables = config.override({}, overrides)
     wishes = config.convert(tables.pop("layout", {}), config.LayoutWishes, "layout")
     given = {name: value for name, value in options.items() if value is not None}
-    others: config.Table = {}
-    for section, table in tables.items():
-        if isinstance(table, dict):
-            others |= {f"{section}.{key}": value for key, value in table.items()}
+    return config.convert(replace(wishes, **given), config.LayoutWishes, "layout"), _dotted(tables)
+
+
+def _dotted(tables: config.Table) -> config.Table:
+    """Each value by its whole key, so that setting it leaves its neighbours alone."""
+    flat: config.Table = {}
+    for name, value in tables.items():
+        if isinstance(value, dict):
+            flat |= {f"{name}.{key}": inner for key, inner in _dotted(value).items()}
         else:
-            others[section] = table
-    return config.convert(replace(wishes, **given), config.LayoutWishes, "layout"), others
+            flat[name] = value
+    return flat
 
 
 def _stretches(

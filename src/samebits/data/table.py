@@ -84,6 +84,7 @@ class MixtureTable(_Tokenized, frozen=True):
     tokenizer: str | None = None
 
 
+_FOR_ALL_SOURCES = {"seq", "sources", "held_out_mask", "tokenizer", *_Tokenized.__struct_fields__}
 _Table = PydocTable | ZipfTable | TextTable | TokensTable | MixtureTable
 _KINDS: Mapping[str, type[_Table]] = {
     "tokens": TokensTable,
@@ -150,13 +151,7 @@ def _resolved_source(name: str, own: object, data: MixtureTable, base: Path) -> 
     with _in_source(name):
         if not isinstance(own, dict) or "weight" not in own:
             raise Refused("It must be a table with a weight.")
-        if whole := own.keys() & {
-            "seq",
-            "sources",
-            "held_out_mask",
-            "tokenizer",
-            *_Tokenized.__struct_fields__,
-        }:
+        if whole := own.keys() & _FOR_ALL_SOURCES:
             raise Refused(f"Its {min(whole)} belongs in [data], for all sources.")
         if "held_out" in own and not all(
             isinstance(x, int) for x in (own["held_out"], data.held_out)
