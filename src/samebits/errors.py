@@ -13,6 +13,13 @@ class Refused(SamebitsError):
     exit_code = 2
 
 
+class Rejected(OSError):
+    """The service turned a request down. It may be a wrong setting, or it may pass.
+
+    The text says which settings to check.
+    """
+
+
 class Damaged(SamebitsError):
     """Stored bytes are missing, or are not the ones that were written."""
 

@@ -1,4 +1,4 @@
-"""Memory-mapped files whose bytes are checked against chunk hashes every time they are read.
+"""Files, mapped or in a bucket, whose bytes are checked against chunk hashes at every read.
 
 The fingerprint is a hash of the chunk hashes. Whoever has those can therefore state the
 fingerprint without reading the files, and still never uses a byte that differs from it.
@@ -8,18 +8,18 @@ import mmap
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
-from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, Protocol
 
 import numpy as np
 from blake3 import blake3
 
+from samebits.data.bucket import REQUESTS, File, ReadAhead, Remote, opened, size_of
 from samebits.errors import Refused
-from samebits.userfiles import opened, size_of
 
 CHUNK = 1 << 16
 HASH = 16
 ALWAYS_READ = 256 << 20  # up to here, hashing everything costs less than 0.1 s
+ALWAYS_FETCHED = 8 << 20  # the same, for files in a bucket
 _PIECE = 64 * CHUNK  # what one thread hashes at a time
 _SAMPLE = 4096
 _MOST_MAPS = 64  # each map holds a file descriptor
@@ -62,7 +62,7 @@ def memo_for(memo: Memo | None, name: str) -> Memo | None:
 class Extent(NamedTuple):
     """The part of a file that holds content, without its header."""
 
-    path: Path
+    path: File
     offset: int
     size: int
 
@@ -80,6 +80,9 @@ class CheckedFiles:
         self._first_chunk = [0, *accumulate(-(-extent.size // CHUNK) for extent in extents)]
         self._hashes: bytes | None = None
         self._maps: dict[int, mmap.mmap] = {}
+        self.remote = any(isinstance(extent.path, Remote) for extent in extents)
+        self._ahead = ReadAhead()
+        self._threads = REQUESTS if self.remote else _THREADS
 
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_maps": {}}
@@ -87,7 +90,8 @@ class CheckedFiles:
     def seal(self, memo: Memo | None = None, inspect: Inspect | None = None) -> str:
         """The fingerprint. If the files must be read, `inspect(extent, offset, bytes)` sees all."""
         if self._hashes is None:
-            if memo is None or sum(extent.size for extent in self.extents) <= ALWAYS_READ:
+            small = ALWAYS_FETCHED if self.remote else ALWAYS_READ
+            if memo is None or sum(extent.size for extent in self.extents) <= small:
                 self._hashes = self._hash_all(inspect)
             else:
                 self._hashes = self._recall(memo, inspect)
@@ -100,12 +104,13 @@ class CheckedFiles:
         if self._hashes is None:
             self._hashes = self._hash_all(None)
         extent = self.extents[index]
-        low = start // CHUNK * CHUNK
-        high = min(-(-stop // CHUNK) * CHUNK, extent.size)
-        # Hash a copy: the mapped bytes could change between the check and their use.
-        data = (
-            np.frombuffer(self._map(index), np.uint8, high - low, extent.offset + low).copy().data
-        )
+        low, high = _whole_chunks(extent, start, stop)
+        if isinstance(extent.path, Remote):
+            fetched = self._ahead.take((extent.path, extent.offset + low, extent.offset + high))
+            data = memoryview(_whole(extent, fetched, high - low))
+        else:  # Hash a copy: the mapped bytes could change between the check and their use.
+            mapped = np.frombuffer(self._map(index), np.uint8, high - low, extent.offset + low)
+            data = mapped.copy().data
         at = (self._first_chunk[index] + low // CHUNK) * HASH
         for chunk, found in enumerate(_hash_chunks(data)):
             if found != self._hashes[at + chunk * HASH : at + (chunk + 1) * HASH]:
@@ -116,6 +121,13 @@ class CheckedFiles:
                     f"{first} and {last}. Restore the file, or start a new run."
                 )
         return data[start - low : stop - low]
+
+    def prefetch(self, index: int, start: int, stop: int) -> None:
+        """Starts to fetch what `read` would need from a bucket."""
+        extent = self.extents[index]
+        if isinstance(extent.path, Remote):
+            low, high = _whole_chunks(extent, start, stop)
+            self._ahead.start((extent.path, extent.offset + low, extent.offset + high))
 
     def peek(self, index: int, start: int, stop: int) -> memoryview:
         """Like `read`, but if nothing has been sealed, the file's own pages, unchecked."""
@@ -138,12 +150,8 @@ class CheckedFiles:
 
     def _recall(self, memo: Memo, inspect: Inspect | None) -> bytes:
         # The key holds no path or time, so a copy of the data on another host finds the hashes.
-        sample = blake3()
-        for extent in self.extents:
-            ends = min(_SAMPLE, extent.size)
-            sample.update(extent.size.to_bytes(8, "little"))
-            sample.update(_load(extent, 0, ends) + _load(extent, extent.size - ends, ends))
-        key = sample.hexdigest(16)
+        with ThreadPoolExecutor(self._threads) as pool:
+            key = blake3(b"".join(pool.map(_sample, self.extents))).hexdigest(16)
         kept = memo.get(key) or b""
         hashes = kept[HASH:]
         if len(hashes) != self._first_chunk[-1] * HASH or kept[:HASH] != _hash(hashes):
@@ -165,7 +173,7 @@ class CheckedFiles:
             for index, extent in enumerate(self.extents)
             for start in range(0, extent.size, _PIECE)
         ]
-        with ThreadPoolExecutor(_THREADS) as pool:
+        with ThreadPoolExecutor(self._threads) as pool:
             return b"".join(pool.map(hash_piece, pieces))
 
 
@@ -177,7 +185,29 @@ def _hash_chunks(data: memoryview) -> Iterator[bytes]:
     return (_hash(data[start : start + CHUNK]) for start in range(0, len(data), CHUNK))
 
 
+def _whole_chunks(extent: Extent, start: int, stop: int) -> tuple[int, int]:
+    return start // CHUNK * CHUNK, min(-(-stop // CHUNK) * CHUNK, extent.size)
+
+
+def _sample(extent: Extent) -> bytes:
+    ends = min(_SAMPLE, extent.size)
+    size = extent.size.to_bytes(8, "little")
+    return size + _load(extent, 0, ends) + _load(extent, extent.size - ends, ends)
+
+
+def _whole(extent: Extent, fetched: bytes, size: int) -> bytes:
+    if len(fetched) < size:
+        raise Refused(
+            f"{extent.path} is shorter than when it was first opened. Restore the file, or start "
+            "a new run."
+        )
+    return fetched
+
+
 def _load(extent: Extent, start: int, size: int) -> bytes:
+    if isinstance(extent.path, Remote):
+        start += extent.offset
+        return _whole(extent, extent.path.read(start, start + size), size)
     with opened(extent.path) as file:
         _check_length(extent, file)
         file.seek(extent.offset + start)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple, TextIO
 
 from samebits.data import columns, hub
+from samebits.data.bucket import File
 from samebits.data.chat import Chat
 from samebits.data.json_records import Found, Record, looks_like_json, records, text_in
 from samebits.errors import Refused
@@ -23,12 +24,12 @@ _COMPRESSED = (".gz", ".zst", ".zstd")
 _AS_PLAIN_TEXT = 'To take a text file as it is, pass --field "", or set data.field = "".'
 
 
-def is_text(path: Path) -> bool:
+def is_text(path: File) -> bool:
     """Whether the file's name says that it holds text and not tokens."""
     return _suffix(path) in (".txt", ".md", *_JSON_LINES, *columns.SUFFIXES)
 
 
-def require_no_table(path: Path, advice: str = "") -> None:
+def require_no_table(path: File, advice: str = "") -> None:
     if _suffix(path) in _TABLES:
         raise Refused(
             f"{path} is a table, which samebits doesn't read. Save it as JSON Lines, as pandas "
@@ -36,7 +37,7 @@ def require_no_table(path: Path, advice: str = "") -> None:
         )
 
 
-def _suffix(path: Path) -> str:
+def _suffix(path: File) -> str:
     return Path(path.stem if path.suffix.lower() in _COMPRESSED else path.name).suffix.lower()
 
 

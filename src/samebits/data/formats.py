@@ -7,18 +7,21 @@ import re
 import struct
 import tokenize
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.lib import format as npy
 
+from samebits.data import bucket
+from samebits.data.bucket import File, Remote, opened, size_of
 from samebits.data.chunks import Extent
 from samebits.data.documents import is_text, require_no_table
 from samebits.errors import Refused
-from samebits.userfiles import opened, size_of
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
+SomeFile = TypeVar("SomeFile", Path, File)
 
 _LLMC = {20240520: (1, "<u2"), 20240801: (7, "<u4")}
 _LLMC_HEADER = 1024
@@ -51,33 +54,52 @@ class ArrayFile(NamedTuple):
 
 
 def find(patterns: Paths, base: Path = Path()) -> list[Path]:
+    """Like `find_anywhere`, for files that must be on a disk."""
+    if remote := [pattern for pattern in _listed(patterns) if pattern.startswith(bucket.SCHEME)]:
+        raise Refused(f"Only token files can be read from a bucket. Copy {remote[0]} to a disk.")
+    return [path for path in find_anywhere(patterns, base) if isinstance(path, Path)]
+
+
+def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
     """The files that `patterns` name: in the order given, and each pattern's sorted by name."""
-    found: list[Path] = []
-    for pattern in [patterns] if isinstance(patterns, str | os.PathLike) else patterns:
-        pattern = os.path.expanduser(pattern)
-        path = base / pattern
-        if path.is_dir():
-            raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*.npy'}.")
-        if path.exists():
-            found.append(path)
-        elif Path(f"{path}.idx").exists():
-            found.append(Path(f"{path}.bin"))
-        elif matches := sorted(glob.glob(pattern, root_dir=base, recursive=True)):
-            paths = [base / match for match in matches if (base / match).is_file()]
-            named = set(paths)
-            # A pattern that matches both halves of a Megatron pair means the pair, once.
-            found += [p for p in paths if p.suffix != ".idx" or p.with_suffix(".bin") not in named]
-        else:
-            raise Refused(f"No file matches {path}.")
+    found: list[File] = []
+    buckets: dict[str, Any] = {}
+    for pattern in _listed(patterns):
+        remote = pattern.startswith(bucket.SCHEME)
+        paths = bucket.matching(pattern, buckets) if remote else _matching(pattern, base)
+        if not paths:
+            raise Refused(f"No file matches {pattern if remote else base / pattern}.")
+        named = set(paths)
+        # A pattern that matches both halves of a Megatron pair means the pair, once.
+        found += [p for p in paths if p.suffix != ".idx" or p.with_suffix(".bin") not in named]
     if not found:
         raise Refused(f"No files were named by {patterns!r}.")
-    return [path.absolute() for path in found]
+    return found
 
 
-def require_apart(training: Iterable[Path], held_out: Iterable[Path]) -> None:
+def _listed(patterns: Paths) -> list[str]:
+    listed = [patterns] if isinstance(patterns, str | os.PathLike) else patterns
+    return [os.path.expanduser(pattern) for pattern in listed]
+
+
+def _matching(pattern: str, base: Path) -> Sequence[File]:
+    path = (base / pattern).absolute()
+    if path.is_dir():
+        raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*.npy'}.")
+    if path.exists():
+        return [path]
+    if Path(f"{path}.idx").exists():
+        return [Path(f"{path}.bin")]
+    matches = sorted(glob.glob(pattern, root_dir=base, recursive=True))
+    return [(base / match).absolute() for match in matches if (base / match).is_file()]
+
+
+def require_apart(training: Iterable[File], held_out: Iterable[File]) -> None:
     """Refuses a file that is in both, under any of its names."""
 
-    def identity(path: Path) -> tuple[int, int]:
+    def identity(path: File) -> object:
+        if isinstance(path, Remote):
+            return path
         with opened(path) as file:
             status = os.fstat(file.fileno())
         return status.st_dev, status.st_ino
@@ -91,17 +113,23 @@ def require_apart(training: Iterable[Path], held_out: Iterable[Path]) -> None:
             )
 
 
-def mask_beside(path: Path) -> Path:
+def mask_beside(path: SomeFile) -> SomeFile:
     """Where `prepare` puts the mask of a token file."""
     return path.with_name(f"{path.stem}.mask.npy")
 
 
-def documents_beside(path: Path) -> Path:
+def documents_beside(path: SomeFile) -> SomeFile:
     """Where `prepare` marks the first token of each document of a token file."""
     return path.with_name(f"{path.stem}.documents.npy")
 
 
-def open_tokens(path: Path, bare: str | None) -> ArrayFile:
+def open_all(paths: Sequence[File], bare: str | None) -> list[ArrayFile]:
+    """`open_tokens` on each, several at a time, since a bucket is slow to answer."""
+    with ThreadPoolExecutor(bucket.REQUESTS) as pool:
+        return list(pool.map(lambda path: open_tokens(path, bare), paths))
+
+
+def open_tokens(path: File, bare: str | None) -> ArrayFile:
     """The array in `path`, whose format is told by its content. A bare file holds `bare`s."""
     with opened(path) as file:
         head, size = file.read(_HEAD), size_of(file)
@@ -139,7 +167,7 @@ def _reads_as_text(head: bytes) -> bool:
     return len(text) >= 64 and len(text.split()) > 1 and not _CONTROLS.search(text)
 
 
-def open_npy(path: Path) -> ArrayFile:
+def open_npy(path: File) -> ArrayFile:
     """The array in a NumPy `.npy` file."""
     with opened(path) as file:
         try:
@@ -158,12 +186,20 @@ def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
     if npy.read_magic(file) == (1, 0):
         return npy.read_array_header_1_0(file)
     # NumPy would read a header of any stated length before it checked that length.
-    if int.from_bytes(os.pread(file.fileno(), 4, file.tell()), "little") > 1 << 16:
+    if int.from_bytes(_read_at(file, file.tell(), 4), "little") > 1 << 16:
         raise ValueError("its header is over 64 KiB")
     return npy.read_array_header_2_0(file)
 
 
-def _llmc(path: Path, head: bytes, size: int) -> ArrayFile:
+def _read_at(file: BinaryIO, offset: int, size: int) -> bytes:
+    before = file.tell()
+    file.seek(offset)
+    data = file.read(size)
+    file.seek(before)
+    return data
+
+
+def _llmc(path: File, head: bytes, size: int) -> ArrayFile:
     magic, version, count = struct.unpack("<III", head[:12].ljust(12, b"\0"))
     known, dtype = _LLMC[magic]
     if version != known:
@@ -171,7 +207,7 @@ def _llmc(path: Path, head: bytes, size: int) -> ArrayFile:
     return _array(path, _LLMC_HEADER, size, np.dtype(dtype), (count,))
 
 
-def _megatron(index: Path, path: Path) -> ArrayFile:
+def _megatron(index: File, path: File) -> ArrayFile:
     with opened(index) as file:
         head = file.read(_MEGATRON_HEADER.size)
         if len(head) < _MEGATRON_HEADER.size or not head.startswith(_MEGATRON_MAGIC):
@@ -188,15 +224,15 @@ def _megatron(index: Path, path: Path) -> ArrayFile:
         dtype, end = np.dtype(_MEGATRON_TYPES[code]), 0
         if sequences:
             # Sequences lie end to end, so the last one says how long the .bin must be.
-            (length,) = struct.unpack("<I", os.pread(file.fileno(), 4, offsets - 4))
-            (start,) = struct.unpack("<Q", os.pread(file.fileno(), 8, offsets + 8 * sequences - 8))
+            (length,) = struct.unpack("<I", _read_at(file, offsets - 4, 4))
+            (start,) = struct.unpack("<Q", _read_at(file, offsets + 8 * sequences - 8, 8))
             end = start // dtype.itemsize + length
     with opened(path) as file:
         return _array(path, 0, size_of(file), dtype, (end,))
 
 
 def _array(
-    path: Path, offset: int, size: int, dtype: np.dtype[Any], shape: tuple[int, ...]
+    path: File, offset: int, size: int, dtype: np.dtype[Any], shape: tuple[int, ...]
 ) -> ArrayFile:
     count = math.prod(shape)
     if size != offset + count * dtype.itemsize:

@@ -12,7 +12,7 @@ from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
 from samebits.data.dataset import Dataset, split_off
 from samebits.data.encoding import pieces
-from samebits.data.formats import find, require_apart
+from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.mixture import InTurns, Mixture
 from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
@@ -185,7 +185,7 @@ def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
     resolved = dict(table) | {"kind": data.kind}
     for key in _PATH_KEYS:
         if isinstance(patterns := getattr(data, key, None), str | tuple):
-            resolved[key] = [str(path) for path in find(patterns, base)]
+            resolved[key] = [str(path) for path in find_anywhere(patterns, base)]
     if isinstance(data, MixtureTable):
         sources = data.sources.items()
         resolved["sources"] = {n: _resolved_source(n, own, data, base) for n, own in sources}

@@ -2,9 +2,8 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -12,11 +11,21 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from samebits.arithmetic import random
+from samebits.data.bucket import File
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices
-from samebits.data.formats import ArrayFile, Paths, documents_beside, find, mask_beside, open_tokens
+from samebits.data.formats import (
+    ArrayFile,
+    Paths,
+    documents_beside,
+    find_anywhere,
+    mask_beside,
+    open_all,
+)
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
+
+_TOGETHER = 256  # rows that are fetched from a bucket side by side
 
 
 def token_fields(seq: int, documents: bool = False) -> dict[str, Field]:
@@ -29,7 +38,7 @@ def token_fields(seq: int, documents: bool = False) -> dict[str, Field]:
 
 
 class Tokens(Dataset):
-    """Token files: flat ones read as one stream, or tables with `seq + 1` tokens a row.
+    """Token files, on disk or at `s3://`: flat ones as one stream, or tables of `seq + 1` a row.
 
     `mask` names one file for each token file, of the same shape: 1 where the token is a target,
     and 0 where it is not. `dtype` is the token type of files that have no header.
@@ -53,14 +62,18 @@ class Tokens(Dataset):
         if self._end is not None and not 0 <= self._end < vocab:
             raise Refused(f"documents is {documents}, outside the model's vocabulary of {vocab}.")
         self._seq = seq
-        arrays = [open_tokens(path, dtype) for path in find(files)]
+        arrays = open_all(find_anywhere(files), dtype)
         self.paths = [array.extent.path for array in arrays]
         _check_not_masks(arrays, masked=mask is not None)
         self._tokens = _Stream(arrays, vocab, "token")
-        self._mask = None if mask is None else _Stream(_masks(mask, arrays), 2, "mask value")
+        self._mask = None
+        if mask is not None:
+            self._mask = _Stream(_masks(find_anywhere(mask), arrays), 2, "mask value")
         self._firsts = None
         if documents is True:
             self._firsts = _Stream(_masks(_boundaries(self.paths), arrays), 2, "boundary")
+        self._streams = [stream for stream in (self._tokens, self._mask, self._firsts) if stream]
+        self.remote = any(stream.files.remote for stream in self._streams)
         self._stride = _stride(arrays, seq)
         self._rows = _count_rows(self._tokens.length, seq, self._stride, arrays[0].extent.path)
 
@@ -73,6 +86,10 @@ class Tokens(Dataset):
         rows = self._tokens.rows(starts, width)
         firsts = self._firsts.rows(starts, width)[:, 1:] > 0 if self._firsts else None
         return _shifted(rows, mask, firsts if self._end is None else rows[:, :-1] == self._end)
+
+    def prefetch(self, indices: Indices) -> None:
+        for stream in self._streams:
+            stream.prefetch(indices * self._stride, self._seq + 1)
 
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
@@ -138,7 +155,7 @@ class _Stream:
         self._arrays = arrays
         self._limit = limit
         self._what = what
-        self._files = CheckedFiles([array.extent for array in arrays])
+        self.files = CheckedFiles([array.extent for array in arrays])
         self._starts = [0, *accumulate(math.prod(array.shape) for array in arrays)]
         self.length = self._starts[-1]
 
@@ -146,22 +163,35 @@ class _Stream:
         def inspect(index: int, offset: int, data: memoryview) -> None:
             self._decode(index, offset, data)
 
-        content = self._files.seal(memo, inspect)
+        content = self.files.seal(memo, inspect)
         return fingerprint_of(*(array.dtype.str for array in self._arrays), content)
 
     def rows(self, starts: Indices, width: int) -> NDArray[np.int32]:
         rows = np.empty((len(starts), width), np.int32)
-        for row, start in zip(rows, starts.tolist(), strict=True):
+        for number, (row, start) in enumerate(zip(rows, starts.tolist(), strict=True)):
+            if number % _TOGETHER == 0:
+                self.prefetch(starts[number : number + _TOGETHER], width)
             done = 0
-            while done < width:
-                index = bisect_right(self._starts, start + done) - 1
-                count = min(width - done, self._starts[index + 1] - start - done)
-                size = self._arrays[index].dtype.itemsize
-                offset = (start + done - self._starts[index]) * size
-                data = self._files.read(index, offset, offset + count * size)
-                row[done : done + count] = self._decode(index, offset, data)
-                done += count
+            for index, low, high in self._ranges(start, width):
+                values = self._decode(index, low, self.files.read(index, low, high))
+                row[done : (done := done + len(values))] = values
         return rows
+
+    def prefetch(self, starts: Indices, width: int) -> None:
+        if self.files.remote:
+            for start in starts.tolist():
+                for part in self._ranges(start, width):
+                    self.files.prefetch(*part)
+
+    def _ranges(self, start: int, width: int) -> Iterator[tuple[int, int, int]]:
+        """The files that hold these values, each with its range of bytes."""
+        end = start + width
+        while start < end:
+            index = bisect_right(self._starts, start) - 1
+            first, stop = self._starts[index], min(end, self._starts[index + 1])
+            size = self._arrays[index].dtype.itemsize
+            yield index, (start - first) * size, (stop - first) * size
+            start = stop
 
     def _decode(self, index: int, offset: int, data: memoryview) -> NDArray[Any]:
         array = self._arrays[index]
@@ -194,7 +224,7 @@ def _check_not_masks(arrays: Sequence[ArrayFile], masked: bool) -> None:
             )
 
 
-def _boundaries(paths: Sequence[Path]) -> list[Path]:
+def _boundaries(paths: Sequence[File]) -> list[File]:
     for path in paths:
         if not documents_beside(path).exists():
             raise Refused(
@@ -204,8 +234,8 @@ def _boundaries(paths: Sequence[Path]) -> list[Path]:
     return list(map(documents_beside, paths))
 
 
-def _masks(patterns: Paths, arrays: Sequence[ArrayFile]) -> list[ArrayFile]:
-    masks = [open_tokens(path, "uint8") for path in find(patterns)]
+def _masks(paths: Sequence[File], arrays: Sequence[ArrayFile]) -> list[ArrayFile]:
+    masks = open_all(paths, "uint8")
     if len(masks) != len(arrays):
         raise Refused(f"There are {len(arrays)} token files but {len(masks)} mask files.")
     for mask, array in zip(masks, arrays, strict=True):

@@ -15,7 +15,7 @@ from samebits.arithmetic import elementary
 from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.documents import is_text
-from samebits.data.formats import Paths, find
+from samebits.data.formats import Paths, find_anywhere
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
@@ -71,12 +71,14 @@ def evaluate(
             dataset, name = _own_data(trained, seq)
             rows = SAMPLE_ROWS if rows is None and name.startswith("training") else rows
         elif _names_files(data):
-            paths = find(data)  # type: ignore[arg-type]
-            name = ", ".join(path.name for path in paths[:3]) + ", ..." * (len(paths) > 3)
-            if field is not None or all(map(is_text, paths)):
+            files = find_anywhere(data)  # type: ignore[arg-type]
+            paths = list(map(str, files))
+            name = ", ".join(file.name for file in files[:3]) + ", ..." * (len(paths) > 3)
+            if field is not None or all(map(is_text, files)):
                 coder, out = trained.load_tokenizer(tokenizer), Path(scratch, "text.npy")
-                count = prepare(paths, out, tokenizer=coder, field=field).tokens
-                paths, seq = [out], seq or max(1, min(trained.seq, count - 1))
+                done = prepare(paths, out, tokenizer=coder, field=field)
+                paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
+                mask = done.mask or mask
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
         else:

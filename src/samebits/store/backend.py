@@ -4,13 +4,6 @@ from collections.abc import Sequence
 from typing import Protocol
 
 
-class Rejected(OSError):
-    """The service turned a request down. It may be a wrong setting, or it may pass.
-
-    The text says which settings to check.
-    """
-
-
 class Backend(Protocol):
     """Files by name, such as `log/000000/000000007.json`. Each call is one attempt.
 

@@ -14,8 +14,8 @@ from typing import Any, TypeAlias, TypeVar
 
 from numpy.typing import NDArray
 
-from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store.backend import Backend, Rejected
+from samebits.errors import Damaged, Refused, Rejected, Unavailable
+from samebits.store.backend import Backend
 from samebits.store.directory import Directory
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]

@@ -1,7 +1,6 @@
 """A store in an S3-compatible bucket. Address and keys come from the usual AWS_* variables."""
 
 import os
-import re
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -12,8 +11,7 @@ import obstore
 from obstore import exceptions
 from obstore.store import S3Store
 
-from samebits.errors import Refused
-from samebits.store.backend import Rejected
+from samebits.transport.s3 import connect, translated
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
@@ -22,21 +20,6 @@ if TYPE_CHECKING:
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _SILENCE = 60.0  # seconds that a server may take to answer
 _SLOWEST_UPLOAD = 16 << 10  # bytes a second, for each of a host's uploads
-_REJECTIONS = {
-    "<Code>(ExpiredToken|InvalidToken|InvalidTokenId|TokenRefreshRequired)<": (
-        "The session token has expired or is not valid ({}). Renew AWS_SESSION_TOKEN and its keys"
-    ),
-    "<Code>(AuthorizationHeaderMalformed|PermanentRedirect|IllegalLocationConstraintException|"
-    "InvalidRegion)<|redirect without LOCATION": (
-        "The region is wrong ({}). Set AWS_REGION to the bucket's"
-    ),
-    "<Code>InvalidBucketName<": "The bucket's name is not valid ({})",
-    # The answer to a HEAD has no body, so its 400 can't say that a token or region is the cause.
-    r"403 Forbidden|401 Unauthorized|(?s:HEAD .*400 Bad Request)": (
-        "It denied access: {}. Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, "
-        "AWS_REGION and AWS_ENDPOINT_URL"
-    ),
-}
 _AT_ONCE: "BackoffConfig" = {
     "init_backoff": timedelta(milliseconds=1),
     "max_backoff": timedelta(milliseconds=5),
@@ -146,21 +129,9 @@ class Bucket:
         return self._uploaders[most]
 
     def _connect(self, wait: float) -> S3Store:
-        bucket, _, prefix = self._url.removeprefix("s3://").partition("/")
         with self._translated():
-            return S3Store(
-                bucket,
-                prefix=prefix or None,
-                # Plain HTTP is used only if the user's own endpoint asks for it.
-                client_options={
-                    "allow_http": True,
-                    "connect_timeout": timedelta(seconds=5),
-                    "read_timeout": timedelta(seconds=wait),
-                    "timeout": timedelta(days=1),  # A download that is moving is never cut off.
-                },
-                # Only for a kept connection that the server has closed. `Store` waits out the rest.
-                retry_config={"max_retries": 2, "backoff": _AT_ONCE},
-            )
+            # Only for a kept connection that the server has closed. `Store` waits out the rest.
+            return connect(self._url, wait, {"max_retries": 2, "backoff": _AT_ONCE})
 
     def _head(self, name: str) -> "ObjectMeta | None":
         with self._translated(), suppress(FileNotFoundError):
@@ -169,26 +140,7 @@ class Bucket:
 
     @contextmanager
     def _translated(self) -> Iterator[None]:
-        """Turns obstore's errors into the two kinds that a backend raises."""
         if os.getpid() != self._process:
             raise RuntimeError("An S3 client would hang after a fork. Open the store after it.")
-        try:
+        with translated(self._url):
             yield
-        except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
-            text = str(error).partition("\n\nDebug source")[0]
-            reason = re.search(r"<Message>(.*?)</Message>", text)
-            problem = (reason[1] if reason else text).rstrip(". ")
-            if "NoSuchBucket" in text:
-                raise Refused(
-                    f"The bucket of {self._url} doesn't exist. Create it first."
-                ) from None
-            if "501 Not Implemented" in text:
-                raise Refused(f"The store {self._url} lacks a needed feature: {problem}.") from None
-            if "RequestTimeTooSkewed" in text:
-                raise OSError(f"{problem}. Set this host's clock") from None
-            for signs, advice in _REJECTIONS.items():
-                if re.search(signs, text):
-                    raise Rejected(advice.format(problem)) from None
-            if isinstance(error, ValueError | exceptions.InvalidPathError):
-                raise Refused(f"{self._url} is not a usable S3 address: {problem}.") from None
-            raise OSError(problem) from None

@@ -1,0 +1,217 @@
+"""Token files in an S3-compatible bucket: read by range, and ahead of their use."""
+
+import io
+import os
+import threading
+from collections import OrderedDict
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass, field, replace
+from datetime import timedelta
+from fnmatch import fnmatchcase
+from glob import has_magic
+from pathlib import Path, PurePosixPath
+from typing import Any, BinaryIO
+
+from samebits import userfiles
+from samebits.errors import Refused, Rejected, Unavailable
+
+SCHEME = "s3://"
+REQUESTS = 16  # that a process has under way at a time
+_PATIENCE = 30  # seconds, for an answer and for all the retries of a request
+_MOST_AHEAD = 1024  # ranges that wait to be read
+_MOST_KEPT = 16  # ranges that were read, and that the next rows of a held-out set are in
+
+
+class _Bucket:
+    """A client, and the folders that it has listed. Each process makes its own."""
+
+    def __init__(self, url: str) -> None:
+        self.url = url
+        self._client: Any = None
+        self._lock = threading.Lock()
+        self._folders: dict[str, tuple[dict[str, int], list[str]]] = {}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Bucket, (self.url,)
+
+    @contextmanager
+    def asked(self, key: str) -> Iterator[Any]:
+        """The client, with its failures named after `key`."""
+        try:
+            from samebits.transport import s3
+        except ModuleNotFoundError:
+            raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
+        retries: Any = {"max_retries": 20, "retry_timeout": timedelta(seconds=_PATIENCE)}
+        try:
+            with s3.translated(self.url):
+                with self._lock:
+                    self._client = self._client or s3.connect(self.url, _PATIENCE, retries)
+                yield self._client
+        except OSError as error:
+            kind = Refused if isinstance(error, Rejected) else Unavailable
+            raise kind(f"Can't read {self.url}/{key}: {error}.") from None
+
+    def listed(self, folder: str) -> tuple[dict[str, int], list[str]]:
+        """The sizes of a folder's files by key, and its folders. One request spares thousands."""
+        if folder not in self._folders:
+            with self.asked(folder) as client:
+                found = client.list_with_delimiter(folder or None)
+            sizes = {item["path"]: item["size"] for item in found["objects"]}
+            self._folders[folder] = sizes, found["common_prefixes"]
+        return self._folders[folder]
+
+
+@dataclass(frozen=True)
+class Remote:
+    """An object in a bucket, with as much of `Path`'s interface as token files need."""
+
+    url: str
+    _bucket: _Bucket = field(compare=False, repr=False)
+
+    def __str__(self) -> str:
+        return self.url
+
+    @property
+    def name(self) -> str:
+        return self.url.rpartition("/")[2]
+
+    @property
+    def stem(self) -> str:
+        return PurePosixPath(self.name).stem
+
+    @property
+    def suffix(self) -> str:
+        return PurePosixPath(self.name).suffix
+
+    def with_name(self, name: str) -> "Remote":
+        return replace(self, url=self.url.removesuffix(self.name) + name)
+
+    def with_suffix(self, suffix: str) -> "Remote":
+        return self.with_name(self.stem + suffix)
+
+    def exists(self) -> bool:
+        return self._key in self._siblings()
+
+    def size(self) -> int:
+        if not self.exists():
+            raise Refused(f"There is no file {self}.")
+        return self._siblings()[self._key]
+
+    def read(self, start: int, stop: int) -> bytes:
+        """These bytes, or fewer if the object ends among them."""
+        if start >= stop:
+            return b""
+        with self._bucket.asked(self._key) as client:
+            try:
+                return bytes(client.get_range(self._key, start=start, end=stop))
+            except FileNotFoundError:
+                raise Refused(f"Can't read {self}: it is gone. Restore the file.") from None
+            except Exception as error:
+                if "416 Range Not Satisfiable" not in str(error):  # It ends before them.
+                    raise
+        return b""
+
+    @property
+    def _key(self) -> str:
+        return self.url[len(self._bucket.url) + 1 :]
+
+    def _siblings(self) -> dict[str, int]:
+        return self._bucket.listed(self._key.rpartition("/")[0])[0]
+
+
+File = Path | Remote
+
+
+def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
+    """The objects that `s3://bucket/pattern` names, sorted. Calls share their `buckets`."""
+    name, _, keys = pattern.removeprefix(SCHEME).partition("/")
+    bucket = buckets.setdefault(name, _Bucket(SCHEME + name))
+
+    def walk(folder: str, parts: list[str]) -> Iterator[str]:
+        part, *rest = parts
+        if rest and not has_magic(part):
+            yield from walk(f"{folder}/{part}".lstrip("/"), rest)
+            return
+        files, folders = bucket.listed(folder)
+        if part == "**":
+            yield from walk(folder, rest or ["*"])
+            yield from (key for inner in folders for key in walk(inner, parts))
+        elif rest:
+            inners = [key for key in folders if fnmatchcase(key.rpartition("/")[2], part)]
+            yield from (key for inner in inners for key in walk(inner, rest))
+        else:
+            yield from (key for key in files if fnmatchcase(key.rpartition("/")[2], part))
+
+    whole = Remote(pattern, bucket)
+    if not has_magic(keys.rpartition("/")[0]):
+        if whole.exists():
+            return [whole]
+        if whole.with_name(f"{whole.name}.idx").exists():
+            return [whole.with_name(f"{whole.name}.bin")]
+    return [Remote(f"{bucket.url}/{key}", bucket) for key in sorted(set(walk("", keys.split("/"))))]
+
+
+class _Reader(io.RawIOBase):
+    def __init__(self, remote: Remote) -> None:
+        self._remote, self._size, self._at = remote, remote.size(), 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._at = offset + (0, self._at, self._size)[whence]
+        return self._at
+
+    def readinto(self, buffer: Any) -> int:
+        data = self._remote.read(self._at, min(self._at + len(buffer), self._size))
+        buffer[: len(data)] = data
+        self._at += len(data)
+        return len(data)
+
+
+def opened(file: File) -> AbstractContextManager[BinaryIO]:
+    """Like `userfiles.opened`, for an object in a bucket too."""
+    return io.BufferedReader(_Reader(file)) if isinstance(file, Remote) else userfiles.opened(file)
+
+
+def size_of(file: BinaryIO) -> int:
+    raw = getattr(file, "raw", None)
+    return raw._size if isinstance(raw, _Reader) else userfiles.size_of(file)
+
+
+Range = tuple[Remote, int, int]
+
+
+class ReadAhead:
+    """Ranges of objects, fetched in the background. What is never read is dropped in time."""
+
+    def __init__(self) -> None:
+        self._pool: ThreadPoolExecutor | None = None
+        self._ahead: OrderedDict[Range, Future[bytes]] = OrderedDict()
+        self._kept: OrderedDict[Range, bytes] = OrderedDict()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return ReadAhead, ()
+
+    def start(self, wanted: Range) -> None:
+        if wanted in self._ahead or wanted in self._kept:
+            return
+        self._pool = self._pool or ThreadPoolExecutor(REQUESTS)
+        self._ahead[wanted] = self._pool.submit(Remote.read, *wanted)
+        if len(self._ahead) > _MOST_AHEAD:
+            self._ahead.popitem(last=False)[1].cancel()
+
+    def take(self, wanted: Range) -> bytes:
+        if wanted not in self._kept:
+            started = self._ahead.pop(wanted, None)
+            # A request that failed a step ago may work now.
+            worked = started is not None and started.exception() is None
+            self._kept[wanted] = started.result() if started and worked else Remote.read(*wanted)
+            if len(self._kept) > _MOST_KEPT:
+                self._kept.popitem(last=False)
+        return self._kept[wanted]

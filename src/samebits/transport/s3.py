@@ -1,0 +1,71 @@
+"""S3 clients and their errors. Address and keys come from the usual AWS_* variables."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from typing import TYPE_CHECKING
+
+from obstore import exceptions
+from obstore.store import S3Store
+
+from samebits.errors import Refused, Rejected
+
+if TYPE_CHECKING:
+    from obstore.store import RetryConfig
+
+_REJECTIONS = {
+    "<Code>(ExpiredToken|InvalidToken|InvalidTokenId|TokenRefreshRequired)<": (
+        "The session token has expired or is not valid ({}). Renew AWS_SESSION_TOKEN and its keys"
+    ),
+    "<Code>(AuthorizationHeaderMalformed|PermanentRedirect|IllegalLocationConstraintException|"
+    "InvalidRegion)<|redirect without LOCATION": (
+        "The region is wrong ({}). Set AWS_REGION to the bucket's"
+    ),
+    "<Code>InvalidBucketName<": "The bucket's name is not valid ({})",
+    # The answer to a HEAD has no body, so its 400 can't say that a token or region is the cause.
+    r"403 Forbidden|401 Unauthorized|(?s:HEAD .*400 Bad Request)": (
+        "It denied access: {}. Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, "
+        "AWS_REGION and AWS_ENDPOINT_URL"
+    ),
+}
+
+
+def connect(url: str, wait: float, retries: "RetryConfig") -> S3Store:
+    """A client for `s3://bucket/prefix`, whose server may take `wait` seconds to answer."""
+    bucket, _, prefix = url.removeprefix("s3://").partition("/")
+    return S3Store(
+        bucket,
+        prefix=prefix or None,
+        # Plain HTTP is used only if the user's own endpoint asks for it.
+        client_options={
+            "allow_http": True,
+            "connect_timeout": timedelta(seconds=5),
+            "read_timeout": timedelta(seconds=wait),
+            "timeout": timedelta(days=1),  # A download that is moving is never cut off.
+        },
+        retry_config=retries,
+    )
+
+
+@contextmanager
+def translated(url: str) -> Iterator[None]:
+    """Turns obstore's errors into `OSError` if trying again may work, and `Refused` if not."""
+    try:
+        yield
+    except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
+        text = str(error).partition("\n\nDebug source")[0]
+        reason = re.search(r"<Message>(.*?)</Message>", text)
+        problem = (reason[1] if reason else text).rstrip(". ")
+        if "NoSuchBucket" in text:
+            raise Refused(f"The bucket of {url} doesn't exist. Create it first.") from None
+        if "501 Not Implemented" in text:
+            raise Refused(f"The store {url} lacks a needed feature: {problem}.") from None
+        if "RequestTimeTooSkewed" in text:
+            raise OSError(f"{problem}. Set this host's clock") from None
+        for signs, advice in _REJECTIONS.items():
+            if re.search(signs, text):
+                raise Rejected(advice.format(problem)) from None
+        if isinstance(error, ValueError | exceptions.InvalidPathError):
+            raise Refused(f"{url} is not a usable S3 address: {problem}.") from None
+        raise OSError(problem) from None

@@ -1,0 +1,137 @@
+import pickle
+import threading
+import uuid
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Refused, Tokens, Train
+from samebits.arithmetic.tree import Span
+from samebits.data import bucket, chunks
+from samebits.models.llama import Llama, LlamaConfig
+from tests import needs
+from tests.store.servers import BUCKET, minio  # noqa: F401
+
+TOKENS = np.random.default_rng(0).integers(256, size=3_000_000).astype("<u4")
+
+
+@pytest.fixture
+def upload(minio, monkeypatch, tmp_path):  # noqa: F811
+    """Copies the files of `tmp_path` to the bucket, and gives their folder's address."""
+    minio.use(monkeypatch)
+    prefix = uuid.uuid4().hex
+    client = needs.module("obstore.store").S3Store(
+        BUCKET, prefix=prefix, client_options={"allow_http": True}
+    )
+
+    def copy():
+        for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
+            client.put(str(path.relative_to(tmp_path)), path.read_bytes())
+        return f"s3://{BUCKET}/{prefix}"
+
+    copy.client = client
+    return copy
+
+
+@pytest.fixture
+def fetched(monkeypatch):
+    """The size of each range that this process fetches, and whether it waited for the request."""
+    seen, read = [], bucket.Remote.read
+
+    def noted(remote, start, stop):
+        seen.append((stop - start, threading.current_thread() is threading.main_thread()))
+        return read(remote, start, stop)
+
+    monkeypatch.setattr(bucket.Remote, "read", noted)
+    return seen
+
+
+def test_a_bucket_gives_the_rows_and_fingerprint_of_a_disk(tmp_path, upload):
+    (tmp_path / "b c/d").mkdir(parents=True)
+    for name, part in zip(
+        ["a", "b c/b", "b c/d/\u00e9"], np.split(TOKENS[:90_000], 3), strict=True
+    ):
+        np.save(tmp_path / f"{name}-t.npy", part)
+        np.save(tmp_path / f"{name}-m.npy", part > 99)
+    url = upload()
+    here, there = (
+        Tokens(f"{root}/**/*-t.npy", mask=f"{root}/**/*-m.npy", seq=77, vocab=256)
+        for root in (tmp_path, url)
+    )
+    assert there.seal() == here.seal()
+    rows = np.random.default_rng(1).permutation(len(here))
+    found = pickle.loads(pickle.dumps(there)).read(rows)
+    assert all(found[name].tobytes() == own.tobytes() for name, own in here.read(rows).items())
+    assert [path.name for path in Tokens(f"{url}/b*/*-t.npy", seq=7, vocab=256).paths] == [
+        "b-t.npy"
+    ]
+
+
+def test_a_later_start_fetches_only_its_rows_chunks_and_a_step_ahead(tmp_path, upload, fetched):
+    class Memo(dict):
+        put = dict.__setitem__
+
+    np.save(tmp_path / "t.npy", TOKENS)
+    url, memo, model = upload(), Memo(), Llama(LlamaConfig(16, 1, 2, 32, 256))
+    Tokens(f"{url}/t.npy", seq=16, vocab=256).seal(memo)
+    fetched.clear()
+    job = Job(model, Tokens(f"{url}/t.npy", seq=16, vocab=256), Train(2, 8))
+    job.seal(memo)
+    assert sum(size for size, _ in fetched) < chunks.CHUNK
+    fetched.clear()
+    job.batch(1, Span(2, 6))
+    job.data._tokens.files._ahead._pool.shutdown()
+    assert fetched == [(chunks.CHUNK, False)] * 8
+    job.batch(2, Span(2, 6))
+    assert len(fetched) == 8
+
+
+def test_a_changed_cut_or_deleted_object_is_refused(tmp_path, upload):
+    TOKENS[:100_000].tofile(tmp_path / "t.bin")
+    data = Tokens(f"{upload()}/t.bin", seq=16, vocab=256, dtype="uint32")
+    data.seal()
+    TOKENS[1:50_001].tofile(tmp_path / "t.bin")
+    upload()
+    for row, cause in (0, "has changed"), (3100, "is shorter"), (6000, "is shorter"):
+        with pytest.raises(Refused, match=f"t.bin {cause}"):
+            data.read(np.array([row]))
+    upload.client.delete("t.bin")
+    with pytest.raises(Refused, match=r"Can't read s3://.*t\.bin"):
+        data.read(np.array([2000]))
+
+
+def test_a_wrong_name_or_key_is_refused(upload, monkeypatch):
+    url = upload()
+    with pytest.raises(Refused, match=f"No file matches {url}/t"):
+        Tokens(f"{url}/t*.npy", seq=8, vocab=256)
+    with pytest.raises(Refused, match="doesn't exist"):
+        Tokens("s3://absent/t.npy", seq=8, vocab=256)
+    with pytest.raises(Refused, match="Only token files"):
+        samebits.prepare(f"{url}/a.jsonl", "unused.npy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "another-dummy")
+    with pytest.raises(Refused, match="denied access"):
+        Tokens(f"{url}/t.npy", seq=8, vocab=256)
+
+
+def test_a_run_trains_resumes_evaluates_and_replays_from_a_bucket(tmp_path, upload):
+    np.save(tmp_path / "a.npy", TOKENS)
+    np.save(tmp_path / "b.npy", TOKENS[:999])
+    url, config = upload(), tmp_path / "job.toml"
+    config.write_text(
+        'model = {kind = "llama", dim = 16, layers = 1, heads = 2, ffn = 32, vocab = 256}\n'
+        "train = {steps = 8, batch = 4}\neval = {every = 4, batches = 1}\n[data]\nseq = 8\n"
+        f'held_out = 2\nsources.a = {{files = "{url}/a.npy", weight = 2}}\n'
+        f'sources.b = {{files = "{url}/b.npy", weight = 1}}'
+    )
+    one, run = tmp_path / "one", tmp_path / "run"
+    on_disk = {f"data.sources.{name}.files": f"{name}.npy" for name in "ab"}
+    samebits.train_reference(config, one, overrides=on_disk)
+    samebits.train(config, run, ranks=4, tp=2, hosts=2, until=3)
+    samebits.train(config, run, ranks=3)
+    ours, theirs = (list(samebits.committed_steps(name)) for name in (run, one))
+    assert [(r.digest, r.eval_loss) for r in ours] == [(r.digest, r.eval_loss) for r in theirs]
+    assert samebits.replay(run, ranks=2).ok
+    assert samebits.evaluate(run, ranks=2).loss == ours[-1].eval_loss
+    named = samebits.evaluate(run, f"{url}/b.npy", ranks=2)
+    assert named == samebits.evaluate(run, tmp_path / "b.npy", ranks=2)
