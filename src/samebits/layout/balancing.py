@@ -15,7 +15,7 @@ SAMPLES = 5
 WORTHWHILE = 0.95
 WORTH_KEEPING = 0.98
 # What a search takes, and making programs. Steps run for REST times as long before the next search.
-SEARCH_SECONDS_A_REPLICA = 0.003
+SEARCH_SECONDS_A_REPLICA = 0.008
 CHANGE_SECONDS_A_USE = 0.003
 REST = 30
 # After this many steps, a host left with no work is tried again, and so are stages that didn't pay.

@@ -24,7 +24,7 @@ PIPELINE_PASSES = 4
 LITTLE = 0.3
 # How far past the ideal end to aim, in turn, until all that is handed over finds room.
 MARGINS = (1.0, 1.005, 1.01, 1.015, 1.02, 1.03, 1.04, 1.06, 1.08, 1.11, 1.15, 1.2, 1.3, 1.5)
-ROUNDS = 3  # of levelling, each allowing for the waits that the last one's simulation showed
+ROUNDS = 6  # of levelling, each allowing for the waits that the last one's simulation showed
 # A real step is less even than a simulated one, so a later and more involved split must gain this.
 WORTH_OF_TRYING = 0.99
 
@@ -161,10 +161,10 @@ def _fitted(work: Workload, room: Room, stages: list[Stage], even: ByReplica) ->
     sizes = [work.layout.micro_batch]
     while sizes[-1] > 1:
         sizes.append(-(-sizes[-1] // 2))
-    limits = [(size, lanes) for size in sizes for lanes in range(PIPELINE_PASSES, 1, -1)]
+    limits = [(size, lanes) for size in sizes for lanes in range(PIPELINE_PASSES, 0, -1)]
     fitted = []
     for replica, own in by_replica(stages).items():
-        for size, lanes in [*limits, (1, 1)]:
+        for size, lanes in limits:
             smaller = [
                 each._replace(lanes=min(each.lanes, lanes))
                 if each.lanes
