@@ -56,7 +56,9 @@ def measure(name, paces, batch, balanced):
     times = [part.record.seconds / ideal for part in results[0][0]]
     same = gather(results) == reference(job, STEPS)
     kind, steps = "stages" if balanced else "even", " ".join(f"{x:.2f}" for x in times)
-    print(f"{name:12} {kind:6} median {median(times[2:]):.2f}  {steps}  same bits: {same}", flush=True)
+    print(
+        f"{name:12} {kind:6} median {median(times[2:]):.2f}  {steps}  same bits: {same}", flush=True
+    )
 
 
 if __name__ == "__main__":
