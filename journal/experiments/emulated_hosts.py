@@ -7,6 +7,7 @@ Run from the repository's root: python -m journal.experiments.emulated_hosts
 
 import random
 import time
+from itertools import pairwise
 from statistics import median
 
 from samebits.runtime.stage import Pause, StageProgram
@@ -21,7 +22,7 @@ def slow_down(pace):
 
     def created(self, graph, cuts, rows, *rest):
         create(self, graph, cuts, rows, *rest)
-        parts = [(b.flops - a.flops) / graph.flops * rows for a, b in zip(cuts, cuts[1:])]
+        parts = [(b.flops - a.flops) / graph.flops * rows for a, b in pairwise(cuts)]
         self.parts = [x / 3 for x in parts[::-1]] + [2 * x / 3 for x in parts]
 
     def started(self, given):

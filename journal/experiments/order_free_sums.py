@@ -87,7 +87,7 @@ def accuracy():
 
 
 def step(paces, rows, link_seconds):
-    """Any host claims the next row, if it would finish it first. Its last backward hides the link."""
+    """The host that would finish a row first claims it. Its last backward hides the link."""
     ends = [(pace, pace) for pace in paces]
     heapq.heapify(ends)
     last = {}

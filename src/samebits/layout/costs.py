@@ -28,7 +28,7 @@ RANK_BYTES = 7 << 20
 COMPUTING_BYTES = 7 << 20
 # Backward's own values take about as much as this many segments' activations, in a stage of any
 # length. With recomputation, they take this fraction of a whole pass's.
-FIXED_SEGMENTS = 2
+FIXED_SEGMENTS = 4
 FIXED_WHEN_RECOMPUTING = 0.6
 # What is sent of a bfloat16 weight's 16 bits, as a difference from the last step's.
 WEIGHT_DIFFERENCES = 0.2
@@ -46,9 +46,10 @@ PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # between cores, and waiting for the slowest rank in calls that are too small to steal from.
 COST_OF_DOUBLING_TP = 20
 COST_OF_SPANNING_HOSTS = 3.0
-# A replica with one leaf has nothing to do while another host computes some of its layers. So hosts
-# that differ in speed can't be evened out.
+# A replica that holds one leaf at a time is idle while another host computes some of its layers. So
+# hosts can't be evened out. That counts if a pass takes this long: short ones aren't worth moving.
 COST_OF_ONE_LEAF = 1.1
+LONG_PASS_SECONDS = 1.0
 COST_OF_RECOMPUTING = 4 / 3
 THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 
@@ -296,7 +297,8 @@ def rough_seconds(
         if used
     ]
     seconds *= slowdown(layout, min(cores))
-    seconds *= COST_OF_ONE_LEAF if len(cores) > 1 and leaves_in(busiest) == 1 else 1
+    if len(cores) > 1 and layout.micro_batch == 1 and seconds > passes * LONG_PASS_SECONDS:
+        seconds *= COST_OF_ONE_LEAF
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
     link = LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8
