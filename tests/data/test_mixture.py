@@ -4,11 +4,13 @@ from fractions import Fraction
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
 import samebits
 from samebits import Arrays, Job, Mixture, Refused, Train, data, nn
 from samebits.arithmetic import random
 from samebits.arithmetic.tree import Span
+from samebits.cli import plan
 from samebits.spec import Spec
 
 SIZES = {"a": 7, "b": 100, "c": 31, "d": 1000}
@@ -159,6 +161,12 @@ def test_the_held_out_set_takes_the_sources_in_turn(config):
     table["sources"]["b"] = {"files": "*.npy", "weight": 1}
     with pytest.raises(Refused, match=r"In data\.sources\.b: The held-out file"):
         data.from_table(table, config.parent, 256)
+
+
+def test_plan_shows_each_sources_epochs(config):
+    assert samebits.plan(config, ranks=1).epochs == {"notes": 18 / 11, "web": 30 / 58}
+    said = CliRunner().invoke(plan.command, [str(config), "--ranks", "1"]).stdout
+    assert "1.64 of notes, 0.517 of web" in said
 
 
 def test_a_mixture_resumes_at_any_size_forks_and_replays(config, tmp_path):

@@ -94,7 +94,8 @@ class Plan(Struct, frozen=True):
     nearest batch sizes for which that is at least one. `kept` maps preemptions a day to the
     fraction of the time that is left for training, and `saving` to the rest of that estimate.
     `checkpoint_interval` and `seconds_a_preemption` are those of the most preemptions.
-    `stored_bytes` is the most that the store will hold.
+    `stored_bytes` is the most that the store will hold. `epochs` are those of each source of a
+    mixture, or of all the "data".
     """
 
     parameters: int
@@ -111,6 +112,7 @@ class Plan(Struct, frozen=True):
     kept: dict[int, float]
     saving: dict[int, Saving]
     stored_bytes: int
+    epochs: dict[str, float]
 
 
 def plan(
@@ -169,6 +171,7 @@ def plan(
         {count: each.kept for count, each in saving.items()},
         saving,
         _most_checkpoints(spec, settings) * checkpoint_bytes(spec),
+        spec.epochs(job.data),
     )
 
 
