@@ -162,8 +162,10 @@ INLINE void int8_kernel(Line *sums, const Line *start, Panels *p, long words) {
     CELLS(i, j, TILE_ROWS) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
     p->a += HEADER * TILE_ROWS;
     p->b += HEADER * TILE_COLUMNS;
+    ask_ahead(p, HEADER);
     words -= HEADER;
     do {
+        ask_ahead(p, 4);
         UNROLLED(k, 4) {
             const uint32_t *a = (const uint32_t *)p->a;
             const UnalignedFloats *b = (const UnalignedFloats *)p->b;

@@ -5,167 +5,18 @@
 // sized to stay in the second-level cache while the rows of A pass by. In BLIS's terms a chunk
 // is KC deep, a block is MC by NC, and a tile is MR by NR.
 #pragma once
-#include "int8.h"
+#include "panels.h"
 
 enum {
     CHUNK_WORDS = 1024,
     LEFT_WORDS = 524288,
     RIGHT_WORDS = 131072,
-    CHUNK_SLICES = 128,
+    PACKED_RIGHT_WORDS = 98304, // leaves room for the next block to arrive
     STACK_SIDE = 1024, // with several chunks, every tile of a block keeps its stack between them
-    PACKED_LINES = 32,
+    STREAMS = LANES == 16 ? 2 : 0, // narrower tiles have no loads to spare for prefetching
     HELD_ROWS = LANES == 16 ? 6 : 0,
     THIN_ROWS = LANES == 16 ? 16 : 4,
 };
-
-// A stretch of words for one tile. The chains start from +0 or resume from the stack at `top`.
-// They end by being added to the `merges` values under `top`, and are left on the stack.
-// In int8 a stretch is one block.
-typedef struct {
-    int words, resumes, top, merges;
-} Stretch;
-
-// How far along the summed axis the chunks have come.
-typedef struct {
-    long leaf, pair, k, words;
-    int top, started;
-} Cursor;
-
-// A range of k in one pair of operands. B is the array after A.
-typedef struct {
-    const Array *a;
-    long k, depth;
-} Slice;
-
-typedef struct {
-    long first_word;
-    int slices, stretches, rounds;
-    Slice slice[CHUNK_SLICES];
-    Stretch stretch[CHUNK_SLICES];
-} Chunk;
-
-INLINE Mode product_mode(long format) { return format == FORMAT_INT8 ? INT8 : mode_of(format); }
-
-INLINE long packed_words(long depth, Mode mode) {
-    return mode == INT8 ? int8_words(depth) : words_for(depth, mode);
-}
-
-// How many of a slice's `left` values the next stretch can take, in up to `kc` words.
-INLINE long next_depth(long left, long kc, Mode mode) {
-    if (mode != INT8) return min(left, kc << paired(mode));
-    return int8_words(min(left, INT8_BLOCK)) <= kc ? min(left, INT8_BLOCK) : 0;
-}
-
-// Whether every leaf, addend and sum is rounded to bfloat16. Each is, when it is next read.
-INLINE int rounds_sums(const Job *job) { return job->real[0] != 0; }
-
-// Fills `chunk` with up to `kc` words from `at`, and moves `at` past them.
-static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long kc, Mode mode) {
-    long leaves = job->ints - 1, pairs = job->arrays / 3 - 1;
-    Stretch *open = NULL;
-    chunk->slices = chunk->stretches = 0;
-    chunk->first_word = at->words;
-    chunk->rounds = rounds_sums(job);
-    while (at->leaf < leaves && max(chunk->slices, chunk->stretches) < CHUNK_SLICES) {
-        const Array *a = &job->array[FIRST_A + 3 * at->pair];
-        long size = a->size[1] / leaves, depth = next_depth(size - at->k, kc, mode);
-        if (depth == 0 && at->k < size) break;
-        if (!open || (mode == INT8 && depth && open->words)) {
-            open = &chunk->stretch[chunk->stretches++];
-            *open = (Stretch){.resumes = at->started, .top = at->top};
-        }
-        Slice *next = &chunk->slice[chunk->slices];
-        int joins = chunk->slices && next[-1].a == a &&
-                    (mode == INT8 ? at->k > 0 : !(next[-1].depth & paired(mode)));
-        if (joins) {
-            next[-1].depth += depth;
-        } else if (depth) {
-            *next = (Slice){a, at->leaf * size + at->k, depth};
-            chunk->slices++;
-        }
-        open->words += packed_words(depth, mode);
-        kc -= packed_words(depth, mode);
-        at->words += packed_words(depth, mode);
-        at->k += depth;
-        at->started = 1;
-        if (at->k < size) continue;
-        at->k = 0;
-        if (++at->pair < pairs) continue;
-        open->merges = job->integer[1 + at->leaf];
-        *at = (Cursor){.leaf = at->leaf + 1, .words = at->words, .top = at->top + 1 - open->merges};
-        open = NULL;
-    }
-}
-
-// A slice of `count` rows of A or, if `right`, columns of B.
-INLINE Operand operand(Slice s, int right, long from, long count) {
-    const Array *x = s.a + right;
-    long line_step = x->step[right], k_step = x->step[!right];
-    char *at = x->at + from * line_step + s.k * k_step;
-    return (Operand){at, count, s.depth, line_step, k_step, x->half};
-}
-
-static void pack_slice(float *to, long stride, Operand x, int right, Mode mode, float *room) {
-    if (mode == INT8 && right) pack_int8(to, stride, x, 1, room);
-    else if (mode == INT8) pack_int8(to, stride, x, 0, room);
-    else if (right) pack_b_panels(to, stride, x, mode);
-    else read_operand((Destination){to, stride, TILE_ROWS}, x, mode);
-}
-
-// Where one operand's panels are. Those that `pack` has made hold all of its lines and words.
-// Otherwise this is scratch memory, for a block of one chunk.
-typedef struct {
-    float *at;
-    long stride;
-    int packed;
-} Side;
-
-// The panels in `x`, whose rows are PACKED_LINES lines each, from line `first` on. `at` is NULL
-// unless `x` can hold `count` lines of `words`.
-static Side packed_side(const Array *x, int right, long first, long count, long words) {
-    const long panel = right ? TILE_COLUMNS : TILE_ROWS, each = x->size[1] / PACKED_LINES;
-    const int fits = PACKED_LINES % panel == 0 && first % panel == 0 &&
-                     x->size[0] * PACKED_LINES >= first + count && each >= words + 16 &&
-                     (x->size[0] == 1 || x->step[0] == 4 * x->size[1]);
-    return (Side){fits ? (float *)x->at + first * each : NULL, each * panel, 1};
-}
-
-// Packs all of one operand, for products to share. Its arrays have a row for each line.
-static int pack(const Job *job) {
-    const long leaves = job->integer[PACK_LEAVES], lines = SIZE('N');
-    const int right = job->integer[PACK_RIGHT] != 0, panel = right ? TILE_COLUMNS : TILE_ROWS;
-    const Mode mode = product_mode(job->integer[PACK_FORMAT]);
-    const Array *const first = job->array + 1, *const end = job->array + job->arrays;
-    long words = 0;
-    for (const Array *x = first; x < end; x++)
-        words += leaves * packed_words(x->size[1] / leaves, mode);
-    const Side side = packed_side(job->array, right, job->start['N' - 'A'], lines, words);
-    float *to = side.at, *room = scratch(4 * INT8_ROOM);
-    if (!to || !room) return -1;
-    for (long leaf = 0; leaf < leaves; leaf++) {
-        for (const Array *x = first; x < end; x++) {
-            const long depth = x->size[1] / leaves;
-            char *at = x->at + leaf * depth * x->step[1];
-            const Operand slice = {at, lines, depth, x->step[0], x->step[1], x->half};
-            pack_slice(to, side.stride, slice, right, mode, room);
-            to += packed_words(depth, mode) * panel;
-        }
-    }
-    return 0;
-}
-
-// The panels of a chunk, for `count` rows of A or, if `right`, columns of B.
-static const float *panels_of(Side side, const Chunk *chunk, int right, long from, long count,
-                              Mode mode, float *room) {
-    const int panel = right ? TILE_COLUMNS : TILE_ROWS;
-    if (side.packed) return side.at + from / panel * side.stride + chunk->first_word * panel;
-    float *to = side.at;
-    for (const Slice *s = chunk->slice; s < chunk->slice + chunk->slices; s++) {
-        pack_slice(to, side.stride, operand(*s, right, from, count), right, mode, room);
-        to += packed_words(s->depth, mode) * panel;
-    }
-    return side.at;
-}
 
 // Adds the `level` floats at `top` to as many under them, `merges` times over.
 static __attribute__((noinline)) void merge_levels(float *top, long level, long merges,
@@ -224,8 +75,9 @@ INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p) {
 
 // Not inlined, so that the accumulators have the registers to themselves.
 static __attribute__((noinline)) void run_tile(Line *stack, const Chunk *chunk, const float *a,
-                                               const float *b, Mode mode) {
-    const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS};
+                                               const float *b, Upcoming next_a,
+                                               Upcoming next_b, Mode mode) {
+    const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS, STREAMS, {next_a, next_b}};
     if (mode == INT8) follow_blocks(stack, chunk, panels);
     else if (paired(mode)) follow_schedule(stack, chunk, panels, BF16_PAIRS);
     else follow_schedule(stack, chunk, panels, AS_IS);
@@ -260,6 +112,45 @@ INLINE void epilogue(const Job *job, float *sums, long width, long row, long row
         Row to = row_of(&out, row + i, column, count);
         VECTORS(j, count) store(to, j, *(Floats *)(sums + i * width + j) + 0.0f);
     }
+}
+
+// A block of the result, with its panels of one chunk.
+typedef struct {
+    const float *a, *b;
+    long a_stride, b_stride, row, rows, column, columns;
+    long next_columns; // of B, that lie packed after these
+    long stack_step;   // from one tile's stack to the next one's, or 0 if they share one
+    int last;          // chunk, after which the sums are written out
+} Block;
+
+// Panels may be in main memory. So each row of tiles shares the asking for the next panel of A, and
+// the last rows that for the next block of B. Returns where the next block's stacks are.
+static float *run_block(const Job *job, const Chunk *chunk, const Block *x, float *stack,
+                        Mode mode) {
+    const long over = ceil_div(x->columns, TILE_COLUMNS), down = ceil_div(x->rows, TILE_ROWS);
+    const long a_pace = ceil_div(4 * TILE_ROWS, over);
+    const long b_pace = max(4, ceil_div(4 * TILE_COLUMNS, down));
+    const long next_block = over * x->b_stride;
+    // So much of the next tile's stack was left by the last chunk, and is no longer cached.
+    const long kept = (chunk->stretch->top + chunk->stretch->resumes) * TILE;
+    for (long i = 0; i < down; i++) {
+        const long row = i * TILE_ROWS, b_asked = (down - 1 - i) * b_pace;
+        for (long j = 0; j < over; j++, stack += x->stack_step) {
+            const long column = j * TILE_COLUMNS;
+            const float *a = x->a + i * x->a_stride, *b = x->b + j * x->b_stride;
+            Upcoming next_a = {(char *)(a + x->a_stride) + j * a_pace * chunk->words, a_pace};
+            Upcoming next_b = {(char *)b, 0};
+            if (column < x->next_columns && b_asked < 4 * TILE_COLUMNS)
+                next_b = (Upcoming){(char *)(b + next_block) + b_asked * chunk->words, b_pace};
+            if (x->last) prefetch_tile(job, x->row + row, x->column + column);
+            for (long p = 0; p < kept; p += 16) prefetch(stack + x->stack_step + p);
+            run_tile((Line *)stack, chunk, a, b, next_a, next_b, mode);
+            if (x->last)
+                epilogue(job, stack, TILE_COLUMNS, x->row + row, min(x->rows - row, TILE_ROWS),
+                         x->column + column, min(x->columns - column, TILE_COLUMNS));
+        }
+    }
+    return stack;
 }
 
 // The size of the fewest equal blocks, each a multiple of `unit` and about `limit` at most.
@@ -313,12 +204,14 @@ static int matmul(const Job *job) {
 
     Chunk chunk;
     Cursor at = {0};
-    const long spare = mode == INT8 && words > CHUNK_WORDS ? int8_words(INT8_BLOCK) : 0; // none is cut
+    // A chunk of int8 ends between blocks, so it may need up to one more than its share.
+    const long spare = mode == INT8 && words > CHUNK_WORDS ? int8_words(INT8_BLOCK) : 0;
     const long kc = block_size(max(words, 1), CHUNK_WORDS, LANES) + spare;
     next_chunk(job, &at, &chunk, kc, mode);
     const int whole = at.leaf == leaves;
     const long wide = whole ? n : block_size(n, STACK_SIDE, TILE_COLUMNS);
-    const long nc = block_size(wide, RIGHT_WORDS / kc, TILE_COLUMNS);
+    const long b_words = packed_b->at ? PACKED_RIGHT_WORDS : RIGHT_WORDS;
+    const long nc = block_size(wide, b_words / kc, TILE_COLUMNS);
     const int one_b_block = whole && nc >= n; // then B is packed once, and A a little at a time
     const long max_mc = whole && packed_a->at ? m
                         : one_b_block         ? 96
@@ -336,36 +229,24 @@ static int matmul(const Job *job) {
     if (packed_a->at) a = packed_side(packed_a, 0, job->start['M' - 'A'], m, words);
     if (packed_b->at) b = packed_side(packed_b, 1, job->start['N' - 'A'], n, words);
     if (!a.at || !b.at) return -1;
-    const float *b_block = NULL;
+    Block block = {.a_stride = a.stride, .b_stride = b.stride, .stack_step = !whole * depth * TILE};
 
     for (long left = 0; left < n; left += wide) {
         for (long row = 0; row < m; row += mc) {
-            const long rows = min(mc, m - row), right = min(left + wide, n);
+            const long right = min(left + wide, n);
+            block.row = row;
+            block.rows = min(mc, m - row);
             for (at = (Cursor){0}; at.leaf < leaves;) {
                 float *stack = stacks;
                 next_chunk(job, &at, &chunk, kc, mode);
-                // So much of the next tile's stack was left by the last chunk, and is no longer
-                // cached.
-                const long kept = (chunk.stretch->top + chunk.stretch->resumes) * TILE;
-                const float *a_block = panels_of(a, &chunk, 0, row, rows, mode, room);
-                for (long column = left; column < right; column += nc) {
-                    const long count = min(nc, right - column), last = at.leaf == leaves;
+                block.last = at.leaf == leaves;
+                block.a = panels_of(a, &chunk, 0, row, block.rows, mode, room);
+                for (block.column = left; block.column < right; block.column += nc) {
+                    block.columns = min(nc, right - block.column);
+                    block.next_columns = b.packed ? right - block.column - block.columns : 0;
                     if (!one_b_block || row == 0)
-                        b_block = panels_of(b, &chunk, 1, column, count, mode, room);
-                    for (long i = 0; i < rows; i += TILE_ROWS) {
-                        const float *a_panel = a_block + i / TILE_ROWS * a.stride;
-                        for (long j = 0; j < count; j += TILE_COLUMNS) {
-                            const float *b_panel = b_block + j / TILE_COLUMNS * b.stride;
-                            if (last) prefetch_tile(job, row + i, column + j);
-                            for (long p = 0; p < kept; p += 16) prefetch(stack + depth * TILE + p);
-                            run_tile((Line *)stack, &chunk, a_panel, b_panel, mode);
-                            if (last)
-                                epilogue(job, stack, TILE_COLUMNS, row + i,
-                                         min(rows - i, TILE_ROWS), column + j,
-                                         min(count - j, TILE_COLUMNS));
-                            stack += !whole * depth * TILE;
-                        }
-                    }
+                        block.b = panels_of(b, &chunk, 1, block.column, block.columns, mode, room);
+                    stack = run_block(job, &chunk, &block, stack, mode);
                 }
             }
         }

@@ -201,10 +201,22 @@ typedef struct {
     Floats at[TILE_VECTORS];
 } Line;
 
+// Memory that a later tile reads. A tile asks for `pace` more bytes of it for each of its words.
+typedef struct {
+    const char *at;
+    long pace;
+} Upcoming;
+
 typedef struct {
     const float *a, *b;
     long rows, row_step, k_step;
+    int streams; // how many of these there are
+    Upcoming upcoming[2];
 } Panels;
+
+INLINE void ask_ahead(Panels *p, long words) {
+    UNROLLED(i, p->streams) prefetch(p->upcoming[i].at += words * p->upcoming[i].pace);
+}
 
 // Every vector of a tile: row i, vector j.
 #define CELLS(i, j, rows) UNROLLED(i, rows) UNROLLED(j, TILE_VECTORS)
@@ -221,6 +233,7 @@ INLINE void micro_kernel(Line *sums, const Line *start, Panels *p, long words, M
         const UnalignedFloats *b = (const UnalignedFloats *)p->b;
         CELLS(i, j, p->rows)
             sums[i].at[j] = chain_step(p->a + i * p->row_step, b[j], sums[i].at[j], mode);
+        ask_ahead(p, 1);
         p->a += p->k_step;
         p->b += TILE_COLUMNS;
     }
