@@ -39,4 +39,7 @@ from the store, which shows at once if a new host can't.
 ## Not built
 
 - **Reading ahead during the time-out,** when links and store are idle. It would hide those 5 s, but the leader would have to publish a layout that may never run.
+- **Keeping the ranks' memory.** On our virtual machines a generation's first step spends 10 s or more on first touches. They hand free pages back to the hypervisor:
+  touching 4 GiB took 5.3 s, 0.5 s at once after freeing as much, 2.2 s three seconds after, and 7.0 s after 17. The fork server could keep the old
+  activations until the new ranks have loaded, but it would have to count them against the new layout's memory.
 - **Keeping the weights' copy,** to send differences from it. Hosts stop at different points of an update, so they would first have to agree on what they hold.

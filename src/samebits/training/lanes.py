@@ -67,7 +67,8 @@ class Lanes:
                 programs.append(self._programs.setdefault(key, known[key]))
             own += _whole_pages(max((each.bound.arena_bytes for each in programs), default=0))
             common += _whole_pages(max((each.bound.shared_bytes for each in programs), default=0))
-        self._keep(own, common)
+        with self._span("first touch"):
+            self._keep(own, common)
         return found
 
     def _program(
