@@ -65,12 +65,12 @@ DecayGroup = ParameterGroup
 
 
 class Optimizer(Section, frozen=True):
-    kind: Literal["adamw", "sgd"] = "adamw"
+    kind: Literal["adamw", "sgd", "muon"] = "adamw"
     lr: NonNegative = 1e-3
     beta1: Decay = 0.9
     beta2: Decay = 0.95
     eps: Annotated[float, Meta(ge=1e-30)] = 1e-8
-    momentum: Decay = 0.9
+    momentum: Decay | None = None
     weight_decay: NonNegative | None = None
     groups: tuple[ParameterGroup, ...] = ()
     clip: NonNegative = 1.0
@@ -78,9 +78,9 @@ class Optimizer(Section, frozen=True):
     def __post_init__(self) -> None:
         # SGD adds its decay to the gradient, where AdamW's usual 0.1 would swamp it.
         if self.weight_decay is None:
-            msgspec.structs.force_setattr(
-                self, "weight_decay", 0.1 if self.kind == "adamw" else 0.0
-            )
+            msgspec.structs.force_setattr(self, "weight_decay", 0.0 if self.kind == "sgd" else 0.1)
+        if self.momentum is None:
+            msgspec.structs.force_setattr(self, "momentum", 0.95 if self.kind == "muon" else 0.9)
 
 
 class Schedule(Section, frozen=True):

@@ -70,16 +70,31 @@ class Graph(Data, frozen=True, dict=True):
 
     @cached_property
     def _output_layers_read(self) -> frozenset[int]:
-        """The input of each linear layer on whose result no other linear layer depends."""
-        sources: set[int] = set()
+        return frozenset(self.nodes[index].inputs[0] for index in self._output_layers)
+
+    @cached_property
+    def _output_layers(self) -> frozenset[int]:
+        """Each linear layer on whose result no other linear layer depends."""
+        layers: set[int] = set()
         feed_a_layer: set[int] = set()
         for index, node in reversed(list(enumerate(self.nodes))):
             linear = node.op in ("linear", "row_linear")
             if linear and index not in feed_a_layer:
-                sources.add(node.inputs[0])
+                layers.add(index)
             if linear or index in feed_a_layer:
                 feed_a_layer.update(node.inputs)
-        return frozenset(sources)
+        return frozenset(layers)
+
+    @cached_property
+    def hidden_matrices(self) -> frozenset[str]:
+        """The weights of linear layers, unless an output layer or a lookup reads them too."""
+        hidden: set[str] = set()
+        outer: set[str] = set()
+        for index, node in enumerate(self.nodes):
+            if (op := ops.OPS.get(node.op)) and op.weight is not None:
+                kind = outer if op.sparse or index in self._output_layers else hidden
+                kind.add(self.types[node.inputs[op.weight]].parameter)
+        return frozenset(hidden - outer)
 
     @cached_property
     def types(self) -> tuple[Type, ...]:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from samebits.errors import NonFinite
 from samebits.graph.nodes import ParameterInfo
-from samebits.optim import clipping, schedules
+from samebits.optim import clipping, muon, schedules
 from samebits.optim.adamw import AdamW
 from samebits.optim.rule import Rates, Rule
 from samebits.optim.sgd import SGD
@@ -18,7 +18,8 @@ from samebits.spec import Spec
 
 Floats = NDArray[np.float32]
 
-RULES: Mapping[str, Rule] = {"adamw": AdamW(), "sgd": SGD()}
+# With "muon", the rule of every parameter that is not a hidden matrix.
+RULES: Mapping[str, Rule] = {"adamw": AdamW(), "sgd": SGD(), "muon": AdamW()}
 _FIRST_STEP = "Nothing has been learned yet, so check the model, its initial weights and the data."
 _LATER_STEP = (
     'Set a lower optimizer.lr, or train.non_finite = "skip", in a new run, or in a fork if '
@@ -37,8 +38,14 @@ class Decision(NamedTuple):
     lr_fraction: float = 0.0
 
 
+def is_muon(spec: Spec, info: ParameterInfo) -> bool:
+    """Whether `update` takes the orthogonalized `direction` in place of the gradient."""
+    chosen = spec.optimizer.kind == "muon" and info.trainable
+    return chosen and info.name in spec.graph.hidden_matrices
+
+
 def rule_for(spec: Spec, info: ParameterInfo) -> Rule:
-    return RULES[spec.optimizer.kind]
+    return muon.Muon(max(info.real_shape)) if is_muon(spec, info) else RULES[spec.optimizer.kind]
 
 
 def slots(spec: Spec, info: ParameterInfo) -> int:
@@ -80,6 +87,13 @@ def decide(
     mean = loss if count else None  # A mean of nothing is not a perfect 0.
     fraction = schedules.fraction(spec.schedule, spec.train.steps, step)
     return Decision(step, mean, _single(norm), step not in spec.train.skip, scale, fraction)
+
+
+def direction(
+    spec: Spec, decision: Decision, out: NDArray[Any], arrays: Sequence[Floats], gradient: Floats
+) -> None:
+    """Muon's first stage on some rows: update their momentum, and write their direction."""
+    muon.direction(out, arrays[1], gradient, decision.scale, spec.optimizer.momentum or 0.0)
 
 
 def update(

@@ -20,10 +20,12 @@ class Rule(Protocol):
     """Each parameter has its own rule and its own `Rates`.
 
     State is sharded by rows, so `update` must treat each row by itself. Whatever needs a whole
-    matrix belongs in a stage before it, which replaces the `gradient` that it gets.
+    matrix belongs in a stage before it, which replaces the `gradient` that it gets: see `muon`.
     """
 
-    moments: int  # how many arrays of the parameter's shape it keeps, from zeros
+    @property
+    def moments(self) -> int:
+        """How many arrays of the parameter's shape it keeps, from zeros."""
 
     def update(
         self,

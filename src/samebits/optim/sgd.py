@@ -21,4 +21,4 @@ class SGD:
     ) -> None:
         weight, velocity = state
         common = {"scale": rates.scale, "lr": rates.lr, "weight_decay": rates.weight_decay}
-        kernels.sgd(weight, velocity, gradient, copy, momentum=settings.momentum, **common)
+        kernels.sgd(weight, velocity, gradient, copy, momentum=settings.momentum or 0.0, **common)

@@ -11,7 +11,7 @@ from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.errors import Damaged, Diverged
 from samebits.job import Job
-from samebits.optim import clipping, optimizer
+from samebits.optim import clipping, muon, optimizer
 from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
 from samebits.reference.plain.interpreter import Interpreter
@@ -72,6 +72,10 @@ class Reference:
         for info in self.graph.parameters:
             if decision.applies and info.trainable:
                 state, gradient = self.arrays[info.name], gradients[info.name]
+                if optimizer.is_muon(self.spec, info):
+                    summed, gradient = gradient, np.empty(info.shape, kernels.BF16)
+                    optimizer.direction(self.spec, decision, gradient, state, summed)
+                    muon.orthogonalize(gradient)
                 optimizer.update(self.spec, info, decision, state, gradient, None)
         self.steps, digest, seconds = step, self.digest(), time.perf_counter() - started
         self._last = StepRecord(

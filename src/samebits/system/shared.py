@@ -163,6 +163,10 @@ class Counters:
         self._wake(index * _LINE)
         return value
 
+    def reached(self, index: int, at_least: int) -> bool:
+        """Whether `wait` would return at once."""
+        return (self.get(index) - at_least) % _WORD < _WORD // 2
+
     def wait(self, index: int, at_least: int, spin: bool = False) -> None:
         """Wait until the counter is `at_least`, or up to 2**31 past it, counting with wrap-around.
 

@@ -10,6 +10,7 @@ from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.zero.memory import ZeroMemory
+from samebits.zero.whole_matrices import MatrixMemory
 
 # Room for a rank's totals: a partial digest, its subtrees' losses, times for each host, and stages.
 TOTALS_BYTES = 8192
@@ -50,6 +51,7 @@ class HostMemory(ZeroMemory):
             super().__init__(graph, layout, host)
             self.groups = {first: GroupMemory(layout.tp, common, self.lanes) for first in firsts}
             self.arenas = {rank: shared.array(own, np.uint8) for rank in ranks}
+            self.matrices = MatrixMemory(spec, layout, self)
         self.spec_hash = spec.hash
 
         room = TOTALS_BYTES + TOTALS_BYTES_A_HOST * len(layout.ranks)

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import pairwise
 
 from msgspec.structs import replace
@@ -37,6 +38,7 @@ from samebits.zero.reduce_scatter import ReduceScatter
 from samebits.zero.sharded_optimizer import Reader, ShardedOptimizer
 from samebits.zero.shipments import Shipments
 from samebits.zero.snapshot import Snapshot
+from samebits.zero.whole_matrices import WholeMatrices
 
 
 class WrongDigest(Damaged):
@@ -64,6 +66,7 @@ class Worker:
         self.group = self._lanes.group
         self._all_gather = WeightAllGather(layout, rank, memory, mesh)
         self.optimizer = ShardedOptimizer(job.spec, layout, rank, memory, self._all_gather.own)
+        self._matrices = WholeMatrices(layout, rank, memory, memory.matrices, mesh)
         self._totals = TotalsAllReduce(layout, rank, memory, mesh)
         self._rebalancing = Rebalancing(job.spec, layout, memory, mesh, self._totals)
         self._clock = Stopwatch(mesh.timeline)
@@ -178,11 +181,14 @@ class Worker:
     ) -> digest.Partial:
         """Each bucket's weights leave as soon as they are written, the first layers' first."""
         self._detach()
+        if decision and decision.applies and self._memory.matrices.homes:
+            with self._span("orthogonalize"):
+                self._matrices.run(step, partial(self.optimizer.write_direction, decision))
         digests = [self.optimizer.frozen_digest]
         # What other threads updated would have to come back from their caches to be hashed.
         kernels.configure(self.layout.isa, 1)
         for bucket in buckets:
-            digests.append(self.optimizer.update(bucket, decision))
+            digests.append(self.optimizer.update(bucket, decision, self._matrices.orthogonalized))
             self._all_gather.send(bucket, step)
         kernels.configure(self.layout.isa, self.layout.threads[self._memory.host])
         return digest.add(digests)

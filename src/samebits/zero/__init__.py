@@ -4,6 +4,7 @@ In the order of `training.worker.Worker.step`:
 
     accumulator        backward adds a replica's micro-batches into its gradient buffers
     reduce_scatter     each full bucket is summed at its owners, while backward goes on
+    whole_matrices     with Muon, each matrix visits one host to be orthogonalized
     sharded_optimizer  an owner updates its shard, once the step's totals are all-reduced
     all_gather         the new weights go to every host, while the next forward pass begins
 

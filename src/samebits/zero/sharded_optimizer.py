@@ -35,6 +35,7 @@ class _Stretch(NamedTuple):
     checksum: Checksum  # of these rows of the working copy
     arrays: list[Array]  # the master weights, then the moments
     gradient: Array
+    within: slice  # of the rows that the rank owns of the parameter
     blocks: list[tuple[Block, list[Array]]]
     state_checksums: dict[int, int]  # by index in `arrays`, for all but the working copy
 
@@ -44,15 +45,21 @@ class _Stretch(NamedTuple):
 
     def renew_checksums(self) -> None:
         self.checksum.renew()
-        first = 0 if self.piece.info.downcast else 1  # else the masters are the working copy
+        # Float32 masters are the working copy.
+        self.renew_state(first=0 if self.piece.info.downcast else 1)
+
+    def renew_state(self, first: int) -> None:
         for slot in range(first, len(self.arrays)):
             self.state_checksums[slot] = xxh3_64_intdigest(self.arrays[slot].data)
 
     def check(self, rank: int) -> None:
         """Raises unless every byte is as `renew_checksums` saw it."""
         self.checksum.check()
+        self.check_state(rank, first=0)
+
+    def check_state(self, rank: int, first: int) -> None:
         for slot, checksum in self.state_checksums.items():
-            if xxh3_64_intdigest(self.arrays[slot].data) != checksum:
+            if slot >= first and xxh3_64_intdigest(self.arrays[slot].data) != checksum:
                 piece, what = self.piece, "moments" if slot else "master weights"
                 raise Diverged(
                     f"Rank {rank}'s {what} of {piece.info.name} changed in memory after they were "
@@ -103,9 +110,12 @@ class ShardedOptimizer:
                 for block in checksum.stretch.blocks
             ]
             gradient = self.gradients.get(piece.info.name, arrays[0])[rows]
-            return _Stretch(checksum, [array[rows] for array in arrays], gradient, blocks, {})
+            return _Stretch(checksum, [array[rows] for array in arrays], gradient, rows, blocks, {})
 
         self._buckets = [[stretch(checksum) for checksum in shard.checksums] for shard in shards]
+        self._by_name: dict[str, list[_Stretch]] = {}
+        for each in self._stretches():
+            self._by_name.setdefault(each.piece.info.name, []).append(each)
         self._gradient_blocks = [
             [
                 each.gradient[each.piece.within(block.start, block.stop)]
@@ -146,18 +156,33 @@ class ShardedOptimizer:
         """The sum of squares of the gradients that this bucket finishes."""
         return clipping.add_squares(map(clipping.squares, self._gradient_blocks[bucket]))
 
-    def update(self, bucket: int, decision: optimizer.Decision | None) -> digest.Partial:
+    def write_direction(self, decision: optimizer.Decision, name: str, out: Array) -> None:
+        """Muon's first stage, on this rank's rows of a matrix. It touches only their momentum."""
+        for each in self._by_name[name]:
+            each.check_state(self._rank, first=1)
+            optimizer.direction(self._spec, decision, out[each.within], each.arrays, each.gradient)
+            each.renew_state(first=1)
+
+    def update(
+        self,
+        bucket: int,
+        decision: optimizer.Decision | None,
+        orthogonalized: Callable[[str], Array] | None = None,
+    ) -> digest.Partial:
         """Apply the optimizer's rule to this rank's blocks of one bucket, and return their digest.
 
-        With no `decision`, the blocks are only checked and digested.
+        With no `decision`, the blocks are only checked and digested. `orthogonalized` gives this
+        rank's rows of a matrix after Muon's second stage.
         """
         digests = []
         for each in self._buckets[bucket]:
             each.check(self._rank)
             if decision and decision.applies:
-                info = each.piece.info
+                info, gradient = each.piece.info, each.gradient
+                if orthogonalized and optimizer.is_muon(self._spec, info):
+                    gradient = orthogonalized(info.name)[each.within]
                 copy = each.checksum.values if info.downcast else None
-                optimizer.update(self._spec, info, decision, each.arrays, each.gradient, copy)
+                optimizer.update(self._spec, info, decision, each.arrays, gradient, copy)
                 each.renew_checksums()
             digests += [digest.of_block(*block) for block in each.blocks]
         return digest.add(digests)

@@ -1,0 +1,221 @@
+"""Muon's one stage that needs whole matrices, between the reduce-scatter and the sharded update.
+
+Each matrix has a **home** host, and the homes divide the arithmetic. Owners send their rows of the
+step's direction there in bfloat16, through their relays, and get the same rows back orthogonalized.
+At the home all ranks take tiles from one list, so one large matrix keeps them all busy.
+"""
+
+import heapq
+import math
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import accumulate
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic.kernels import BF16, Array
+from samebits.graph.nodes import ParameterInfo
+from samebits.layout.layout import Layout
+from samebits.optim import newton_schulz, optimizer
+from samebits.optim.newton_schulz import Phase
+from samebits.spec import Spec
+from samebits.system import shared
+from samebits.system.shared import Barriers, Counters
+from samebits.transport.mesh import Mesh, Transfer
+from samebits.zero.memory import ZeroMemory
+from samebits.zero.partition import Piece, relay_for
+
+TILE_SIDE = 384  # for one thread. See journal/muon.md.
+_TILES_A_RANK = 3  # that are ready at once, so that nobody waits for the end of a phase
+
+Matrices = list[ParameterInfo]
+
+
+def homes(spec: Spec, layout: Layout) -> list[Matrices]:
+    """Each host's matrices."""
+    cores = [ranks * threads for ranks, threads in zip(layout.ranks, layout.threads, strict=True)]
+    return _divide([info for info in spec.graph.parameters if optimizer.is_muon(spec, info)], cores)
+
+
+def queues(matrices: Matrices, layout: Layout, host: int) -> list[Matrices]:
+    """A host works on the first matrix of every queue at once. Each queue has its scratch."""
+    if not matrices:
+        return []
+    tiles = max(
+        len(newton_schulz.upper_tiles(info.shape, _side(layout, host))) for info in matrices
+    )
+    wanted = 1 + _TILES_A_RANK * (layout.ranks[host] - 1) // tiles
+    return _divide(matrices, [1] * min(wanted, len(matrices)))
+
+
+def scratch_elements(queue: Matrices) -> int:
+    return max(newton_schulz.scratch_elements(info.shape) for info in queue)
+
+
+def _side(layout: Layout, host: int) -> int:
+    return TILE_SIDE * math.isqrt(layout.threads[host])
+
+
+def _divide(matrices: Matrices, speeds: Sequence[int]) -> list[Matrices]:
+    """The costliest first, each to whoever would be done first with what it has so far."""
+    found: list[Matrices] = [[] for _ in speeds]
+    busy = sorted((0.0, -speed, taker) for taker, speed in enumerate(speeds) if speed)
+    for info in sorted(matrices, key=lambda info: -newton_schulz.flops(info.shape)):
+        seconds, order, taker = busy[0]
+        found[taker].append(info)
+        seconds += newton_schulz.flops(info.shape) / speeds[taker]
+        heapq.heapreplace(busy, (seconds, order, taker))
+    return found
+
+
+class MatrixMemory:
+    """What a host's ranks share for the matrices whose home it is."""
+
+    def __init__(self, spec: Spec, layout: Layout, zero: ZeroMemory) -> None:
+        by_host, partition = homes(spec, layout), zero.partition
+        self.homes = {info.name: host for host, own in enumerate(by_host) for info in own}
+        own = by_host[zero.host]
+        self.numbers = {info.name: number for number, info in enumerate(own)}
+        ends = list(accumulate((math.prod(info.shape) for info in own), initial=0))
+        self.space = shared.array(ends[-1], BF16)
+        self.matrices = {
+            info.name: self.space[start:stop].reshape(info.shape)
+            for info, start, stop in zip(own, ends, ends[1:], strict=False)
+        }
+        self.queues = queues(own, layout, zero.host)
+        self.scratch = [shared.array(scratch_elements(queue), BF16) for queue in self.queues]
+        runs = (partition.runs[partition.bucket_of[info.name]].values() for info in own)
+        self.arrived = Barriers(
+            [sum(info.name in run for run in each) for info, each in zip(own, runs, strict=True)]
+        )
+        self.claimed = Counters(1)
+        self.finished = Counters(max(1, len(self.queues)))  # each queue's tiles
+
+
+class _Turn(NamedTuple):
+    """A phase, and how many of its queue's tiles come before it in a step."""
+
+    progress: float  # the part of its queue's arithmetic that comes before it
+    queue: int
+    before: int
+    name: str
+    phase: Phase
+
+
+class WholeMatrices:
+    """One rank's part: as an owner, as a relay, and as one of its host's workers on tiles."""
+
+    def __init__(
+        self, layout: Layout, rank: int, zero: ZeroMemory, memory: MatrixMemory, mesh: Mesh
+    ) -> None:
+        self._memory, self._mesh, self._rounds = memory, mesh, 0
+        self._ranks = layout.ranks_on(zero.host)
+        self._turns: list[_Turn] = []
+        self._totals: list[int] = []  # each queue's tiles in a step
+        self._ends: dict[str, tuple[int, int]] = {}  # a matrix's queue, and the tiles up to its end
+        for queue in range(len(memory.queues)):
+            self._add_queue(queue, _side(layout, zero.host))
+        self._turns.sort(key=lambda turn: turn[:3])
+        self._starts = list(accumulate((len(turn.phase.tiles) for turn in self._turns), initial=0))
+
+        order = list(dict.fromkeys(turn.name for turn in self._turns))
+        piece = zero.partition.piece
+        self._relayed = {
+            name: found
+            for name in order
+            if (found := [each for owner in zero.relayed[rank] if (each := piece(name, owner))])
+        }
+        self._rows: dict[str, Array] = {}
+        self._relays: dict[str, int] = {}
+        # Homes begin with their costliest matrices.
+        owned = [each for name in memory.homes if (each := piece(name, rank))]
+        for each in sorted(owned, key=lambda each: -newton_schulz.flops(each.info.shape)):
+            if (name := each.info.name) in memory.matrices:
+                self._rows[name] = self._at_home(each)
+            else:
+                self._rows[name] = np.empty(each.shape, BF16)
+                self._relays[name] = relay_for(layout, rank, memory.homes[name])
+        self._returning: dict[str, Transfer] = {}
+
+    def _add_queue(self, queue: int, side: int) -> None:
+        memory, tiles, flops = self._memory, 0, 0
+        phases = [
+            (info.name, phase)
+            for info in memory.queues[queue]
+            for phase in newton_schulz.phases(
+                memory.matrices[info.name], memory.scratch[queue], side
+            )
+        ]
+        total = sum(phase.flops for _, phase in phases)
+        for name, phase in phases:
+            self._turns.append(_Turn(flops / total, queue, tiles, name, phase))
+            tiles, flops = tiles + len(phase.tiles), flops + phase.flops
+            self._ends[name] = queue, tiles
+        self._totals.append(tiles)
+
+    def run(self, step: int, write_direction: Callable[[str, Array], None]) -> None:
+        """Send this rank's rows home, and work until this host's matrices have all left again."""
+        memory, mesh = self._memory, self._mesh
+        if not self._rounds:
+            for space in (memory.space, *memory.scratch):
+                shared.will_use(space, self._ranks.index(mesh.rank), len(self._ranks))
+        self._rounds += 1
+        for name, pieces in self._relayed.items():
+            arrive = partial(memory.arrived.arrive, memory.numbers[name])
+            for each in pieces:
+                mesh.receive(each.owner, step, f"direction {name}", [self._at_home(each)], arrive)
+        for name, rows in self._rows.items():
+            write_direction(name, rows)
+            if (relay := self._relays.get(name)) is None:
+                memory.arrived.arrive(memory.numbers[name])
+            else:  # The answer can't come before all of these rows have left.
+                self._returning[name] = mesh.receive(relay, step, f"orthogonal {name}", [rows])
+                mesh.send(relay, step, f"direction {name}", [rows], bulk=True)
+        unsent = deque(self._relayed)
+        while self._compute_a_tile():
+            while unsent and memory.finished.reached(*self._end_of(unsent[0])):
+                self._send_back(unsent.popleft(), step)
+        for name in unsent:
+            memory.finished.wait(*self._end_of(name), mesh.spin)
+            self._send_back(name, step)
+
+    def orthogonalized(self, name: str) -> Array:
+        """This rank's rows of a matrix, once they are back."""
+        if name in self._returning:
+            self._returning.pop(name).wait()
+        elif name in self._ends:
+            self._memory.finished.wait(*self._end_of(name), self._mesh.spin)
+        return self._rows[name]
+
+    def _compute_a_tile(self) -> bool:
+        """Tiles are taken in an order in which each needs only earlier ones, so no wait is for
+        ever. Every rank ends a step with one claim too many."""
+        memory, spin, count = self._memory, self._mesh.spin, self._starts[-1]
+        earlier = (self._rounds - 1) * (count + len(self._ranks))
+        if (number := (memory.claimed.add(0) - 1 - earlier) % 2**32) >= count:
+            return False
+        at = bisect_right(self._starts, number) - 1
+        turn = self._turns[at]
+        memory.arrived.wait(memory.numbers[turn.name], self._rounds, spin)
+        memory.finished.wait(*self._this_step(turn.queue, turn.before), spin)
+        turn.phase.compute(*turn.phase.tiles[number - self._starts[at]])
+        memory.finished.add(turn.queue)
+        return True
+
+    def _send_back(self, name: str, step: int) -> None:
+        for each in self._relayed[name]:
+            rows = self._at_home(each)
+            self._mesh.send(each.owner, step, f"orthogonal {name}", [rows], bulk=True)
+
+    def _at_home(self, piece: Piece) -> Array:
+        return self._memory.matrices[piece.info.name][piece.rows]
+
+    def _end_of(self, name: str) -> tuple[int, int]:
+        return self._this_step(*self._ends[name])
+
+    def _this_step(self, queue: int, tiles: int) -> tuple[int, int]:
+        """A queue, and what its counter shows once so many of this step's tiles are finished."""
+        return queue, (self._rounds - 1) * self._totals[queue] + tiles
