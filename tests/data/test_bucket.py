@@ -4,10 +4,12 @@ import uuid
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
 import samebits
 from samebits import Job, Refused, Tokens, Train
 from samebits.arithmetic.tree import Span
+from samebits.cli import replay
 from samebits.data import bucket, chunks
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
@@ -135,3 +137,8 @@ def test_a_run_trains_resumes_evaluates_and_replays_from_a_bucket(tmp_path, uplo
     assert samebits.evaluate(run, ranks=2).loss == ours[-1].eval_loss
     named = samebits.evaluate(run, f"{url}/b.npy", ranks=2)
     assert named == samebits.evaluate(run, tmp_path / "b.npy", ranks=2)
+    config.write_text(config.read_text().partition("held_out")[0] + 'files = "b.npy"')
+    samebits.train_reference(config, tmp_path / "plain")
+    (tmp_path / "b.npy").rename(tmp_path / "moved.npy")
+    line = [str(tmp_path / "plain"), "--ranks", "1", "--data", f"{url}/b.npy"]
+    assert CliRunner().invoke(replay.command, line).exit_code == 0

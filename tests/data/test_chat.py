@@ -86,6 +86,7 @@ def test_a_prompt_ends_where_the_answer_begins(tmp_path):
         ([{"role": "assistant", "content": None}], 'no "content"'),
         ([{"role": "assistant", "content": "\ud800"}], "lone surrogate"),
         ([{"role": "assistant", "content": "\ufdd0"}], "FDD0"),
+        ([*CHATS[1], {"role": "Assistant", "content": "a"}], "Message 3 has the role 'Assistant'"),
         ("plain", "the first document has messages"),
     ],
 )

@@ -9,6 +9,7 @@ import click
 from samebits.audit.inputs import from_script
 from samebits.audit.replay import replay
 from samebits.cli import options
+from samebits.data.bucket import SCHEME
 from samebits.errors import Diverged
 from samebits.state.record import StepRecord
 from samebits.text import count, printable
@@ -51,7 +52,8 @@ def command(
             "--script brings the job, so leave out --config and --data, and --set only layout.*."
         )
     if data:
-        files = json.dumps([str(Path(path).absolute()) for path in data], ensure_ascii=False)
+        paths = [path if path.startswith(SCHEME) else str(Path(path).absolute()) for path in data]
+        files = json.dumps(paths, ensure_ascii=False)
         overrides = (*overrides, f"data.files={files}")
     brought = from_script(script) if script else {"job": config}
     result = replay(run, overrides=overrides, on_step=_show, **brought, **rest)

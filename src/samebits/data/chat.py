@@ -20,6 +20,7 @@ Tools = Sequence[Mapping[str, Any]] | None
 _TAGGED = re.compile(r"\{%[-+]?\s*generation\s*[-+]?%\}")
 # Unicode sets these two aside for a program's own use. They stand for the generation tags.
 _OPEN, _CLOSE = "\ufdd0", "\ufdd1"
+_ROLES = ("system", "user", "assistant", "tool")
 _REASONING = ("reasoning_content", "thinking", "reasoning")
 
 
@@ -125,6 +126,11 @@ def _checked(messages: Messages) -> Messages:
     for number, given in enumerate(messages, 1):
         if not isinstance(given, Mapping) or not isinstance(given.get("role"), str):
             raise Refused(f'Message {number} must be an object with a "role" and a "content".')
+        role = given["role"]
+        if role not in _ROLES and role.strip(" .:").lower() in _ROLES:  # It would miss the mask.
+            raise Refused(
+                f"Message {number} has the role {role!r}, not one of {', '.join(_ROLES)}."
+            )
         message = {key: value for key, value in given.items() if value is not None}
         if reasoning := [message[key] for key in _REASONING if key in message]:
             message = {"thinking": reasoning[0], **message, "reasoning_content": reasoning[0]}

@@ -7,7 +7,9 @@ import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO, NamedTuple, TextIO
+from typing import BinaryIO, TextIO
+
+import msgspec
 
 from samebits.data import columns, hub
 from samebits.data.bucket import File
@@ -41,7 +43,7 @@ def _suffix(path: File) -> str:
     return Path(path.stem if path.suffix.lower() in _COMPRESSED else path.name).suffix.lower()
 
 
-class Passage(NamedTuple):
+class Passage(msgspec.Struct, gc=False):
     """Part of a document. A long text file is cut into many; a JSON line or a row is one."""
 
     text: str | Chat
@@ -63,10 +65,13 @@ def passages(
         if field != "":
             require_no_table(path, "" if field else _AS_PLAIN_TEXT)
         with opened(path) as file:
-            seekable = file.seekable()
-            for found in _passages(file, path, field, prompt):
-                at = before + (file.tell() if seekable else 0)
-                yield found if isinstance(found, Refused) else found._replace(bytes_read=at)
+            seekable, at = file.seekable(), before
+            for number, found in enumerate(_passages(file, path, field, prompt)):
+                if seekable and number % 16 == 0:  # It is a system call.
+                    at = before + file.tell()
+                if isinstance(found, Passage):
+                    found.bytes_read = at
+                yield found
         before += path.stat().st_size
 
 

@@ -1,6 +1,6 @@
 """Turns passages into tokens, and says which of them are targets."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Any, NamedTuple, cast
@@ -18,25 +18,40 @@ _GROUP = 1 << 19  # characters that are tokenized together
 
 
 class Piece(NamedTuple):
-    """A passage's tokens, with those that start or end its document."""
+    """The tokens of some passages, with those that start or end their documents."""
 
     tokens: NDArray[Any]
     targets: NDArray[np.bool_]
+    firsts: NDArray[np.bool_]  # of a document
+    ends: int  # how many documents end in it
     chat: bool
-    first: bool
-    last: bool
     bytes_read: int  # of all files, so far
 
     def head(self, count: int) -> "Piece":
-        return self._replace(tokens=self.tokens[:count], targets=self.targets[:count])
+        return Piece(self.tokens[:count], self.targets[:count], self.firsts[:count], *self[3:])
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Bytes cross a pipe several times faster than small arrays do."""
-        return _piece, (self.tokens.tobytes(), self.tokens.dtype, self.targets.tobytes(), *self[2:])
+        arrays = self.tokens.tobytes(), self.targets.tobytes(), self.firsts.tobytes()
+        return _unpickled, (self.tokens.dtype.str, arrays, *self[3:])
 
 
-def _piece(tokens: bytes, dtype: np.dtype[Any], targets: bytes, *rest: Any) -> Piece:
-    return Piece(np.frombuffer(tokens, dtype), np.frombuffer(targets, bool), *rest)
+def _unpickled(dtype: str, arrays: tuple[bytes, bytes, bytes], *rest: Any) -> Piece:
+    tokens, targets, firsts = map(np.frombuffer, arrays, (dtype, "?", "?"))
+    return Piece(tokens, targets, firsts, *rest)
+
+
+def joined(parts: Sequence[Piece]) -> Piece:
+    tokens, targets, firsts, ends, chats, reads = zip(*parts, strict=True)
+    whole = np.concatenate
+    return Piece(whole(tokens), whole(targets), whole(firsts), sum(ends), any(chats), max(reads))
+
+
+def _piece(passage: Passage, tokens: NDArray[Any], targets: NDArray[np.bool_]) -> Piece:
+    firsts = np.zeros(len(tokens), bool)
+    firsts[:1] = passage.first
+    chat = isinstance(passage.text, Chat)
+    return Piece(tokens, targets, firsts, passage.last, chat, passage.bytes_read)
 
 
 Group = list[Passage | Refused]
@@ -52,10 +67,14 @@ def pieces(
     field: str | None = None,
     prompt: str | None = None,
     on_bad: Callable[[Refused], None] = _stop,
+    apart: bool = False,
 ) -> Generator[Piece, None, None]:
-    """The tokens of every document, in order. `on_bad` gets each bad line in its turn."""
+    """The tokens of every document, in order. `on_bad` gets each bad line.
+
+    With `apart`, no piece has more than one document.
+    """
     groups = _groups(passages(paths, field, prompt))
-    encode = _Encoder(tokenizer).encode
+    encode = _Encoder(tokenizer, apart).encode
     # Bytes are their own tokens, so sending them to other processes would be all of the work.
     encoded = (
         in_order(encode, groups)
@@ -93,12 +112,18 @@ def _groups(found: Iterable[Passage | Refused]) -> Iterator[Group]:
 
 class _Encoder(NamedTuple):
     tokenizer: Tokenizer
+    apart: bool
 
     def encode(self, group: Group) -> list[Piece | Refused]:
         good = [passage for passage in group if isinstance(passage, Passage)]
         chats = any(isinstance(passage.text, Chat) for passage in good)
         encoded = self._chats(good) if chats else self._texts(good)
-        return [found if isinstance(found, Refused) else next(encoded) for found in group]
+        results = [found if isinstance(found, Refused) else next(encoded) for found in group]
+        parts = [found for found in results if isinstance(found, Piece)]
+        if self.apart or not parts:
+            return results
+        # The one process that writes would spend more on each short document than its tokens cost.
+        return [*(found for found in results if isinstance(found, Refused)), joined(parts)]
 
     def _texts(self, group: list[Passage]) -> Iterator[Piece | Refused]:
         tokenizer = self.tokenizer
@@ -114,7 +139,7 @@ class _Encoder(NamedTuple):
             if start or end:
                 body = np.concatenate([np.array(start, np.uint32), body, np.array(end, np.uint32)])
             targets = np.arange(len(body)) >= masked
-            yield Piece(body, targets, False, passage.first, passage.last, passage.bytes_read)
+            yield _piece(passage, body, targets)
 
     def _chats(self, group: list[Passage]) -> Iterator[Piece | Refused]:
         template = self.tokenizer.chat_template()
@@ -129,7 +154,7 @@ class _Encoder(NamedTuple):
             targets = np.zeros(len(tokens), bool)
             for start, end in found[1]:  # A token that reaches into a turn is a target.
                 targets |= (places[:, 0] < end) & (places[:, 1] > start)
-            yield Piece(tokens, targets, True, True, True, passage.bytes_read)
+            yield _piece(passage, tokens, targets)
 
 
 def _rendered(

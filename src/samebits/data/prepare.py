@@ -14,7 +14,7 @@ import numpy as np
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
-from samebits.data.encoding import Piece, pieces
+from samebits.data.encoding import Piece, joined, pieces
 from samebits.data.formats import Paths, documents_beside, find, mask_beside
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
@@ -99,14 +99,16 @@ def prepare(
         for piece in stream:
             if seq and len(piece.tokens) > seq + 1:
                 piece, cut = piece.head(seq + 1), cut + 1
-            documents += piece.last
+            documents += piece.ends
             tokens += len(piece.tokens)
             if on_progress and piece.bytes_read >= told + (1 << 20):
                 on_progress(told := piece.bytes_read, total)
             yield piece
 
     with ExitStack() as stack:
-        stream = stack.enter_context(closing(pieces(paths, encoder, field, prompt_field, skip)))
+        stream = stack.enter_context(
+            closing(pieces(paths, encoder, field, prompt_field, skip, bool(seq)))
+        )
         first = list(islice(stream, 1))
         masked = seq or prompt_field or any(piece.chat for piece in first)
         mask = require_free(mask_beside(out)) if masked else None
@@ -135,14 +137,11 @@ def prepare(
 
 
 def _write(row: list[Piece], seq: int | None, *writers: _Write | None) -> None:
-    tokens, mask, firsts = writers
+    """The writers are those of the tokens, the mask and the boundaries."""
     for piece in row:
-        if tokens:
-            tokens(piece.tokens)
-        if mask:
-            mask(piece.targets)
-        if firsts:
-            firsts(np.arange(len(piece.tokens)) < piece.first)
+        for write, values in zip(writers, (piece.tokens, piece.targets, piece.firsts), strict=True):
+            if write:
+                write(values)
     if seq:
         padding = np.zeros(seq + 1 - sum(len(piece.tokens) for piece in row), np.uint8)
         for write in filter(None, writers):
@@ -167,12 +166,8 @@ def _documents(stream: Iterable[Piece], most: int) -> Iterator[Piece]:
     """One piece for each document, with at most `most` of its tokens."""
     held: Piece | None = None
     for piece in stream:
-        if held:
-            tokens = np.concatenate([held.tokens, piece.tokens])
-            targets = np.concatenate([held.targets, piece.targets])
-            piece = piece._replace(tokens=tokens, targets=targets, first=True)
-        held = piece.head(most)
-        if held.last:
+        held = (joined([held, piece]) if held else piece).head(most)
+        if held.ends:
             yield held
             held = None
 
