@@ -1,16 +1,21 @@
 """Less work for a slow host. Rank 0 measures the hosts' speeds, and decides each step's stages."""
 
+import math
 from collections import deque
 from collections.abc import Mapping
-from statistics import median_low
+from itertools import pairwise
+from statistics import median, median_low
 from typing import NamedTuple
 
 from samebits.layout.search import Room, even_stages, fastest
 from samebits.layout.stages import Stage, by_replica
-from samebits.layout.timing import Speeds, Workload, predict
+from samebits.layout.timing import Speeds, Workload, expected, predict
 
-# A speed is the median of this many steps', so that a late step or two changes nothing.
-SAMPLES = 5
+# A speed is the median of this many steps', so that late steps change nothing. But when the last
+# few are all this far from it on one side, and twice as far as is usual, the host has changed.
+SAMPLES = 15
+LAST_FEW = 3
+SHIFT = 0.2
 # New stages must promise this much, since they cost new programs. Uneven ones must keep some of it.
 WORTHWHILE = 0.95
 WORTH_KEEPING = 0.98
@@ -69,16 +74,25 @@ class LoadBalancer:
 
     def speeds(self) -> Speeds | None:
         """A host that hasn't been timed is taken to be like the others."""
-        known = [median_low(samples) for samples in self._paces if samples]
+        known = [median(samples) for samples in self._paces if samples]
         if not known:
             return None
-        paces = (median_low(samples or known) for samples in self._paces)
-        return Speeds(tuple(paces), median_low(self._bytes or [0.0]))
+        paces = (median(samples or known) for samples in self._paces)
+        return Speeds(tuple(paces), median(self._bytes or [0.0]), self._jitter())
+
+    def _jitter(self) -> float:
+        """From the median change between two steps, which is 0.954 standard deviations."""
+        changes = [abs(math.log(b / a)) for samples in self._paces for a, b in pairwise(samples)]
+        return median(changes or [0.0]) / 0.954
 
     def _record(self, paces: Mapping[int, float], byte: float) -> None:
+        far = max(SHIFT, 2 * self._jitter())
         for host, samples in enumerate(self._paces):
             if host in paces:
                 samples.append(paces[host])
+                offsets = [math.log(pace / median(samples)) for pace in list(samples)[-LAST_FEW:]]
+                if min(offsets) > far or max(offsets) < -far:
+                    self._paces[host] = deque(list(samples)[-LAST_FEW:], SAMPLES)
                 self._seen[host] = self._steps
             elif self._steps - self._seen[host] >= RETRY:
                 samples.clear()
@@ -98,15 +112,16 @@ class LoadBalancer:
         if True not in self._unexplained:
             even_gap = uneven_gap
 
-        best, seconds = self._even, predict(work, self._even, speeds).seconds + even_gap
+        best, seconds = self._even, expected(work, self._even, speeds) + even_gap
         if self.stages is not self._even:
-            kept = predict(work, self.stages, speeds).seconds + uneven_gap
+            kept = expected(work, self.stages, speeds) + uneven_gap
             if kept < WORTH_KEEPING * seconds:
                 best, seconds = self.stages, kept
         ideal = work.leaves / sum(1 / pace for pace in work.replica_paces(speeds))
         if ideal + uneven_gap < WORTHWHILE * seconds:
-            new, promised = fastest(work, self._room, speeds)
-            if promised + uneven_gap < WORTHWHILE * seconds and new not in (self._even, best):
+            new, _ = fastest(work, self._room, speeds)
+            promised = expected(work, new, speeds) + uneven_gap
+            if promised < WORTHWHILE * seconds and new not in (self._even, best):
                 best = new
         if best is not self.stages:
             self._adopt(best)
@@ -118,7 +133,7 @@ class LoadBalancer:
     def _adopt(self, stages: list[Stage]) -> None:
         work, own = self._work, by_replica(stages)
         self.stages = stages
-        self._age, self._recent = 0, deque[_Step](maxlen=SAMPLES)
+        self._age, self._recent = 0, deque[_Step](maxlen=2 * LAST_FEW)
         self._rest = REST * CHANGE_SECONDS_A_USE * work.uses
         self._loads: dict[int, float] = {}  # each host's busiest replica's, in leaves
         for replica, hosts in enumerate(work.layout.replica_hosts()):

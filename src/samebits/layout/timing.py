@@ -1,9 +1,12 @@
 """When a step ends, given its stages and the hosts' speeds. Balancing and `plan` both ask this."""
 
 import heapq
+import math
+import random
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
+from statistics import NormalDist, fmean
 from typing import NamedTuple
 
 from samebits.arithmetic.tree import Span
@@ -12,11 +15,13 @@ from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage, by_replica, pipelines
 
 HOP_SECONDS = 0.002  # a message between two stages, and the wake-ups around it
+DRAWS = 8  # of the hosts' speeds, for the mean step
 
 
 class Speeds(NamedTuple):
     paces: tuple[float, ...]  # on each host, a replica's seconds for one leaf
     byte: float  # the seconds that a byte takes on a host's link
+    jitter: float = 0.0  # the standard deviation of a pace from step to step, as a fraction
 
 
 class Workload(NamedTuple):
@@ -82,6 +87,19 @@ def predict(work: Workload, stages: Sequence[Stage], speeds: Speeds) -> Timing:
         lags[host] = end - max(ends[each.replica] for each in own)
     ends = [end and end + lags[home] for end, home in zip(ends, homes, strict=True)]
     return Timing(ends, sent, step.most_subtrees)
+
+
+def expected(work: Workload, stages: Sequence[Stage], speeds: Speeds) -> float:
+    """The mean step's seconds, which are longer if some host or other is late in each."""
+    hosts, chance = len(speeds.paces), random.Random(0)
+    spread = [NormalDist().inv_cdf((at + 0.5) / hosts) * speeds.jitter for at in range(hosts)]
+
+    def draw() -> float:
+        pairs = zip(speeds.paces, chance.sample(spread, hosts), strict=True)
+        paces = tuple(pace * math.exp(by) for pace, by in pairs)
+        return predict(work, stages, speeds._replace(paces=paces)).seconds
+
+    return fmean(draw() for _ in range(DRAWS if speeds.jitter else 1))
 
 
 class _Step:
