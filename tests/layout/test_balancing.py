@@ -1,8 +1,9 @@
 import random
+from itertools import pairwise
 
 import pytest
 
-from samebits.layout.balancing import RETRY, SAMPLES, LoadBalancer
+from samebits.layout.balancing import LAST_FEW, RETRY, SAMPLES, LoadBalancer
 from samebits.layout.search import Room
 from samebits.layout.stages import by_replica
 from samebits.layout.timing import Speeds, predict
@@ -35,7 +36,7 @@ def test_a_slow_host_gets_less_and_then_its_share_back():
     balancer = warm_balancer()
     found = loads_after(balancer, 3, [1, 1, 2, 1])
     assert found[2] <= 5 and max(found) <= 9.5
-    assert loads_after(balancer, SAMPLES, [1, 1, 1.02, 1]) == EVEN
+    assert loads_after(balancer, LAST_FEW + 1, [1, 1, 1.02, 1]) == EVEN
 
 
 def test_a_long_first_step_is_acted_on_and_a_short_one_is_not():
@@ -60,6 +61,15 @@ def test_late_steps_and_small_differences_change_nothing():
         paces = [chance.uniform(0.93, 1.07) for _ in range(4)]
         paces[2] *= 9 if step % 3 == 0 else 1
         assert loads_after(balancer, 1, paces) == EVEN
+
+
+def test_hosts_that_jitter_around_steady_speeds_seldom_get_new_stages():
+    balancer, chance, seen = LoadBalancer(WORK, Room(1, 0, 1)), random.Random(0), []
+    for _ in range(100):
+        paces = [pace * chance.lognormvariate(0, 0.12) for pace in (1, 1, 2, 1)]
+        seen.append(loads_after(balancer, 1, paces))
+    assert balancer.speeds().jitter == pytest.approx(0.12, rel=0.3)
+    assert EVEN not in seen and sum(a != b for a, b in pairwise(seen)) <= 5
 
 
 def test_a_host_left_with_no_work_is_tried_again():

@@ -36,24 +36,37 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
 
 
 def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass():
-    fast = plan(batch=8, rates={"link_gbit": 1e12, "core_gflops": 1e-3}).now
+    fast = plan(batch=8, rates={"link_gbit": 1e12, "core_gflops": 1e-4, "jitter": 0}).now
     slow = plan(batch=8, rates={"link_gbit": 1e-3}).now
     flops = jobs.small_job().graph.flops
-    assert fast.step_seconds == pytest.approx(flops / 2 / 1e6, rel=1e-3)
+    assert fast.step_seconds == pytest.approx(flops / 2 / 1e5, rel=1e-2)
     assert slow.step_seconds == pytest.approx(slow.transfer_seconds, rel=1e-3)
 
 
 @pytest.mark.parametrize(
     ("precision", "least", "most"), [("fp32", 1.1, 1.13), ("bf16", 1.01, 1.05)]
 )
-def test_weights_hide_only_behind_the_forward_pass(precision, least, most):
+def test_weights_hide_only_behind_the_forward_pass(precision, least, most, monkeypatch):
     """In float32 they are half of the bytes, and forward is a third of the compute."""
+    monkeypatch.setattr("samebits.layout.costs.CORE_SECONDS_A_BYTE", 0)
+    monkeypatch.setattr("samebits.layout.costs.WEIGHT_DIFFERENCES", 1)
     shape = {"hosts": 64, "ranks": 1024, "memory": 1000, "tp": 16}
     shape["overrides"] = {"train.batch": 64, "train.precision": precision}
     free = samebits.plan(TARGET, rates={"link_gbit": 1}, **shape).now
-    link = free.transfer_seconds / free.compute_seconds / {"fp32": 0.85, "bf16": 0.7}[precision]
-    now = samebits.plan(TARGET, rates={"link_gbit": link}, **shape).now
+    link = free.transfer_seconds / (0.85 * free.compute_seconds)
+    now = samebits.plan(TARGET, rates={"link_gbit": link, "jitter": 0}, **shape).now
     assert least < now.step_seconds / now.compute_seconds < most
+
+
+def test_jitter_lengthens_a_step_more_the_more_hosts_there_are():
+    def growth(hosts):
+        rates = [{"core_gflops": 1e-3, "jitter": jitter} for jitter in (0, 0.1)]
+        calm, rough = (
+            plan(hosts=hosts, ranks=2 * hosts, batch=hosts, rates=each) for each in rates
+        )
+        return rough.now.step_seconds / calm.now.step_seconds
+
+    assert growth(1) == 1 < growth(4) < growth(16) == pytest.approx(1.2, abs=0.02)
 
 
 def test_each_host_may_have_its_own_rate():
@@ -130,7 +143,7 @@ def test_a_host_that_is_left_out_adds_no_threads():
 def test_the_links_speed_bears_on_the_layout_as_an_option_and_as_a_setting():
     usual = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH)
     slow = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH, rates={"link_gbit": 1})
-    assert slow.now.layout.micro_batch > usual.now.layout.micro_batch
+    assert slow.now.layout.recompute and not usual.now.layout.recompute  # for a single pass
     assert slow == samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH | {"layout.link_gbit": 1})
 
 

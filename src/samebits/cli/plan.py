@@ -38,6 +38,7 @@ def _one_or_more(_: object, __: object, value: str) -> float | tuple[float, ...]
     help=f"Gbit/s of a host, each way. [default: layout.link_gbit, or {USUAL_LINK_GBIT:g}]",
 )
 @click.option("--store-gbytes", default=_RATES.store_gbytes, help="GB/s of the store in all.")
+@click.option("--jitter", default=_RATES.jitter, help="How much a host's speed varies by step.")
 @options.overrides
 @options.as_json
 def command(config: Path, as_json: bool, **arguments: Any) -> None:
@@ -73,7 +74,7 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     elif found.after_loss:
         yield "stops", found.after_loss
 
-    link = f", {rates.link_gbit:g} Gbit/s a host" * (hosts > 1)
+    link = f", {rates.jitter:.0%} jitter, {rates.link_gbit:g} Gbit/s a host" * (hosts > 1)
     each = rates.core_gflops
     core = f"{min(each):g} to {max(each):g}" if isinstance(each, tuple) else f"{each:g}"
     given = f"{core} GFLOP/s a core{link}, {rates.store_gbytes:g} GB/s of storage"
@@ -103,7 +104,8 @@ def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
             f"{text.size(situation.traffic)} from a host each step; plain ZeRO would send {least}",
         )
     rows = text.count(situation.busiest_rows, "row")
-    yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}"
+    moves = ", before any layers move" * (situation.balance < 0.95 and bool(situation.traffic))
+    yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}{moves}"
 
 
 def _speed(situation: Situation) -> str:

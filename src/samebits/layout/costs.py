@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Sequence
-from statistics import fmean
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
@@ -13,7 +12,7 @@ from samebits.layout.assignment import BatchAssignment, leaves_in
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.search import Room, even_stages, fastest
 from samebits.layout.stages import by_replica
-from samebits.layout.timing import Speeds, Workload, predict
+from samebits.layout.timing import Speeds, Workload, expected, predict
 from samebits.optim import optimizer
 from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
@@ -32,8 +31,9 @@ FIXED_SEGMENTS = 4
 FIXED_WHEN_RECOMPUTING = 0.6
 # What is sent of a bfloat16 weight's 16 bits, as a difference from the last step's.
 WEIGHT_DIFFERENCES = 0.2
-# Of a host's cores, for sending a byte, and for receiving and adding another.
-CORE_SECONDS_A_BYTE = 2e-9
+# Of a host's cores, for each byte that it sends, with the one that it receives and adds. Fitted on
+# virtual machines whose network runs on their own cores.
+CORE_SECONDS_A_BYTE = 3.5e-9
 
 # For `rough_seconds`, which only ranks layouts: ratios matter, and absolute values don't.
 CORE_FLOPS = 1e11  # in float32, and twice that in bfloat16
@@ -184,13 +184,16 @@ class CostModel:
     def step(self, speeds: Speeds, cores: int) -> StepSeconds:
         """With the stages that balancing settles on, for hosts that have `speeds` when alone."""
         work = self.workload()
-        stages = fastest(work, self.room(), speeds)[0] if len(self.hosts) > 1 else even_stages(work)
-        timing, own = predict(work, stages, speeds), by_replica(stages)
-        paces = work.replica_paces(speeds)
+        network = (work.weights + work.gradients[-1]) * CORE_SECONDS_A_BYTE / cores
+        more = network * self.layout.replicas / work.leaves
+        beside = speeds._replace(paces=tuple(pace + more for pace in speeds.paces))
+        options = [even_stages(work)]
+        options += [fastest(work, self.room(), beside)[0]] if len(self.hosts) > 1 else []
+        seconds, stages = min((expected(work, each, beside), each) for each in options)
+        paces, own = work.replica_paces(speeds), by_replica(stages)
         compute = max(work.load(each) * paces[replica] for replica, each in own.items())
-        network = fmean(timing.sent.values()) * CORE_SECONDS_A_BYTE / cores
-        link = max(timing.sent.values()) * speeds.byte
-        return StepSeconds(compute, link, max(timing.seconds, compute + network))
+        link = max(predict(work, stages, beside).sent.values()) * speeds.byte
+        return StepSeconds(compute, link, seconds)
 
     def workload(self) -> Workload:
         """For simulating a step. Nothing hides the embeddings, or one bucket of weights."""

@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.config import Count, LayoutWishes, Overrides, Positive, Section, Settings
+from samebits.config import Count, Decay, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
 from samebits.layout.choose import HEADROOM, choose_layout
@@ -41,6 +41,7 @@ class Rates(Section, frozen=True):
     core_gflops: Positive | tuple[Positive, ...] = 60.0
     link_gbit: Positive | None = None  # a host, each way; by default layout.link_gbit
     store_gbytes: Positive = 2.0  # all hosts together, reading or writing
+    jitter: Decay = 0.1  # the standard deviation of a host's speed between steps, as a fraction
 
 
 class _Hosts(Section, frozen=True):
@@ -183,7 +184,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     gflops = given[:hosts] if isinstance(given, tuple) else (given,) * hosts
     leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
     byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
-    step = costs.step(Speeds(tuple(leaf / rate for rate in gflops), byte), host.cores)
+    step = costs.step(Speeds(tuple(leaf / rate for rate in gflops), byte, rates.jitter), host.cores)
     traffic = max(map(costs.traffic, costs.hosts))
     return Situation(
         layout,
