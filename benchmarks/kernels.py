@@ -55,11 +55,12 @@ def values(*shape: int, bf16: bool = False) -> Array:
     return aligned
 
 
-def product(m: int, n: int, k: int, form: str, leaves: int, bf16: bool) -> Case:
+def product(m: int, n: int, k: int, form: str, leaves: int, operands: Format) -> Case:
+    bf16 = operands is not Format.FP32
     a = values(m, k, bf16=bf16) if form[0] == "N" else values(k, m, bf16=bf16).T
     b = values(k, n, bf16=bf16) if form[1] == "N" else values(n, k, bf16=bf16).T
     out = values(m, n)
-    return Case(out, kernels.matmul.bind(out, a, b, leaves, operands=Format(bf16)), 2 * m * n * k)
+    return Case(out, kernels.matmul.bind(out, a, b, leaves, operands=operands), 2 * m * n * k)
 
 
 def attention(s: Shape, backward: bool, bf16: bool) -> Case:
@@ -97,7 +98,8 @@ def along_rows(name: str, s: Shape, bf16: bool) -> Case:
     return Case(out, kernels.cross_entropy_backward.bind(out, x, factors, index, factors[0], 0))
 
 
-def cases(bf16: bool) -> Iterator[tuple[str, Callable[[], Case]]]:
+def cases(operands: Format) -> Iterator[tuple[str, Callable[[], Case]]]:
+    bf16 = operands is not Format.FP32
     for model, s in SHAPES.items():
         rows = s.sequences * s.length
         for layer, width in (("square", s.dim), ("mlp", s.ffn), ("head", s.vocab)):
@@ -106,15 +108,15 @@ def cases(bf16: bool) -> Iterator[tuple[str, Callable[[], Case]]]:
                 ("input gradient", rows, s.dim, width, "NN", s.grain),
                 ("weight gradient", width, s.dim, rows, "TN", s.sequences),
             ):
-                yield f"{model} {layer} {name}", partial(product, *sizes, bf16)
+                yield f"{model} {layer} {name}", partial(product, *sizes, operands)
         yield f"{model} attention", partial(attention, s, False, bf16)
         yield f"{model} attention backward", partial(attention, s, True, bf16)
         for name in ("swiglu", "norm", "cross-entropy"):
             for full in (name, f"{name} backward"):
                 yield f"{model} {full}", partial(along_rows, full, s, bf16)
     for rows in (1, 4, 16):
-        yield f"decode {rows} head", partial(product, rows, 49152, 576, "NT", 1, bf16)
-        yield f"decode {rows} down", partial(product, rows, 576, 49152, "NN", 3, bf16)
+        yield f"decode {rows} head", partial(product, rows, 49152, 576, "NT", 1, operands)
+        yield f"decode {rows} down", partial(product, rows, 576, 49152, "NN", 3, operands)
 
 
 def seconds(call: Call) -> list[float]:
@@ -128,7 +130,7 @@ def seconds(call: Call) -> list[float]:
 
 @click.command(help=__doc__)
 @click.option("--isa", type=click.Choice(kernels.instruction_sets()))
-@click.option("--precision", type=click.Choice(["fp32", "bf16"]), default="fp32")
+@click.option("--precision", type=click.Choice(["fp32", "bf16", "int8"]), default="fp32")
 @click.option("--only", multiple=True, help="Only the cases whose names contain this.")
 def main(isa: str | None, precision: str, only: tuple[str, ...]) -> None:
     isa = isa or kernels.instruction_set()
@@ -137,11 +139,11 @@ def main(isa: str | None, precision: str, only: tuple[str, ...]) -> None:
     os.sched_setaffinity(0, {core})
     limit = float("nan")
     if isa.startswith("avx"):
-        best = precision if isa == "avx512bf16" else "fp32"
-        limit = max(peak([core], best, isa.removesuffix("bf16")) for _ in range(5))
+        best = "fp32" if precision == "bf16" and isa != "avx512bf16" else precision
+        limit = max(peak([core], best, isa) for _ in range(5))
     click.echo(f"{isa}, {precision}: the instruction peak is {limit:.0f} GFLOP/s")
     click.echo(f"{'':28} {'median ms':>10} {'best ms':>9} {'GFLOP/s':>8} {'of peak':>8}")
-    for name, make in cases(precision == "bf16"):
+    for name, make in cases(Format[precision.upper()]):
         if only and not any(part in name for part in only):
             continue
         results = set()

@@ -16,3 +16,4 @@
 SPIN(avx2_fp32, "vfmadd231ps", "ymm")
 SPIN(avx512_fp32, "vfmadd231ps", "zmm")
 SPIN(avx512_bf16, "vdpbf16ps", "zmm")
+SPIN(avx512_int8, "vpdpbusd", "zmm")

@@ -13,7 +13,8 @@ from functools import cache
 from pathlib import Path
 
 CHAINS, ROUNDS = 12, 1 << 22
-FLOPS = {"avx2_fp32": 16, "avx512_fp32": 32, "avx512_bf16": 64}  # of one instruction
+# Of one instruction.
+FLOPS = {"avx2_fp32": 16, "avx512_fp32": 32, "avx512_bf16": 64, "avx512_int8": 128}
 
 
 def _fact(name: str) -> str:
@@ -41,6 +42,10 @@ def peak(cores: Sequence[int], precision: str, isa: str | None = None) -> float:
     wide = "avx512f" in flags and isa != "avx2"
     pairs = wide and precision == "bf16" and "avx512_bf16" in flags
     loop = "avx512_bf16" if pairs else "avx512_fp32" if wide else "avx2_fp32"
+    if precision == "int8":
+        if not wide or isa == "avx512" or "avx512_vnni" not in flags:
+            return float("nan")
+        loop = "avx512_int8"
     spin = getattr(_library(), loop)
 
     def rate(core: int) -> float:

@@ -33,6 +33,6 @@ class Precision:
 PRECISIONS: Mapping[str, Precision] = {
     "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32),
     "bf16": Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16),
-    # An output layer in int8 learns measurably worse. See journal/int8-products.md.
+    # An output layer in int8 learns measurably worse. See journal/int8-scheme.md.
     "int8": Precision(Format.INT8, Format.BF16, Format.BF16, Format.BF16, Format.BF16),
 }
