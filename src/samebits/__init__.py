@@ -29,9 +29,10 @@ _HOMES = {
     "inference": ["evaluate", "generate", "predict"],
     "inference.exporting": ["export"],
     "inference.naming": ["state_dict"],
+    "inference.provenance": ["verify_export"],
     "job": ["Job"],
     "layout.plan": ["plan"],
-    "models": ["from_torch", "pretrained"],
+    "models": ["LoRA", "from_torch", "pretrained"],
     "state.record": ["StepRecord"],
 }
 __all__ = sorted(name for names in _HOMES.values() for name in names)

@@ -4,7 +4,7 @@ import copy
 import warnings
 from collections.abc import Callable, Mapping
 from fnmatch import fnmatchcase
-from os import PathLike
+from os import PathLike, fspath
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +20,9 @@ from samebits.data.formats import require_apart
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
-from samebits.models.arrays import FromArrays, Placed
+from samebits.models.architecture import built_in_part, table_of
+from samebits.models.arrays import FromArrays, Placed, source_places
+from samebits.models.lora import chosen, with_adapters
 from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
 from samebits.runtime.targets import any_target
@@ -38,7 +40,8 @@ class Job:
 
     `model(batch)` returns an `nn.Loss`. `data` is a `Dataset`, a dict of arrays, or any object
     with `__len__` and `__getitem__`. `weights` come from `pretrained` or `from_torch`, or are a
-    dict of arrays by parameter name.
+    dict of arrays by name, or the path of a safetensors file, an export or a run. With `lora`, the
+    model is frozen and adapters train.
     """
 
     held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
@@ -53,16 +56,19 @@ class Job:
         optimizer: Optimizer | None = None,
         schedule: Schedule | None = None,
         *,
-        weights: models.Weights | Mapping[str, Any] | None = None,
+        weights: models.Weights | Mapping[str, Any] | str | PathLike[str] | None = None,
+        lora: models.LoRA | None = None,
         held_out: Any = None,
         sources: dict[str, Any] | None = None,
     ) -> None:
+        if isinstance(weights, str | PathLike):
+            weights = _arrays_at(models.resolve({"weights": fspath(weights)}, Path.cwd()))[0]
         if isinstance(weights, Mapping):
             weights = FromArrays(weights)
         if weights is not None and not hasattr(weights, "fitted"):
             raise Refused(
-                "weights come from samebits.pretrained or from_torch, or are a dict of arrays, "
-                f"not a {type(weights).__name__}."
+                "weights come from samebits.pretrained or from_torch, or are a dict of arrays or "
+                f"a path, not a {type(weights).__name__}."
             )
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
@@ -85,6 +91,10 @@ class Job:
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
         self._sealed = False
+        if self._spec.model is None and (part := built_in_part(model)):
+            self.sources["architecture"] = {"prefix": part[0], "model": table_of(part[1])}
+        if lora is not None:
+            self._adapt(model, config.convert(lora, models.LoRA, "lora"))
         self._check(model)
         if self.weights and (unused := self.weights.unused):
             kind = "given" if isinstance(self.weights, FromArrays) else "published"
@@ -95,6 +105,14 @@ class Job:
                 * (len(unused) > 5),
                 stacklevel=2,
             )
+
+    def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
+        names = {name: part.tensor for name, part in source_places(model).items()}
+        weights = self.weights
+        layers = chosen(self.graph, lora, names, lambda n: weights is not None and n not in weights)
+        self._graphs = {n: with_adapters(graph, lora, *layers) for n, graph in self._graphs.items()}
+        self._spec = msgspec.structs.replace(self._spec, graph=self._graphs[max(self._graphs)])
+        self.sources["lora"] = msgspec.to_builtins(lora)
 
     @classmethod
     def stored(
@@ -166,7 +184,7 @@ class Job:
 
     def _continuing(self, recorded: Recorded) -> "Job":
         """This job, with its published weights found as the run first found them."""
-        if self.weights is None or "captured_with" in self.sources:
+        if self.weights is None or _has_own_weights(self.sources):
             return self
         if "pretrained" not in self.weights.origin or not (earlier := recorded()):
             return self
@@ -263,6 +281,7 @@ class _File(Settings, frozen=True, kw_only=True):
     train: Train
     optimizer: Optimizer = Optimizer()
     schedule: Schedule = Schedule()
+    lora: models.LoRA | None = None
 
 
 def vocab_of(spec: Spec) -> int:
@@ -272,12 +291,29 @@ def vocab_of(spec: Spec) -> int:
     return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
 
 
-def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
-    """Whether a run can stand in for this `[model]` table, so that no PyTorch is needed."""
+def _has_own_weights(sources: config.Table) -> bool:
+    return "captured_with" in sources or "weights" in sources.get("model", {})
+
+
+def _arrays_at(table: config.Table) -> tuple[dict[str, NDArray[Any]], config.Table]:
+    """The arrays that a `[model]` table names, and the table with the step that a run gave."""
+    from samebits.inference.naming import starting_arrays  # It reads runs, which hold jobs.
+
+    step = table.get("weights_step")
+    if step is not None and (type(step) is not int or step < 0):
+        raise Refused(f"model.weights_step must be a step, not {step!r}.")
+    arrays, step = starting_arrays(table["weights"], step)
+    return arrays, table if step is None else table | {"weights_step": step}
+
+
+def _holds_the_model(earlier: config.Table, table: config.Table, lora: models.LoRA | None) -> bool:
+    """Whether a run can stand in for this `[model]` table, and for what that names."""
     if table == {"kind": "stored"}:
         return bool(earlier)
     first = earlier.get("model", {})
-    return "captured_with" in earlier and models.as_recorded(table, first) == first
+    adapted = config.convert(earlier["lora"], models.LoRA) if "lora" in earlier else None
+    same = models.as_recorded(table, first) == first and lora == adapted
+    return same and _has_own_weights(earlier)
 
 
 def _with_stored_model(
@@ -304,12 +340,17 @@ def load(
     table = models.resolve(file.model, base)
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
-    earlier = recorded() if pinned else {}
+    earlier = recorded() if pinned or "weights" in table else {}
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
-    if stored and _holds_the_model(earlier, table):
+    if stored and _holds_the_model(earlier, table, file.lora):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
         return _with_stored_model(file, base, earlier | {"data": data_table}, *stored()), settings
-    model, weights = models.from_table(models.as_recorded(table, earlier.get("model", {})), base)
+    found = models.as_recorded(table, earlier.get("model", {}))
+    model, weights = models.from_table(found, base)
+    if "weights" in table:
+        arrays, found = _arrays_at(found)
+        origin, weights = found | (weights.origin if weights else {}), FromArrays(arrays)
+        weights.origin = origin
     sources = {"model": weights.origin if weights else table}
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
     vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
@@ -321,6 +362,7 @@ def load(
         file.optimizer,
         file.schedule,
         weights=weights,
+        lora=file.lora,
         held_out=held_out,
         sources=sources,
     )

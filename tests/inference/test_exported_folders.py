@@ -118,4 +118,6 @@ def test_the_weights_before_step_1_come_from_a_run_or_its_config(tmp_path, model
     RunLog(open_store(tmp_path / "begun")).start(job.spec.encode(), job.sources)
     for number, (source, step) in enumerate([(run, 0), (path, None), (tmp_path / "begun", None)]):
         assert export(source, tmp_path / str(number), step=step).step == 0
-        assert contents(tmp_path / str(number)) == contents(tmp_path / "expected")
+        found, expected = contents(tmp_path / str(number)), contents(tmp_path / "expected")
+        assert found.pop("samebits.json")["steps"] == [{"step": 0, "digest": ""}]
+        assert found | {"samebits.json": expected["samebits.json"]} == expected

@@ -1,3 +1,4 @@
+import json
 import os
 
 import numpy as np
@@ -19,7 +20,11 @@ TINY = {"kind": "llama", "dim": 8, "layers": 1, "heads": 2, "ffn": 8, "vocab": 4
 
 
 def contents(folder):
-    return {path.name: path.read_bytes() for path in folder.iterdir()}
+    """Every file, with all that it says but where the run was."""
+    files = {path.name: path.read_bytes() for path in folder.iterdir()}
+    if "samebits.json" in files:
+        files["samebits.json"] = json.loads(files["samebits.json"]) | {"run": None}
+    return files
 
 
 @pytest.mark.parametrize("kind", ["llama", "gpt2"])
@@ -69,7 +74,7 @@ def test_weights_that_were_not_moved_come_back_as_they_were_published(tmp_path, 
 
 def test_a_users_own_model_becomes_plain_safetensors(tmp_path):
     done = export(classifier_run(tmp_path), tmp_path / "out")
-    assert os.listdir(tmp_path / "out") == ["model.safetensors"]
+    assert sorted(os.listdir(tmp_path / "out")) == ["model.safetensors", "samebits.json"]
     w, data = needs.module("safetensors.numpy").load_file(done.files[0]), points(100, 1)
     hidden = np.maximum(data["x"] @ w["hidden.weight"].T + w["hidden.bias"], 0)
     assert ((hidden @ w["out.weight"] + w["out.bias"]).argmax(1) == data["label"]).mean() > 0.8

@@ -10,10 +10,19 @@ from samebits.cli.bar import progress
 from samebits.inference.exporting import export
 
 
+def _steps(context: click.Context, option: click.Parameter, text: str | None) -> list[int]:
+    steps = click.IntRange(min=0)
+    return [steps(each, option, context) for each in text.split(",")] if text is not None else []
+
+
 @click.command()
 @click.argument("run")
 @click.argument("out_dir", type=click.Path(path_type=Path))
 @model_options.step
+@click.option(
+    "--average", metavar="STEPS", callback=_steps, help="Write the mean of these, as in 80,90,100."
+)
+@click.option("--adapter", is_flag=True, help="Write LoRA's adapters alone, for PEFT.")
 @model_options.tokenizer
 @click.option(
     "--dtype", type=click.Choice(["float32", "bfloat16"]), default="float32", show_default=True
@@ -26,6 +35,8 @@ def command(run: str, out_dir: Path, **options: Any) -> None:
     """
     with progress("Exporting") as on_progress:
         done = export(run, out_dir, on_progress=on_progress, **options)
-    click.echo(f"Wrote step {done.step} to {out_dir}: {', '.join(p.name for p in done.files)}.")
+    steps = ", ".join(map(str, sorted(options["average"])))
+    what = f"the mean of steps {steps}" if steps else f"step {done.step}"
+    click.echo(f"Wrote {what} to {out_dir}: {', '.join(p.name for p in done.files)}.")
     for note in done.notes:
         click.echo(note)

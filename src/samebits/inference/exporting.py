@@ -1,26 +1,26 @@
 """Writes a checkpoint's weights as a folder that transformers loads, or as plain safetensors."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import BinaryIO
 
 import msgspec
-import numpy as np
+from blake3 import blake3
 
 from samebits.config import Table
 from samebits.data import hub
 from samebits.data.tokenizer import BYTES, Named, find_tokenizer
 from samebits.errors import Refused, SamebitsError
-from samebits.inference import naming
+from samebits.inference.contents import lay_out
+from samebits.inference.provenance import Provenance, Step
 from samebits.inference.trained import Trained
 from samebits.models import LanguageModel
-from samebits.models.arrays import Part, published_places
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import folder, gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import WEIGHTS
+from samebits.store import open_store
 from samebits.userfiles import expanded, written
 
 
@@ -37,6 +37,8 @@ def export(
     out: str | os.PathLike[str],
     *,
     step: int | None = None,
+    average: Sequence[int] = (),
+    adapter: bool = False,
     dtype: tensors.FloatName = "float32",
     tokenizer: str | os.PathLike[str] | None = None,
     overwrite: bool = False,
@@ -45,14 +47,15 @@ def export(
     """Writes the last checkpoint, or that of `step`, to the folder `out`.
 
     Step 0 is the starting weights, which a config's path gives too, in place of a run.
-    The bytes depend on the weights alone, and not on the layouts that trained them.
+    `average` lists the steps whose mean to write. The adapters of `LoRA` are merged, or with
+    `adapter` are written alone, for PEFT. The weights' bytes don't depend on the layouts that
+    trained them.
     """
     if dtype not in ("float32", "bfloat16"):
         raise Refused(f'dtype must be "float32" or "bfloat16", not {dtype!r}.')
     is_config = expanded(run).is_file()
-    if is_config and step:
-        raise Refused(f"{run} is a config and not a run, so it has no step {step}.")
-    trained = Trained.from_config(expanded(run)) if is_config else Trained.from_run(run, step)
+    checkpoints = _checkpoints(run, step, average)
+    trained = checkpoints[-1]
     out = expanded(out)
     if out.exists() and not out.is_dir():
         raise Refused(f"{out} is a file. Name a folder to export to.")
@@ -64,41 +67,64 @@ def export(
                 f"{out} holds the run's {what}, which a resume or a replay needs unchanged. "
                 "Export to another folder."
             )
-    model = trained.model()
-    zeros: dict[str, tuple[int, ...]] = {}
     notes: list[str] = []
+    laid = lay_out(checkpoints, adapter, notes)
     extras: dict[str, bytes] = {}
-    config: Table | None = None
-    if model is None and trained.starting:
-        named = naming.source_tensors(trained)
-        if config := trained.sources.get("transformers"):
-            beside = _tokenizer_files(trained, tokenizer, config["model_type"], notes)
-            extras = beside.files if beside else {}
-    elif model is None:
-        names = [info.name for info in trained.graph.parameters]
-        named = naming.tensors_at(trained, {name: Part(name) for name in names})
-        notes.append("This is a user's own model, so its tensors keep their names and shapes.")
-    else:
-        named = naming.tensors_at(trained, published_places(model))
-        config, extras = _describe(model, trained, tokenizer, notes)
-        if config.get("attention_bias") and not isinstance(model, GPT2):
-            zeros = llama.zero_biases(model.config)
-    if config:
-        # It goes last: transformers takes a folder without it for no model at all.
+    config = laid.config
+    if laid.model:
+        config, extras = _describe(laid.model, trained, tokenizer, notes)
+        if config.get("attention_bias") and not isinstance(laid.model, GPT2):
+            laid = laid.with_zeros(llama.zero_biases(laid.model.config))
+    elif config and not adapter:
+        beside = _tokenizer_files(trained, tokenizer, config["model_type"], notes)
+        extras = beside.files if beside else {}
+    if config and adapter:
+        extras[folder.ADAPTER_CONFIG] = folder.encoded(config)
+    elif config:
         extras[folder.CONFIG] = folder.encoded(config | {"dtype": dtype, "torch_dtype": dtype})
-    with written(out / WEIGHTS) as file:
-        _write_weights(file, named, zeros, dtype, on_progress)
+    weights, hasher = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS, blake3()
+    with written(out / weights) as file:
+        for piece in laid.encoded(dtype, on_progress):
+            file.write(piece)
+            hasher.update(piece)
         # Only now that the new weights are whole, but before they take the old ones' place.
-        old = folder.model_files(out)
+        other = out / (WEIGHTS if adapter else folder.ADAPTER_WEIGHTS)
+        old = folder.model_files(out) + [other] * other.is_file()
         for path in old:
             path.unlink()
+    hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
+    told = Provenance(
+        run=None if is_config else open_store(run).url,
+        spec=trained.spec,
+        steps=tuple(Step(each.step or 0, each.digest) for each in checkpoints),
+        dtype=dtype,
+        adapter=adapter,
+        files={weights: hasher.hexdigest()} | hashes,
+        by_inputs=laid.by_inputs,
+    )
+    # The config goes last: transformers takes a folder without it for no model at all.
+    extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(told))} | extras
     if gone := [name for path in old if (name := path.relative_to(out).as_posix()) not in extras]:
         notes.append(f"Removed the earlier model's {', '.join(gone)}.")
     for name, content in extras.items():
         with written(out / name) as file:
             file.write(content)
-    files = tuple(out / name for name in (WEIGHTS, *extras))
+    files = tuple(out / name for name in (weights, *extras))
     return Exported(trained.step or 0, files, tuple(notes))
+
+
+def _checkpoints(
+    run: str | os.PathLike[str], step: int | None, average: Sequence[int]
+) -> list[Trained]:
+    if step is not None and average:
+        raise Refused("Give a step, or the steps to average, but not both.")
+    if len(set(average)) < len(average):
+        raise Refused(f"Name each step to average once, unlike {list(average)}.")
+    if not expanded(run).is_file():
+        return [Trained.from_run(run, each) for each in sorted(average) or (step,)]
+    if step or average:
+        raise Refused(f"{run} is a config and not a run, so it has no step {step or average[0]}.")
+    return [Trained.from_config(expanded(run))]
 
 
 def _inputs(trained: Trained) -> Iterator[tuple[str, Path]]:
@@ -120,23 +146,6 @@ def _source_folder(trained: Trained) -> Path | None:
         return None
     revision = hub.pinned(name, table.get("revision"), table.get("commits", {}))
     return hub.fetch(name, [folder.CONFIG], revision)
-
-
-def _write_weights(
-    file: BinaryIO,
-    named: Mapping[str, naming.Named],
-    zeros: Mapping[str, tuple[int, ...]],
-    dtype: tensors.FloatName,
-    on_progress: Callable[[int, int], None],
-) -> None:
-    file.write(
-        tensors.header({name: each.shape for name, each in named.items()} | dict(zeros), dtype)
-    )
-    for done, each in enumerate(named.values(), 1):
-        file.write(tensors.downcast(each.read().astype(np.float32, copy=False), dtype).data)
-        on_progress(done, len(named))
-    for shape in zeros.values():
-        file.write(tensors.downcast(np.zeros(shape, np.float32), dtype).data)
 
 
 def _tokenizer_files(

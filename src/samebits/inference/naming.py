@@ -3,15 +3,21 @@
 import os
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.errors import Refused
 from samebits.graph.nodes import Shape
+from samebits.inference.combining import combined
 from samebits.inference.trained import Trained
+from samebits.models import LanguageModel
 from samebits.models.arrays import Part, published_places
+from samebits.models.files import read_arrays
 from samebits.models.hf.tensors import transposed
+from samebits.store.records import entry_name
 
 
 class Named(NamedTuple):
@@ -20,10 +26,10 @@ class Named(NamedTuple):
 
 
 def tensors_at(trained: Trained, places: Mapping[str, Part]) -> dict[str, Named]:
-    """The tensors that the parameters make up, in the order of their names."""
+    """The tensors that the parameters in `places` make up, in the order of their names."""
     infos = {info.name: info for info in trained.graph.parameters}
     parts: dict[str, list[str]] = {}
-    for name in sorted(infos, key=lambda name: (places[name].tensor, places[name].start)):
+    for name in sorted(places, key=lambda name: (places[name].tensor, places[name].start)):
         parts.setdefault(places[name].tensor, []).append(name)
 
     def read(names: Sequence[str]) -> NDArray[Any]:
@@ -39,17 +45,29 @@ def tensors_at(trained: Trained, places: Mapping[str, Part]) -> dict[str, Named]
     return found
 
 
+def built_in_places(architecture: tuple[str, LanguageModel]) -> dict[str, Part]:
+    """Where transformers has the parameters of a Llama or GPT-2 whose names have a prefix."""
+    prefix, model = architecture
+    return {prefix + name: part for name, part in published_places(model).items()}
+
+
+def source_places(trained: Trained) -> dict[str, Part]:
+    """Where its source had each parameter. By default, a linear layer is [outputs, inputs]."""
+    own = {name: Part(name, name in trained.by_inputs) for name in trained.base_parameters}
+    if trained.starting:
+        return own | trained.starting.index.places
+    found = trained.architecture() if "pretrained" in trained.sources.get("model", {}) else None
+    return own | built_in_places(found) if found else own
+
+
 def source_tensors(trained: Trained) -> dict[str, Named]:
-    """Every tensor of the source once. A linear layer's weight is [outputs, inputs] by default."""
-    graph, starting = trained.graph, trained.starting
-    rows = {graph.nodes[node.inputs[1]].name for node in graph.nodes if node.op == "row_linear"}
-    places = {info.name: Part(info.name, info.name in rows) for info in graph.parameters}
+    """Every tensor of the source once."""
+    places, starting = source_places(trained), trained.starting
     if starting is None:
-        model = trained.model() if "pretrained" in trained.sources.get("model", {}) else None
-        return tensors_at(trained, places if model is None else published_places(model))
+        return tensors_at(trained, places)
     index = starting.index
     found = {name: Named(e.shape, partial(starting.rest, name)) for name, e in index.rest.items()}
-    found |= tensors_at(trained, places | index.places)
+    found |= tensors_at(trained, places)
     return {
         name: each._replace(shape=index.shapes.get(name, each.shape))
         for name, each in found.items()
@@ -60,8 +78,23 @@ def state_dict(run: str | os.PathLike[str], step: int | None = None) -> dict[str
     """The weights of the last checkpoint, or that of `step`, as their source named and shaped them.
 
     For a model from `from_torch`, these are the keys of the module's own `state_dict()`.
+    The adapters of `LoRA` are merged.
     """
-    trained = Trained.from_run(run, step)
+    return _arrays(Trained.from_run(run, step))
+
+
+def starting_arrays(source: str, step: int | None) -> tuple[dict[str, NDArray[Any]], int | None]:
+    """The arrays of a safetensors file, a folder of them or a run, and the step if it is a run."""
+    if "://" in source or (Path(source) / entry_name(0)).exists():
+        trained = Trained.from_run(source, step)
+        return _arrays(trained), trained.step
+    if step is not None:
+        raise Refused(f"{source} is not a run, so it has no step {step}.")
+    return read_arrays(Path(source)), None
+
+
+def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:
+    trained = combined([trained])
     arrays = {
         name: each.read().reshape(each.shape) for name, each in source_tensors(trained).items()
     }

@@ -5,6 +5,7 @@ import math
 import os
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Protocol
 
@@ -18,6 +19,8 @@ from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field, ParameterInfo
+from samebits.models import lora
+from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
 from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
@@ -33,6 +36,7 @@ from samebits.userfiles import expanded
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)
 _PUBLISHED_SEQ = 1024
+_READ = ("inputs", "targets", "documents")  # all that a built-in model needs for its logits
 
 
 class Rows(Protocol):
@@ -54,6 +58,8 @@ class Trained:
     data: str = ""  # the fingerprint of a run's training data
     memo: Memo | None = None
     starting: StoredWeights | FromArrays | None = None  # the arrays that it began with
+    spec: str = ""  # the hash of a run's spec
+    digest: str = ""  # of its checkpoint
 
     @staticmethod
     def open(source: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -83,16 +89,16 @@ class Trained:
         starting = stored_weights(log.store, spec.weights)
         if not log.state.first_step and (log.state.step if step is None else step) == 0:
             sources = log.sources()
-            return Trained._at_start(
-                run, spec, sources, starting or _starting_weights(spec, sources)
-            )
+            found = starting or _starting_weights(spec, sources)
+            return dataclasses.replace(Trained._at_start(run, spec, sources, found), spec=spec.hash)
         checkpoint, weights = read_whole(
             log, step, lambda log, found: (found, open_masters(log, spec, found))
         )
         sources = log.sources()
-        known = checkpoint.step, spec.train, spec.graph, _built_in(spec), sources
+        known = checkpoint.step, *_known(spec, sources)
         memo = StoreMemo(log.store, read_only=True)
-        return Trained(os.fspath(run), *known, weights, spec.data, memo, starting)
+        hashes = spec.hash, checkpoint.digest
+        return Trained(os.fspath(run), *known, weights, spec.data, memo, starting, *hashes)
 
     @staticmethod
     def from_config(path: str | os.PathLike[str]) -> "Trained":
@@ -105,7 +111,7 @@ class Trained:
         name: str | os.PathLike[str], spec: Spec, sources: Table, weights: models.Weights | None
     ) -> "Trained":
         rows = _Initial({info.name: info for info in spec.graph.parameters}, spec.train, weights)
-        known = spec.train, spec.graph, _built_in(spec), sources
+        known = _known(spec, sources)
         starting = weights if isinstance(weights, StoredWeights | FromArrays) else None
         return Trained(os.fspath(name), 0, *known, rows, spec.data, None, starting)
 
@@ -124,7 +130,40 @@ class Trained:
                 f"{self.name} holds a user's own model, which runs only as it was trained: in "
                 f"{self.train.precision}, on {needs}. It was given {dict(fields)}."
             )
-        return nn.trace(model, fields, train)
+        return _adapted_like(self.graph, self.sources, nn.trace(model, fields, train))
+
+    def architecture(self) -> tuple[str, models.LanguageModel] | None:
+        """The Llama or GPT-2 whose logits it computes, and the prefix of that one's parameters."""
+        if exact := self.model():
+            return "", exact
+        if not (found := self.sources.get("architecture")) or "inputs" not in self.graph.fields:
+            return None
+        prefix, model = found["prefix"], models.from_table(found["model"], Path())[0]
+        assert isinstance(model, models.LanguageModel)
+        fields = {"targets": self.graph.fields["inputs"]} | self.graph.fields
+        try:
+            plain = nn.trace(model, {k: v for k, v in fields.items() if k in _READ}, self.train)
+        except Refused:
+            return None
+        plain = _adapted_like(self.graph, self.sources, plain, prefix)
+        return (prefix, model) if has_logits_of(self.graph, prefix, plain) else None
+
+    @property
+    def lora(self) -> models.LoRA | None:
+        return _lora(self.sources)
+
+    @cached_property
+    def by_inputs(self) -> set[str]:
+        """The weights that are stored as [inputs, outputs]."""
+        nodes = self.graph.nodes
+        return {nodes[node.inputs[1]].name for node in nodes if node.op == "row_linear"}
+
+    @property
+    def base_parameters(self) -> list[str]:
+        """The names of all parameters but the adapters'."""
+        adapted = lora.adapted(self.graph) if self.lora else ()
+        factors = {factor for name in adapted for factor in lora.factors(name)}
+        return [info.name for info in self.graph.parameters if info.name not in factors]
 
     @property
     def seq(self) -> int:
@@ -195,7 +234,23 @@ def _holds_a_run(folder: Path) -> bool:
     return folder.is_dir() and not published
 
 
-def _built_in(spec: Spec) -> Table | None:
+def _known(spec: Spec, sources: Table) -> tuple[Train, Graph, Table | None, Table]:
+    begun_as = {"architecture": {"prefix": "", "model": spec.model}} if spec.model else {}
+    return spec.train, spec.graph, _built_in(spec, sources), begun_as | sources
+
+
+def _lora(sources: Table) -> models.LoRA | None:
+    return convert(sources["lora"], models.LoRA, "lora") if "lora" in sources else None
+
+
+def _adapted_like(graph: Graph, sources: Table, plain: Graph, prefix: str = "") -> Graph:
+    """`plain` with the adapters that a run's `graph` has."""
+    if (config := _lora(sources)) is None:
+        return plain
+    return lora.with_adapters(plain, config, {n.removeprefix(prefix) for n in lora.adapted(graph)})
+
+
+def _built_in(spec: Spec, sources: Table) -> Table | None:
     """The spec's `[model]` table, unless a script changed that model after building it."""
     if spec.model is None:
         return None
@@ -204,7 +259,8 @@ def _built_in(spec: Spec) -> Table | None:
         plain, _ = editions.in_each(lambda: nn.trace(model, spec.graph.fields, spec.train))
     except Refused:
         return None
-    return spec.model if _structure(spec.graph) in map(_structure, plain.values()) else None
+    graphs = (_adapted_like(spec.graph, sources, graph) for graph in plain.values())
+    return spec.model if _structure(spec.graph) in map(_structure, graphs) else None
 
 
 def _structure(graph: Graph) -> object:

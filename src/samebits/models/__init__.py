@@ -1,5 +1,6 @@
 """Llama and GPT-2, models from PyTorch, and their starting weights."""
 
+from samebits.models.lora import LoRA
 from samebits.models.pytorch.model import from_torch
 from samebits.models.table import (
     LanguageModel,
@@ -13,6 +14,7 @@ from samebits.models.weights import Weights
 
 __all__ = [
     "LanguageModel",
+    "LoRA",
     "Weights",
     "as_recorded",
     "from_table",

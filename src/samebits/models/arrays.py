@@ -17,9 +17,11 @@ from samebits.config import Table
 from samebits.data import Memo
 from samebits.errors import Refused
 from samebits.graph.nodes import Data, Field, ParameterInfo
+from samebits.models.architecture import built_in_part
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.llama import Llama
+from samebits.models.vocabulary import can_grow, grown
 
 _PIECE_BYTES = 4 << 20
 
@@ -90,15 +92,21 @@ def published_places(model: Llama | GPT2) -> dict[str, Part]:
     return places
 
 
-def _places(model: nn.Module, given: Collection[str]) -> dict[str, Part]:
+def source_places(model: nn.Module) -> dict[str, Part]:
+    """Where PyTorch or transformers has the parameters of a model, or of the Llama in it."""
     if isinstance(model, Placed):
         return model.places
+    if (found := built_in_part(model)) is None:
+        return {}
+    return {found[0] + name: part for name, part in published_places(found[1]).items()}
+
+
+def _places(model: nn.Module, given: Collection[str]) -> dict[str, Part]:
     rows = {id(part.weight) for _, part in model.named_parts() if isinstance(part, nn.RowLinear)}
     own = {name: Part(name, id(value) in rows) for name, value in model.named_parameters()}
-    if type(model) in (Llama, GPT2) and not any(name in given for name in own):
-        assert isinstance(model, Llama | GPT2)
-        return published_places(model)
-    return own
+    theirs = source_places(model)
+    by_own_names = not isinstance(model, Placed) and any(name in given for name in theirs)
+    return own if by_own_names else own | theirs
 
 
 def _pieces(array: NDArray[Any]) -> tuple[int, Iterator[NDArray[Any]]]:
@@ -140,6 +148,12 @@ class FromArrays:
             # A file may hold tied weights under any one of their names.
             arrays = {model.aliases.get(name, name): value for name, value in self._arrays.items()}
             meant._arrays = arrays
+        elif found := built_in_part(model):
+            prefix, needed = found[0], found[1].embed.weight.shape
+            for name in {f"{prefix}embed.weight", f"{prefix}head.weight"} & meant._places.keys():
+                rows = self._arrays.get(tensor := meant._places[name].tensor)
+                if rows is not None and can_grow(rows.shape, needed):
+                    meant._arrays = meant._arrays | {tensor: grown(rows, needed[0])}
         return meant
 
     def fitted(self, parameters: Sequence[ParameterInfo]) -> "FromArrays":

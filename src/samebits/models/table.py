@@ -4,17 +4,17 @@ import os
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from samebits import nn
 from samebits.config import Section, Table, convert
 from samebits.data import hub
 from samebits.errors import Refused
+from samebits.models.architecture import table_of
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.models.pytorch import published
 from samebits.models.pytorch.model import Imported
 from samebits.models.weights import Weights
+from samebits.userfiles import expanded
 
 LanguageModel = Llama | GPT2
 
@@ -28,7 +28,7 @@ class _Found(Section, frozen=True):
 
 def from_table(table: Table, base: Path) -> tuple[LanguageModel | Imported, Weights | None]:
     """The model, and the weights that it starts from if it is pretrained."""
-    keys = resolve(table, base)
+    keys = {k: v for k, v in resolve(table, base).items() if k not in ("weights", "weights_step")}
     if "pretrained" in keys:
         return pretrained(keys.pop("pretrained"), **keys)
     return _build(keys), None
@@ -70,12 +70,17 @@ def to_table(model: nn.Module) -> Table | None:
     """The table that builds `model` again, or None if it is not exactly a built-in model."""
     if not isinstance(model, LanguageModel) or type(model) not in (Llama, GPT2):
         return None
-    kind = "llama" if isinstance(model, Llama) else "gpt2"
-    return {"kind": kind, **msgspec.to_builtins(model.config)}
+    return table_of(model)
 
 
 def resolve(table: Table, base: Path) -> Table:
-    """`table` with an absolute path for `pretrained`, if that names a folder."""
+    """`table` with absolute paths for `weights`, and for `pretrained` if that names a folder."""
+    if "weights" in table:
+        if not isinstance(start := table["weights"], str):
+            raise Refused(f"model.weights must be a file, a folder or a run, not {start!r}.")
+        table = table | {"weights": start if "://" in start else str(base / expanded(start))}
+    elif "weights_step" in table:
+        raise Refused("model.weights_step needs a run as model.weights.")
     source = table.get("pretrained")
     if source is None:
         return dict(table)
@@ -85,7 +90,9 @@ def resolve(table: Table, base: Path) -> Table:
 
 
 def as_recorded(table: Table, recorded: Table) -> Table:
-    """A resolved `table`, with the hub commits that a run recorded, and what it ignored."""
+    """A resolved `table`, with the step and commits that a run recorded, and what it ignored."""
+    if "weights_step" in recorded and table.get("weights") == recorded["weights"]:
+        table = {"weights_step": recorded["weights_step"]} | table
     if "pretrained" not in table:
         return table
     if "commits" in recorded:

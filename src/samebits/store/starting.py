@@ -93,7 +93,8 @@ class StoredWeights:
 
 def kept_in_the_run(sources: Table) -> bool:
     """Whether a run with these sources has its own copy of its starting weights."""
-    return "captured_with" in sources or sources.get("model") == {"kind": "stored"}
+    model = sources.get("model", {})
+    return "captured_with" in sources or model == {"kind": "stored"} or "weights" in model
 
 
 def stored_weights(store: Store, fingerprint: str | None) -> StoredWeights | None:

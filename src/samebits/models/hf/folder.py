@@ -19,11 +19,13 @@ from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.userfiles import opened
 
 CONFIG = "config.json"
+ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
+PROVENANCE = "samebits.json"
 _GENERATION = "generation_config.json"
 _TOKENIZER_CONFIG = "tokenizer_config.json"
 # What a folder can hold that transformers, or a server, would take for part of the model.
 _OF_A_MODEL = (
-    *(CONFIG, *hub.TOKENIZER_FILES, "tekken.json", "adapter_config.json"),
+    *(CONFIG, *hub.TOKENIZER_FILES, "tekken.json", ADAPTER_CONFIG, PROVENANCE),
     *("model.safetensors.index.json", "model-*-of-*.safetensors"),
 )
 

@@ -4,7 +4,7 @@ import copy
 import math
 import os
 from collections.abc import Collection, Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +22,7 @@ from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import Place, Settings
 from samebits.models.hf.tensors import TYPES, Entry, read_header, transposed, upcast
 from samebits.models.llama import Llama
+from samebits.models.vocabulary import can_grow, grown, mean_row
 
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
@@ -58,7 +59,7 @@ class Folder:
         return hub.fetch(self._source, wanted, self._revision)
 
     def weights(self, model: Llama | GPT2, origin: Table) -> "Published":
-        return Published(_weight_files(self.download()), model, origin)
+        return Published(weight_files(self.download()), model, origin)
 
 
 class Published:
@@ -78,6 +79,8 @@ class Published:
                     self._tensors[prefix + name] = index, entry
         self._shapes = {name: tuple(value.shape) for name, value in model.named_parameters()}
         self._places = self._published = {name: family.place(name) for name in self._shapes}
+        self._vocabularies = {_EMBEDDING, "head.weight"} & self._shapes.keys()
+        self._means: dict[str, NDArray[np.float32]] = {}
         self._by_inputs = _stored_by_inputs(model)
         self._check(
             paths[0].parent, llama.zero_biases(model.config) if isinstance(model, Llama) else ()
@@ -155,7 +158,13 @@ class Published:
     def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
         place = self._places[name]
         if not place.transposed:
-            return upcast(self._rows(place.tensor, start, stop))
+            known = self._tensors[place.tensor][1].shape[0]
+            rows = upcast(self._rows(place.tensor, min(start, known), min(stop, known)))
+            if stop <= known:
+                return rows
+            if place.tensor not in self._means:
+                self._means[place.tensor] = mean_row(partial(self._rows, place.tensor), known)
+            return grown(rows, stop - start, self._means[place.tensor])
         # Our rows are its columns, which touch every chunk. Check those once, not once a block.
         last = self._last
         if last is None or last[0] != place.tensor:
@@ -181,7 +190,9 @@ class Published:
                 raise Refused(
                     f"{place.tensor} in {folder} is {entry.dtype}. Supported: {', '.join(TYPES)}."
                 )
-            if entry.shape != (expected := published_shape(place, self._shapes[name])):
+            expected = published_shape(place, self._shapes[name])
+            grows = name in self._vocabularies and can_grow(entry.shape, expected)
+            if entry.shape != expected and not grows:
                 raise Refused(
                     f"{place.tensor} in {folder} has the shape {entry.shape}, but the model's "
                     f"settings need {expected}."
@@ -231,7 +242,7 @@ def published_shape(place: Place, shape: tuple[int, ...]) -> tuple[int, ...]:
     return (*shape[:0:-1], shape[0] * place.parts) if place.transposed else shape
 
 
-def _weight_files(folder: Path) -> list[Path]:
+def weight_files(folder: Path) -> list[Path]:
     if (folder / WEIGHTS).exists():
         return [folder / WEIGHTS]
     if not (folder / INDEX).exists():

@@ -9,6 +9,7 @@ from samebits.config import Table
 from samebits.errors import Refused
 from samebits.models.arrays import FromArrays
 from samebits.models.pytorch.model import Imported, from_torch
+from samebits.models.vocabulary import grown
 
 
 def libraries(refusal: Refused) -> tuple[Any, Any]:
@@ -24,7 +25,7 @@ def load(
 ) -> tuple[Imported, FromArrays]:
     """`keys` replace those of `config.json`. With `num_labels` the model is a classifier."""
     keys = dict(keys)
-    splits = keys.pop("splits", None)
+    splits, vocab = keys.pop("splits", None), keys.pop("vocab", None)
     try:
         config, unknown = transformers.AutoConfig.from_pretrained(
             folder, return_unused_kwargs=True, trust_remote_code=False, **keys
@@ -50,6 +51,18 @@ def load(
         if name in report["missing_keys"] and parameter.ndim > 1:  # PyTorch's draws differ by host.
             draws = random.normal(0, name, 0, 0, parameter.numel()).reshape(parameter.shape)
             parameter.data = torch.from_numpy(draws * deviation)
+    if vocab is not None:
+        _grow(torch, module, vocab)
     model, weights = from_torch(module.train(), splits=splits)
     weights.origin = origin
     return model, weights
+
+
+def _grow(torch: Any, module: Any, vocab: object) -> None:
+    known = len(module.get_input_embeddings().weight)
+    if not isinstance(vocab, int) or not known <= vocab < 2**31:
+        raise Refused(f"model.vocab must be at least the published {known}, not {vocab!r}.")
+    module.resize_token_embeddings(vocab, mean_resizing=False)
+    for layer in filter(None, (module.get_input_embeddings(), module.get_output_embeddings())):
+        for parameter in layer.parameters():
+            parameter.data = torch.from_numpy(grown(parameter.data[:known].numpy(), vocab))

@@ -1,0 +1,82 @@
+"""A run's low-rank adapters, as the tensors and the settings that PEFT loads."""
+
+import re
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+
+from samebits.config import Table
+from samebits.errors import Refused
+from samebits.inference import naming
+from samebits.inference.combining import read_factors
+from samebits.inference.trained import Trained
+from samebits.models import lora
+from samebits.models.arrays import Part
+from samebits.optim.optimizer import Floats
+
+_PREFIX = "base_model.model."
+
+
+def for_peft(trained: Trained, places: dict[str, Part]) -> tuple[dict[str, naming.Named], Table]:
+    """The tensors, and the keys of `adapter_config.json`. `places` are the base model's."""
+    if (config := trained.lora) is None:
+        raise Refused(f"{trained.name} was trained without [lora], so it has no adapter.")
+    whole, infos = naming.tensors_at(trained, places), {i.name: i for i in trained.graph.parameters}
+    layers: dict[str, list[str]] = {}
+    for weight in sorted(places.keys() & set(lora.adapted(trained.graph))):
+        layers.setdefault(places[weight].tensor, []).append(weight)
+    named, ranks, by_inputs = {}, {}, False
+    for tensor, weights in layers.items():
+        turned = places[weights[0]].transposed != (weights[0] in trained.by_inputs)
+        by_inputs |= turned
+        outputs, inputs = whole[tensor].shape[:: -1 if turned else 1]
+        rank = ranks[lora.layer_of(tensor)] = config.rank * len(weights)
+        down, up = (_PREFIX + name for name in lora.factors(tensor))
+        named[down] = naming.Named((rank, inputs), partial(_stacked, trained, weights))
+        starts = [places[weight].start for weight in weights]
+        read = partial(_diagonal, trained, weights, starts, (outputs, rank))
+        named[up] = naming.Named((outputs, rank), read)
+    full = {lora.layer_of(part.tensor) for name, part in places.items() if infos[name].trainable}
+    _require_untied(trained, [name for name in places if infos[name].trainable])
+    named |= {_PREFIX + name: each for name, each in whole.items() if lora.layer_of(name) in full}
+    fused = {re.escape(layer): rank for layer, rank in ranks.items() if rank != config.rank}
+    source = trained.sources.get("model", {})
+    return named, {
+        "peft_type": "LORA",
+        "base_model_name_or_path": None if "weights" in source else source.get("pretrained"),
+        "r": config.rank,
+        "lora_alpha": config.alpha,
+        "lora_dropout": config.dropout,
+        "target_modules": sorted(ranks),
+        "modules_to_save": sorted(full) or None,
+        "rank_pattern": fused,
+        "alpha_pattern": {key: config.alpha * (rank // config.rank) for key, rank in fused.items()},
+        "fan_in_fan_out": by_inputs,
+    }
+
+
+def _stacked(trained: Trained, weights: Sequence[str]) -> Floats:
+    """The parts of a fused layer each have an adapter. Together they are one of a higher rank."""
+    return np.concatenate([read_factors(trained, weight)[0] for weight in weights])
+
+
+def _diagonal(
+    trained: Trained, weights: Sequence[str], starts: Sequence[int], shape: tuple[int, int]
+) -> Floats:
+    joined = np.zeros(shape, np.float32)
+    for number, (weight, start) in enumerate(zip(weights, starts, strict=True)):
+        rows, rank = (up := read_factors(trained, weight)[1]).shape
+        joined[start : start + rows, number * rank : (number + 1) * rank] = up
+    return joined
+
+
+def _require_untied(trained: Trained, names: Sequence[str]) -> None:
+    """PEFT replaces whole layers, and a tied layer would keep its old weights."""
+    uses = [use.parameter for use in trained.graph.uses]
+    for name in names:
+        if uses.count(name) > 1 or lora.layer_of(name) == name:
+            raise Refused(
+                f"{name} was trained in full, but isn't the weight of one layer alone, so an "
+                "adapter can't hold it. Export the merged model."
+            )

@@ -1,0 +1,65 @@
+"""The tensors that an export holds, and their bytes."""
+
+import dataclasses
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from samebits.config import Table
+from samebits.errors import Refused
+from samebits.inference import naming
+from samebits.inference.adapter import for_peft
+from samebits.inference.combining import combined
+from samebits.inference.trained import Trained
+from samebits.models import LanguageModel
+from samebits.models.arrays import Part
+from samebits.models.hf import tensors
+
+
+@dataclass(frozen=True)
+class Contents:
+    """A built-in `model` is still to be described. Any other has its `config`, or none."""
+
+    named: dict[str, naming.Named]
+    model: LanguageModel | None = None
+    config: Table | None = None
+    by_inputs: tuple[str, ...] = ()  # linear layers that are not turned as PyTorch has them
+
+    def with_zeros(self, shapes: Mapping[str, tuple[int, ...]]) -> "Contents":
+        zeros = {k: naming.Named(v, partial(np.zeros, v, np.float32)) for k, v in shapes.items()}
+        return dataclasses.replace(self, named=self.named | zeros)
+
+    def encoded(
+        self, dtype: tensors.FloatName, on_progress: Callable[[int, int], None]
+    ) -> Iterator[bytes | memoryview]:
+        """The safetensors file, a tensor at a time."""
+        yield tensors.header({name: each.shape for name, each in self.named.items()}, dtype)
+        for done, each in enumerate(self.named.values(), 1):
+            values = tensors.downcast(each.read().astype(np.float32, copy=False), dtype)
+            yield values.reshape(-1).view(np.uint8).data
+            on_progress(done, len(self.named))
+
+
+def lay_out(checkpoints: Sequence[Trained], adapter: bool, notes: list[str]) -> Contents:
+    """The export of one checkpoint or of the mean of several. `notes` get what it lacks."""
+    trained = checkpoints[-1] if adapter else combined(checkpoints)
+    found = trained.architecture()
+    places = naming.built_in_places(found) if found else {}
+    if found and (rest := [name for name in trained.base_parameters if name not in places]):
+        notes.append(f"Left out, since the logits don't depend on them: {', '.join(rest)}.")
+    if found and trained.graph.output is None:
+        notes.append("The model marks no output, so this gives the logits of its output layer.")
+    if adapter:
+        if len(checkpoints) > 1:
+            raise Refused("A mean of adapters is no adapter. Average the merged model.")
+        named, config = for_peft(trained, places or naming.source_places(trained))
+        return Contents(named, config=config | {"task_type": "CAUSAL_LM" if found else None})
+    if found:
+        return Contents(naming.tensors_at(trained, places), model=found[1])
+    if trained.starting:
+        return Contents(naming.source_tensors(trained), config=trained.sources.get("transformers"))
+    notes.append("This is a user's own model, so its tensors keep their names and shapes.")
+    named = naming.tensors_at(trained, {name: Part(name) for name in trained.base_parameters})
+    return Contents(named, by_inputs=tuple(sorted(trained.by_inputs & named.keys())))

@@ -1,0 +1,59 @@
+"""Recognizes a Llama or a GPT-2 inside a user's model, and in its graph."""
+
+from collections.abc import Hashable
+
+import msgspec
+
+from samebits import nn
+from samebits.config import Table
+from samebits.graph.graph import Graph
+from samebits.models.gpt2 import GPT2
+from samebits.models.llama import Llama
+
+_MOVES = ("gather", "split", "reshape", "slice", "transpose", "dropout")
+
+
+def built_in_part(model: nn.Module) -> tuple[str, Llama | GPT2] | None:
+    """The first Llama or GPT-2 in a model, unchanged, and the prefix of its parameters' names."""
+    parts = [("", model), *((f"{name}.", part) for name, part in model.named_parts())]
+    for prefix, part in parts:
+        if isinstance(part, Llama | GPT2) and "config" in vars(part):
+            return prefix, Llama(part.config) if isinstance(part, Llama) else GPT2(part.config)
+    return None
+
+
+def table_of(model: Llama | GPT2) -> Table:
+    kind = "llama" if isinstance(model, Llama) else "gpt2"
+    return {"kind": kind, **msgspec.to_builtins(model.config)}
+
+
+def has_logits_of(graph: Graph, prefix: str, plain: Graph) -> bool:
+    """Whether `graph` computes the output of `plain`, and predicts nothing else in its place.
+
+    Its parameters' names have a `prefix`. Dropout doesn't count, since only training has it.
+    """
+    known: dict[Hashable, int] = {}
+    ours, theirs = _meanings(graph, prefix, known), _meanings(plain, "", known)
+    assert plain.output is not None
+    logits, index = theirs[plain.output], graph.output
+    if index is None:
+        return logits in ours
+    while ours[index] != logits and graph.nodes[index].op in _MOVES:
+        index = graph.nodes[index].inputs[0]
+    return ours[index] == logits
+
+
+def _meanings(graph: Graph, prefix: str, known: dict[Hashable, int]) -> list[int]:
+    """A number for each node, which is the same for nodes that compute the same."""
+    numbers: list[int] = []
+    for node, kind in zip(graph.nodes, graph.types, strict=True):
+        inputs = tuple(numbers[i] for i in node.inputs)
+        key: Hashable = node.op, inputs, node.ints, node.floats, node.name
+        if node.op == "parameter":
+            key = node.name.removeprefix(prefix), node.name.startswith(prefix), kind.shape
+        elif node.op == "constant":
+            key = graph.constants[node.ints[0]]
+        elif node.op == "attention":  # Its name and its second number are its dropout's.
+            key = node.op, inputs, node.ints, node.floats[0]
+        numbers.append(inputs[0] if node.op == "dropout" else known.setdefault(key, len(known)))
+    return numbers

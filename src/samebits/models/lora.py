@@ -1,0 +1,163 @@
+"""Low-rank adapters (LoRA), added to a traced graph, so that they work for any model."""
+
+import math
+from collections.abc import Callable, Collection, Mapping, Sequence
+from fnmatch import fnmatchcase
+
+from msgspec.structs import replace
+
+from samebits import nn
+from samebits.config import Count, Decay, Positive, Section
+from samebits.errors import Refused
+from samebits.graph import ops
+from samebits.graph.graph import Graph, needed_nodes, parameter_type, stored_parameters
+from samebits.graph.nodes import Init, Node, ParameterInfo
+from samebits.nn.tape import Tape
+from samebits.nn.tensor import record
+
+_LINEAR = ("linear", "row_linear")
+
+
+class LoRA(Section, frozen=True):
+    """Freezes a model, and adds `alpha / rank * B(A(dropout(x)))` to the result of some layers.
+
+    `layers` and `train` are patterns for the end of a layer's name. By default, every linear
+    layer but the output layers is adapted. The layers in `train` are trained in full.
+    """
+
+    rank: Count = 8
+    alpha: Positive = 16.0
+    dropout: Decay = 0.0
+    layers: tuple[str, ...] = ()
+    train: tuple[str, ...] = ()
+
+
+def layer_of(parameter: str) -> str:
+    return parameter.removesuffix(".weight").removesuffix(".bias")
+
+
+def factors(weight: str) -> tuple[str, str]:
+    """The names of the A and the B that adapt a weight."""
+    return f"{layer_of(weight)}.lora_A.weight", f"{layer_of(weight)}.lora_B.weight"
+
+
+def adapted(graph: Graph) -> list[str]:
+    """The weights that have an adapter."""
+    names = {info.name for info in graph.parameters}
+    return [name for name in _linear_weights(graph) if factors(name)[0] in names]
+
+
+def chosen(
+    graph: Graph, lora: LoRA, other_names: Mapping[str, str], is_new: Callable[[str], bool]
+) -> tuple[list[str], list[str]]:
+    """The weights to adapt, and the parameters to train in full, which the new ones are among."""
+    linear, every = _linear_weights(graph), [info.name for info in graph.parameters]
+    full = _matching("train", lora.train, every, other_names)
+    full += [info.name for info in graph.parameters if info.trainable and is_new(info.name)]
+    readers = [(node, graph.nodes[i]) for node in graph.nodes for i in node.inputs]
+    tied = {
+        read.name for node, read in readers if read.op == "parameter" and node.op not in _LINEAR
+    }
+    if lora.layers:
+        weights = _matching("layers", lora.layers, linear, other_names)
+    else:
+        weights = [name for name in _hidden_weights(graph) if name not in {*tied, *full}]
+    for name in weights:
+        if name in tied or name in full:
+            why = "more than linear layers read it" if name in tied else "it is trained in full"
+            raise Refused(f"lora.layers has {layer_of(name)}, but {why}. Leave it out.")
+        if factors(name)[0] in every:
+            raise Refused(f"{layer_of(name)} has an adapter already.")
+    if not weights:
+        raise Refused("The model has no hidden linear layer to adapt. Name some in lora.layers.")
+    return weights, full
+
+
+def with_adapters(
+    graph: Graph, lora: LoRA, weights: Collection[str], full: Collection[str] = ()
+) -> Graph:
+    """`graph` with an adapter on each of `weights`. Of its own parameters, only `full` train."""
+    tape = Tape({})
+    tape.constants = {constant: index for index, constant in enumerate(graph.constants)}
+    tape.parameters = {
+        info.name: replace(info, trainable=info.name in full) for info in graph.parameters
+    }
+    moved: list[int] = []
+    with tape.recording():
+        for node, kind in zip(graph.nodes, graph.types, strict=True):
+            node = replace(node, inputs=tuple(moved[i] for i in node.inputs))
+            if node.op == "parameter":
+                kind = parameter_type(tape.parameters[node.name])
+            elif node.op in ops.OPS:
+                kind = ops.infer(node, [tape.types[i] for i in node.inputs])
+            index = tape.append(node, kind)
+            if node.op in _LINEAR and tape.types[node.inputs[1]].parameter in weights:
+                index = (nn.Tensor(tape, index) + _adapter(tape, node, lora)).node(tape)
+            moved.append(index)
+    loss, declared = moved[graph.loss], tape.parameters.values()
+    return replace(
+        graph,
+        parameters=stored_parameters(
+            declared, tape.nodes, tape.types, loss, graph.grain, graph.precision
+        ),
+        constants=tuple(tape.constants),
+        nodes=tuple(tape.nodes),
+        loss=loss,
+        mask=moved[graph.mask],
+        output=None if graph.output is None else moved[graph.output],
+    )
+
+
+def _adapter(tape: Tape, layer: Node, lora: LoRA) -> nn.Tensor:
+    """The factor on the layer's split side is split like the layer, and the other is whole."""
+    weight, by_rows = tape.parameters[tape.types[layer.inputs[1]].parameter], layer.op != "linear"
+    inputs, outputs = weight.real_shape if by_rows else weight.real_shape[::-1]
+    tape.layer = layer.layer
+
+    def factor(
+        name: str, shape: tuple[int, int], split: bool, bound: float, padded: bool = False
+    ) -> nn.Tensor:
+        init = nn.uniform(bound) if bound else Init("constant", 0.0)
+        info = ParameterInfo(name, shape, shape[0], split, False, True, init, padded)
+        tape.parameters[name] = info
+        node = Node("parameter", name=name, layer=tape.layer)
+        return nn.Tensor(tape, tape.append(node, parameter_type(info)))
+
+    x, (down, up) = nn.Tensor(tape, layer.inputs[0]), factors(weight.name)
+    if lora.dropout:
+        x = record("dropout", x, floats=(lora.dropout,), name=f"lora.{len(tape.nodes)}")
+    shape = (inputs, lora.rank) if by_rows else (lora.rank, inputs)
+    x = record(layer.op, x, factor(down, shape, by_rows, 1 / math.sqrt(inputs)))
+    x = x * (lora.alpha / lora.rank)
+    split = weight.split and not by_rows
+    return record("linear", x, factor(up, (outputs, lora.rank), split, 0.0, weight.padded))
+
+
+def _linear_weights(graph: Graph) -> list[str]:
+    names = (graph.nodes[node.inputs[1]].name for node in graph.nodes if node.op in _LINEAR)
+    return list(dict.fromkeys(names))
+
+
+def _hidden_weights(graph: Graph) -> list[str]:
+    """Those of the linear layers on whose results another one depends."""
+    layers = [node for node in graph.nodes if node.op in _LINEAR]
+    feeding = needed_nodes(graph.nodes, [0, *(node.inputs[0] for node in layers)])
+    nodes = (graph.nodes[i] for i in feeding if graph.nodes[i].op in _LINEAR)
+    return list(dict.fromkeys(graph.nodes[node.inputs[1]].name for node in nodes))
+
+
+def _matching(
+    key: str, patterns: Sequence[str], names: Sequence[str], other_names: Mapping[str, str]
+) -> list[str]:
+    def fits(name: str, pattern: str) -> bool:
+        both = name, other_names.get(name, name)
+        return any(fnmatchcase(f".{n}", f"*.{pattern}") for n in (*both, *map(layer_of, both)))
+
+    for pattern in patterns:
+        if not any(fits(name, pattern) for name in names):
+            ends = dict.fromkeys(layer_of(other_names.get(n, n)).split(".")[-1] for n in names)
+            raise Refused(
+                f"lora.{key}: {pattern!r} matches no layer. "
+                f"Their names end in {', '.join(list(ends)[:12])}."
+            )
+    return [name for name in names if any(fits(name, pattern) for pattern in patterns)]

@@ -1,0 +1,132 @@
+"""Adapters: the same bits in every layout, and exports that transformers and PEFT load."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import LoRA, Refused
+from samebits.inference.trained import Trained
+from tests import needs
+from tests.inference.runs import Classifier, points, training_logits
+from tests.models.folders import loaded, saved
+
+PROMPT = [5, 400, 17, 3, 99, 250]
+
+
+def config(folder, family="llama3", lora="", precision="fp32"):
+    saved(folder / "base", family)
+    np.save(folder / "tokens.npy", np.random.default_rng(0).integers(0, 409, 2000))
+    (path := folder / "job.toml").write_text(
+        f'[model]\npretrained = "base"\n[data]\nfiles = "tokens.npy"\nseq = 16\n'
+        f'[train]\nsteps = 4\nbatch = 6\nprecision = "{precision}"\n[optimizer]\nlr = 0.02\n'
+        f"[checkpoint]\nevery = 2\n[lora]\nrank = 3\nalpha = 5.0\n{lora}\n"
+    )
+    return path
+
+
+def digests(run):
+    return [record.digest for record in samebits.committed_steps(run)]
+
+
+def logits(network):
+    return network(needs.module("torch").tensor([PROMPT])).logits[0].detach().numpy()
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
+def test_every_layout_equals_the_reference(tmp_path, precision):
+    path = config(tmp_path, lora='dropout = 0.1\ntrain = ["norm"]', precision=precision)
+    samebits.train_reference(path, tmp_path / "reference")
+    samebits.train(path, run := tmp_path / "run", ranks=4, tp=2, until=2)
+    samebits.train(path, run, ranks=3, tp=1)
+    assert digests(run) == digests(tmp_path / "reference") and len(digests(run)) == 4
+    assert samebits.replay(run, plain=True).ok
+
+
+@pytest.mark.parametrize(
+    ("family", "lora"),
+    [
+        ("llama3", ""),
+        ("llama3", 'layers = ["q_proj", "mlp.down", "lm_head"]\ntrain = ["model.norm"]'),
+        ("qwen2", ""),
+        ("gpt2", ""),
+        ("gpt2", 'layers = ["attention.value"]'),
+    ],
+)
+@pytest.mark.filterwarnings("ignore")
+def test_the_merged_model_and_the_adapter_compute_what_was_trained(tmp_path, family, lora):
+    peft = needs.module("peft")
+    path = config(tmp_path, family, lora)
+    overrides = {"model.dropout": 0.0}
+    samebits.train_reference(path, run := tmp_path / "run", overrides=overrides)
+    samebits.export(run, tmp_path / "merged")
+    samebits.export(run, tmp_path / "adapter", adapter=True)
+    ours, base = training_logits(run, PROMPT), loaded(tmp_path / "base")
+    assert np.abs(logits(base) - ours).max() > 0.1
+    assert logits(loaded(tmp_path / "merged")) == pytest.approx(ours, abs=1e-4)
+    adapted = peft.PeftModel.from_pretrained(base, tmp_path / "adapter").eval()
+    assert logits(adapted) == pytest.approx(ours, abs=1e-4)
+    assert all(samebits.verify_export(tmp_path / name).ok for name in ("merged", "adapter"))
+
+
+def test_only_the_adapters_train_and_the_run_generates(tmp_path):
+    samebits.train_reference(config(tmp_path, lora='layers = ["v_proj"]'), run := tmp_path / "run")
+    before, after = samebits.state_dict(run, 0), samebits.state_dict(run)
+    changed = {name for name in after if before[name].tobytes() != after[name].tobytes()}
+    assert changed == {f"model.layers.{n}.self_attn.v_proj.weight" for n in (0, 1)}
+    trainable = [info.name for info in Trained.open(run).graph.parameters if info.trainable]
+    assert len(trainable) == 4 and all(".lora_" in name for name in trainable)
+    (answer,) = samebits.generate(run, [PROMPT], max_tokens=1, logits=True, ranks=1)
+    assert answer.logits[0].tobytes() == training_logits(run, PROMPT)[-1].tobytes()
+    assert samebits.evaluate(run, tmp_path / "tokens.npy", seq=8, ranks=1).loss > 0
+
+
+def test_a_model_from_pytorch_takes_adapters(tmp_path):
+    torch, transformers, peft = map(needs.module, ("torch", "transformers", "peft"))
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 32, "intermediate_size": 64, "num_attention_heads": 4}
+    keys = sizes | {"num_hidden_layers": 1, "vocab_size": 409, "pad_token_id": 0, "eos_token_id": 0}
+    module = transformers.Phi3ForCausalLM(transformers.Phi3Config(**keys)).eval()
+    model, weights = samebits.from_torch(module)
+    recipe = samebits.Train(3, 4), samebits.Optimizer(lr=0.05)
+    data = samebits.data.Zipf(seq=16, vocab=409)
+    job = samebits.Job(model, data, *recipe, weights=weights, lora=LoRA(rank=2))
+    samebits.train(job, run := tmp_path / "run", ranks=2, tp=2)
+    samebits.export(run, tmp_path / "merged")
+    samebits.export(run, tmp_path / "adapter", adapter=True)
+    ours = training_logits(run, PROMPT)
+    assert np.abs(logits(module) - ours).max() > 0.01
+    assert logits(loaded(tmp_path / "merged")) == pytest.approx(ours, abs=1e-4)
+    adapted = peft.PeftModel.from_pretrained(module, tmp_path / "adapter").eval()
+    assert logits(adapted) == pytest.approx(ours, abs=1e-4)
+
+
+def test_a_layer_without_starting_weights_trains_in_full():
+    weights = {"hidden.weight": np.ones((12, 5)), "hidden.bias": np.ones(12)}
+    with pytest.warns(UserWarning, match="missing"):
+        job = samebits.Job(
+            Classifier(), points(8, 0), samebits.Train(1, 4), weights=weights, lora=LoRA()
+        )
+    assert {info.name for info in job.graph.parameters if not info.trainable} == weights.keys()
+
+
+@pytest.mark.parametrize(
+    ("lora", "message"),
+    [
+        ('layers = ["qproj"]', "'qproj' matches no layer.*q_proj"),
+        ('layers = ["embed"]', "more than linear layers read it"),
+        ('layers = ["up"]\ntrain = ["up"]', "trained in full"),
+        ("r = 4", "Unknown config key lora.r"),
+    ],
+)
+def test_bad_settings_are_refused(tmp_path, lora, message):
+    with pytest.raises(Refused, match=message):
+        samebits.train_reference(config(tmp_path, "qwen2", lora), tmp_path / "run")
+
+
+def test_what_no_adapter_can_hold_is_refused(tmp_path):
+    path = config(tmp_path, "qwen2", 'train = ["embed"]')
+    samebits.train_reference(path, run := tmp_path / "run")
+    with pytest.raises(Refused, match="trained in full"):
+        samebits.export(run, tmp_path / "out", adapter=True)
+    with pytest.raises(Refused, match="mean of adapters"):
+        samebits.export(run, tmp_path / "out", adapter=True, average=[2, 4])
