@@ -44,7 +44,7 @@ MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
 PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # Each doubling of a TP group adds this over the model's width: for narrower products, traffic
 # between cores, and waiting for the slowest rank in calls that are too small to steal from.
-COST_OF_DOUBLING_TP = 20
+COST_OF_DOUBLING_TP = 36
 COST_OF_SPANNING_HOSTS = 3.0
 # A replica that holds one leaf at a time is idle while another host computes some of its layers. So
 # hosts can't be evened out. That counts if a pass takes this long: short ones aren't worth moving.
