@@ -7,7 +7,7 @@ import resource
 from samebits.errors import Refused
 
 _FILES_A_RANK = 2  # its port and its pipe
-_OTHER_FILES = 16  # event loops, shared memory, data and the store
+_OTHER_FILES = 32  # event loops, shared memory, held shards, data and the store
 
 
 def raise_file_limit() -> None:
