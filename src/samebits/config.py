@@ -47,6 +47,26 @@ class Train(Section, frozen=True):
     non_finite: Literal["stop", "skip"] = "stop"
     gradients: GradientsName = "fp32"
     skip: tuple[Count, ...] = ()  # steps that are computed and logged, but change no state
+    ramp: tuple[tuple[Count, Count], ...] = ()  # through a step, fewer rows than `batch`
+
+    def __post_init__(self) -> None:
+        if any(a[0] >= b[0] for a, b in pairwise(self.ramp)):
+            raise Refused(f"The steps of train.ramp must rise, unlike {self.ramp}.")
+        for last, rows in self.ramp:
+            if rows > self.batch or rows % self.leaf_rows:
+                raise Refused(
+                    f"train.ramp has {rows} rows through step {last}. They must be at most "
+                    f"train.batch ({self.batch}), and a multiple of train.leaf_rows "
+                    f"({self.leaf_rows})."
+                )
+
+    def rows_through(self, step: int) -> int:
+        """How many rows the steps up to this one take together."""
+        rows = done = 0
+        for last, each in self.ramp:
+            end = min(last, step)
+            rows, done = rows + (end - done) * each, end
+        return rows + (step - done) * self.batch
 
 
 class ParameterGroup(Section, frozen=True):

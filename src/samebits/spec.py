@@ -75,8 +75,18 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     def rows(self, step: int) -> Span:
         """The positions in the sample order that make up a step's batch. Steps count from 1."""
-        first = self.start.rows + (step - 1 - self.start.step) * self.train.batch
-        return Span(first, first + self.train.batch)
+        through = self.train.rows_through
+        shift = self.start.rows - through(self.start.step)
+        return Span(shift + through(step - 1), shift + through(step))
+
+    def leaves(self, step: int) -> int:
+        """How many leaves a step's tree has. The graph's are the most, those after any ramp."""
+        return self.rows(step).size // self.train.leaf_rows
+
+    @property
+    def ramp_leaves(self) -> set[int]:
+        """Every count of leaves that the ramp has."""
+        return {self.leaves(step) for step, _ in self.train.ramp}
 
     def order(self, data: Dataset, positions: Span) -> Indices:
         """The rows of `data` at these positions of the sample order."""

@@ -151,12 +151,20 @@ def mixture():
     return Job(Numbers(), data, Train(STEPS, 6, seed=7, leaf_rows=2), Optimizer(lr=5e-3))
 
 
+def muon():
+    """Wide and tall matrices beside AdamW's, under a batch that ramps."""
+    train = Train(STEPS, 7, seed=8, precision="bf16", ramp=((20, 1), (90, 5), (130, 3)))
+    model = Llama(LlamaConfig(20, 1, 4, 36, 53, 2, head_dim=6, dropout=0.1))
+    return Job(model, Zipf(seq=9, vocab=53), train, Optimizer("muon", lr=5e-3))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
     for precision in ("fp32", "bf16")
 } | {"picking-fp32": picking, "gradients-bf16": gradients}
 JOBS["mixture-fp32"] = mixture
+JOBS["muon-bf16"] = muon
 JOBS["wsd-fp32"] = partial(recipe, Schedule("wsd", 30, 0.02, decay=70))
 JOBS["piecewise-fp32"] = partial(
     recipe, Schedule("piecewise", points=((0, 0), (33, 1), (250, 0.3)))

@@ -74,7 +74,7 @@ def test_the_stored_specs_cover_every_operation_and_rule():
         "sin",
         "cos",
     }
-    assert {spec.optimizer.kind for spec in specs} == {"adamw", "sgd"}
+    assert {spec.optimizer.kind for spec in specs} == {"adamw", "sgd", "muon"}
     assert {spec.schedule.kind for spec in specs} == {
         "constant",
         "linear",

@@ -96,7 +96,7 @@ class Reference:
         self._passes.read_weights()
         gradients: dict[str, Floats] = {}
         with np.errstate(all="ignore"):
-            loss, count, by_use = self._tree(step, Span(0, self.graph.leaves))
+            loss, count, by_use = self._tree(step, Span(0, self.spec.leaves(step)))
             for use, value in zip(self.graph.uses, by_use, strict=True):
                 gradients[use.parameter] = gradients.get(use.parameter, np.float32(0)) + value
         return loss, count, gradients

@@ -48,7 +48,7 @@ class HostMemory(ZeroMemory):
         self.speeds = (speeds or RememberedSpeeds()).values
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
-            super().__init__(graph, layout, host)
+            super().__init__(graph, layout, host, spec.ramp_leaves)
             self.groups = {first: GroupMemory(layout.tp, common, self.lanes) for first in firsts}
             self.arenas = {rank: shared.array(own, np.uint8) for rank in ranks}
             self.matrices = MatrixMemory(spec, layout, self)

@@ -1,6 +1,7 @@
 """Every rank's part in balancing: what it adds to the totals, and what it takes from the answer."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -8,6 +9,7 @@ from samebits.layout.balancing import LoadBalancer
 from samebits.layout.costs import CostModel
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
+from samebits.layout.timing import Speeds
 from samebits.spec import Spec
 from samebits.training.host_memory import HostMemory
 from samebits.training.totals import Totals, TotalsAllReduce
@@ -23,37 +25,47 @@ class Rebalancing:
         self._layout, self._memory, self._mesh, self._totals = layout, memory, mesh, totals
         self._speaks = mesh.rank == layout.ranks_on(memory.host).start
         self._held = 0, 0.0
+        balances = layout.replica_bytes and not mesh.rank
+        self._costs = CostModel(spec, layout, memory.buckets) if balances else None
         self.balancer: LoadBalancer | None = None
-        if layout.replica_bytes and not mesh.rank:
-            costs = CostModel(spec, layout, memory.buckets)
-            self.balancer = LoadBalancer(costs.workload(), costs.room())
-        self._told: Sequence[Stage] = memory.even_assignment.stages
+        self._leaves = 0
+        self._told: Sequence[Stage] = ()
 
-    def start(self, part: Totals) -> Totals:
+    def start(self, part: Totals, leaves: int) -> Totals:
+        """Here and in `step`, `leaves` are the next step's, which any new stages are for."""
         pace, byte = self._memory.speeds.tolist()
         if self._speaks and pace:
             part = replace(part, paces={self._memory.host: pace / self._layout.tp}, byte=byte)
-        return self._totals.all_reduce(part, self._after_start)
+        return self._totals.all_reduce(part, partial(self._after_start, leaves))
 
-    def step(self, part: Totals) -> Totals:
+    def step(self, part: Totals, leaves: int) -> Totals:
         before, self._held = self._held, self._mesh.held
         held = self._held[0] - before[0], self._held[1] - before[1]
-        total = self._totals.all_reduce(replace(part, held=held), self._after_step)
+        total = self._totals.all_reduce(replace(part, held=held), partial(self._after_step, leaves))
         if self._speaks and total.paces:
             self._memory.speeds[:] = total.paces[self._memory.host] * self._layout.tp, total.byte
         return total
 
-    def _after_start(self, total: Totals) -> Totals:
-        if self.balancer:
-            self.balancer.remember(total.paces, total.byte)
+    def _begin(self, leaves: int, paces: Mapping[int, float], byte: float) -> None:
+        """For a batch of a new size, all ranks take even stages unless they are told others."""
+        if costs := self._costs:
+            self.balancer = LoadBalancer(costs.workload()._replace(leaves=leaves), costs.room())
+            self._leaves, self._told = leaves, self.balancer.stages
+            self.balancer.remember(paces, byte)
+
+    def _after_start(self, leaves: int, total: Totals) -> Totals:
+        self._begin(leaves, total.paces, total.byte)
         return self._answer(total)
 
-    def _after_step(self, total: Totals) -> Totals:
+    def _after_step(self, leaves: int, total: Totals) -> Totals:
         if self.balancer:
             (nbytes, seconds), ranks = total.held, max(self._layout.ranks)
             byte = seconds / nbytes / ranks if nbytes else 0.0  # a host's ranks share its link
             with self._mesh.timeline.span("balance"):
                 self.balancer.observe(total.compute, total.seconds, byte)
+                if leaves != self._leaves:
+                    known = self.balancer.speeds() or Speeds((), 0.0)
+                    self._begin(leaves, dict(enumerate(known.paces)), known.byte)
         return self._answer(total)
 
     def _answer(self, total: Totals) -> Totals:

@@ -104,7 +104,7 @@ class TotalsAllReduce:
 
     def __init__(self, layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> None:
         self._rank, self._memory, self._mesh = rank, memory, mesh
-        self._root = memory.even_assignment.root
+        self.root = memory.even_assignment.root
         self._slot = rank - layout.ranks_on(memory.host).start
         hosts = range(len(layout.ranks) if rank == 0 else 0)
         self._heads = [ranks[0] for host in hosts if (ranks := layout.ranks_on(host))][1:]
@@ -125,7 +125,7 @@ class TotalsAllReduce:
         else:
             memory.totals_in.wait(0, self._rounds, spin)
             parts = [self._read(slot) for slot in range(len(memory.totals) - 1)]
-            total = self._between_hosts(merge(self._root, parts), answer)
+            total = self._between_hosts(merge(self.root, parts), answer)
             self._write(-1, total)
             memory.result_out.arrive()
         if total.mismatch:
@@ -140,7 +140,7 @@ class TotalsAllReduce:
         if not self._heads:
             return ours
         arriving = [mesh.receive(head, number, "totals") for head in self._heads]
-        total = merge(self._root, [ours, *(_decode(each.wait()) for each in arriving)])
+        total = merge(self.root, [ours, *(_decode(each.wait()) for each in arriving)])
         total = total if total.mismatch else answer(total)
         encoded = msgspec.msgpack.encode(total)
         for sent in [mesh.send(head, number, "result", [encoded]) for head in self._heads]:

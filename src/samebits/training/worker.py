@@ -100,12 +100,11 @@ class Worker:
             return self._start(manifest.step, ours, manifest.digest)
 
     def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:
-        buckets = self._all_gather.expect(step)
+        buckets = self._expect_after(step)
         subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
         with self._span("totals"):
-            total = self._rebalancing.start(
-                Totals(subject, self.rank, partial_digest=ours.tobytes())
-            )
+            part = Totals(subject, self.rank, partial_digest=ours.tobytes())
+            total = self._rebalancing.start(part, self._spec.leaves(step + 1))
         found = digest.finish(digest.add_encoded([total.partial_digest]))
         if expected not in (None, found):
             raise WrongDigest(
@@ -114,8 +113,7 @@ class Worker:
             )
         for bucket in buckets:
             self._all_gather.send(bucket, step)
-        if total.stages:
-            self.adopt(total.stages)
+        self._assign(step + 1, total.stages)
         return found
 
     def step(self, step: int, flags: int = 0) -> StepPart:
@@ -136,10 +134,10 @@ class Worker:
             self._check_weights()
 
         # 3. All-reduce the loss, the count of targets and the gradient's norm.
-        buckets = self._all_gather.expect(step)
+        buckets = self._expect_after(step)
         ours = replace(ours, squares=in_decimal(squares), flags=flags, seconds=whole.seconds())
         with self._span("totals"):
-            total = self._rebalancing.step(ours)
+            total = self._rebalancing.step(ours, self._spec.leaves(step + 1))
         finite = total.exact_sum is not None and math.isfinite(total.loss)
         decision = self._decide(step, total) if finite else None
 
@@ -151,8 +149,7 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
             decision = self._decide(step, total)
 
-        if total.stages:
-            self.adopt(total.stages)
+        self._assign(step + 1, total.stages)
         hosts = range(len(self.layout.ranks))
         record = StepRecord(
             step,
@@ -165,6 +162,17 @@ class Worker:
             compute=tuple(round(total.compute.get(host, 0.0), 4) for host in hosts),
         )
         return StepPart(record, partial_digest.tobytes(), total.flags)
+
+    def _expect_after(self, step: int) -> list[int]:
+        """Get ready for all that peers may send once they have this step's totals."""
+        self._reduce_scatter.expect(self._spec.leaves(step + 1))
+        return self._all_gather.expect(step)
+
+    def _assign(self, step: int, told: Sequence[Stage]) -> None:
+        """Take the stages that rank 0 has told, or else even ones if the batch has a new size."""
+        leaves, segments = self._spec.leaves(step), self._memory.buckets.segments
+        if told or leaves != self.assignment.root.size:
+            self.adopt(told or BatchAssignment.even(self.layout, leaves, segments).stages)
 
     def _check_weights(self) -> None:
         """Those that this step read, and that no update here will check."""
@@ -266,7 +274,8 @@ class Worker:
     def adopt(self, stages: Sequence[Stage]) -> None:
         """Compute these from the next step on."""
         layout, memory, buckets = self.layout, self._memory, self._memory.buckets
-        self.assignment = BatchAssignment(layout, self._spec.graph.leaves, stages)
+        self.assignment = BatchAssignment(layout, max(each.leaves.hi for each in stages), stages)
+        self._totals.root = self.assignment.root
         self._micro_batches = self.assignment.micro_batches(self.rank // layout.tp)
         memory.gradients[self.rank].will_use(self._micro_batches)
         parts = []

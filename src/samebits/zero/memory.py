@@ -1,7 +1,7 @@
 """What the ranks of one host share: the partition, one copy of the weights, and their gradients."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -78,16 +78,21 @@ class GradientBuffers:
 
 
 class ZeroMemory:
-    """Each set of barriers has one for each bucket. There is a queue for each `tp_rank`."""
+    """Each set of barriers has one for each bucket. There is a queue for each `tp_rank`.
 
-    def __init__(self, graph: Graph, layout: Layout, host: int) -> None:
+    `ramp` has the counts of leaves that some steps have in place of the graph's.
+    """
+
+    def __init__(self, graph: Graph, layout: Layout, host: int, ramp: Iterable[int] = ()) -> None:
         graph.check_degree(layout.tp)
         ranks = layout.ranks_on(host)
         self.host = host
         self.buckets = Buckets(graph, layout)
         self.partition = Partition(graph, layout, self.buckets)
         self.even_assignment = BatchAssignment.even(layout, graph.leaves, self.buckets.segments)
-        self.levels = self.even_assignment.depth() + SPARE_LEVELS * bool(layout.replica_bytes)
+        smaller = (BatchAssignment.even(layout, leaves) for leaves in ramp)
+        depth = max(each.depth() for each in (self.even_assignment, *smaller))
+        self.levels = depth + SPARE_LEVELS * bool(layout.replica_bytes)
         self.relayed: dict[int, list[int]] = {rank: [] for rank in ranks}
         owners = {owner for runs in self.partition.runs for owner in runs}
         for other in layout.hosts_after(host) if ranks else ():

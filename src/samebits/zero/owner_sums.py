@@ -69,7 +69,7 @@ class OwnerSums:
     ) -> None:
         self.pool = Pool()
         self.targets: dict[int, list[Target]] = {}
-        self._root, self._buckets, self._optimizer = root, buckets, optimizer
+        self.root, self._buckets, self._optimizer = root, buckets, optimizer
         seen: dict[str, int] = {}
         for bucket, owned in enumerate(pieces):
             outs = [optimizer.gradients[piece.info.name] for _, piece in owned]
@@ -96,13 +96,13 @@ class OwnerSums:
             if (bucket, node) in self._waiting or bucket in self._whole or bucket in self._squares:
                 raise ValueError(f"bucket {bucket} already has leaves {node.lo} to {node.hi - 1}")
             terms = [value]
-            for sibling, parent in _way_up(self._root, node):
+            for sibling, parent in _way_up(self.root, node):
                 if (bucket, sibling) not in self._waiting:
                     break
                 terms.append(self._waiting.pop((bucket, sibling)))
                 node = parent
             value = self._sum(terms)
-            if node != self._root:
+            if node != self.root:
                 self._waiting[bucket, node] = value
                 return
             self._whole[bucket] = value

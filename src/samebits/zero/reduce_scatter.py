@@ -58,7 +58,7 @@ class ReduceScatter:
         mesh: Mesh,
     ) -> None:
         self._rank, self._tp, self._memory, self._mesh = rank, layout.tp, memory, mesh
-        self._root, self._buckets = Span(0, graph.leaves), memory.buckets
+        self._buckets = memory.buckets
         self._queue = memory.queues[rank % layout.tp]
 
         def pieces(uses: range, owner: int) -> list[tuple[int, Piece]]:
@@ -73,7 +73,7 @@ class ReduceScatter:
             for bucket in self._buckets.buckets
         ]
         own = [pieces(bucket.uses, rank) for bucket in self._buckets.buckets]
-        self._sums = OwnerSums(self._root, self._buckets, own, optimizer)
+        self._sums = OwnerSums(Span(0, graph.leaves), self._buckets, own, optimizer)
         self._shipments: Shipments | None = None
         self._bound: dict[tuple[int, Places], tuple[list[_Frame], Callable[[], None]]] = {}
         self._backlog = exponents.SendBacklog()
@@ -81,6 +81,10 @@ class ReduceScatter:
         mesh.listen("gradients", partial(self._room_for, self._sums.pool.take, self._dense))
         mesh.listen("packed gradients", partial(self._room_for, fresh, self._unpacked))
         mesh.listen("sparse gradients", partial(self._room_for, fresh, self._sparse))
+
+    def expect(self, leaves: int) -> None:
+        """The next step's tree. A peer may send of it as soon as it has this step's totals."""
+        self._sums.root = Span(0, leaves)
 
     def run(self, shipments: Shipments, step: int, steps: int) -> int | None:
         """Finish this rank's gradients for `step`, its nth, and return their sum of squares."""
@@ -159,7 +163,7 @@ class ReduceScatter:
                 kernels.add(value[target.within], parts, merges, self._buckets.sums)
             sums.add(bucket, shipment.node, value)
 
-        if shipment.node != self._root or any(each.after is not None for each in targets):
+        if shipment.node != sums.root or any(each.after is not None for each in targets):
             return as_a_subtree
         calls = [
             kernels.add.bind(target.out.reshape(-1), parts, merges, self._buckets.sums)
