@@ -86,6 +86,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Knowing the data without reading it at every restart](data-fingerprints.md)
 - [Giving text transformers' tokens](tokenizers.md)
 - [A fork's place in the data, and data without targets](rows-and-targets.md)
+- [Preparing corpora and chats](corpora-and-chats.md)
+- [The order of a mixture](mixtures.md)
+- [Token files in a bucket](data-in-a-bucket.md)
 - [Output that can't stop training](output-and-tensorboard.md)
 - [First use](first-use.md)
 - [Finding the design from the README: a model's reading](finding-the-design.md)
