@@ -31,6 +31,12 @@ PrecisionName = Literal["fp32", "bf16", "int8"]  # the keys of arithmetic.precis
 GradientsName = Literal["fp32", "bf16"]  # what every node of the batch's tree is rounded to
 
 MAX_CONFIG_MIB = 1
+NAME_RULE = "1 to 64 letters, digits, underscores, dots or hyphens, and start with a letter"
+
+
+def is_name(name: object) -> bool:
+    """Whether a metric or a held-out set can have this name in every tracker."""
+    return isinstance(name, str) and re.fullmatch(r"[A-Za-z][\w.-]{0,63}", name, re.A) is not None
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -149,6 +155,10 @@ class Cluster(Section, frozen=True):
 class Evaluation(Section, frozen=True):
     every: Count = 100
     batches: Count = 8
+    norms_every: Whole = 100
+
+    def has_norms(self, step: int) -> bool:
+        return self.norms_every > 0 and step % self.norms_every == 0
 
 
 class Trace(Section, frozen=True):

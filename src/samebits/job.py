@@ -17,6 +17,7 @@ from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Settings, Train
 from samebits.data.formats import require_apart
+from samebits.data.table import named_sets
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
@@ -41,7 +42,7 @@ class Job:
     `model(batch)` returns an `nn.Loss`. `data` is a `Dataset`, a dict of arrays, or any object
     with `__len__` and `__getitem__`. `weights` come from `pretrained` or `from_torch`, or are a
     dict of arrays by name, or the path of a safetensors file, an export or a run. With `lora`, the
-    model is frozen and adapters train.
+    model is frozen and adapters train. `held_out_sets` are more held-out datasets, by name.
     """
 
     held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
@@ -59,6 +60,7 @@ class Job:
         weights: models.Weights | Mapping[str, Any] | str | PathLike[str] | None = None,
         lora: models.LoRA | None = None,
         held_out: Any = None,
+        held_out_sets: Mapping[str, Any] | None = None,
         sources: dict[str, Any] | None = None,
     ) -> None:
         if isinstance(weights, str | PathLike):
@@ -76,7 +78,7 @@ class Job:
         captured = model.prepare(self.data.fields, train.batch) if isinstance(model, Placed) else {}
         weights = weights and weights.meant_for(model)
         sources = sources or ({"model": weights.origin} if weights else {})
-        self.sources = sources | captured | {"edition": editions.LATEST}
+        self.sources: dict[str, Any] = sources | captured | {"edition": editions.LATEST}
         self._graphs, refusal = editions.in_each(lambda: nn.trace(model, self.data.fields, train))
         self.outdated = str(refusal) if refusal else None
         self._spec = Spec(
@@ -96,6 +98,7 @@ class Job:
         if lora is not None:
             self._adapt(model, config.convert(lora, models.LoRA, "lora"))
         self._check(model)
+        self.hold_out(held_out_sets or {})
         if self.weights and (unused := self.weights.unused):
             kind = "given" if isinstance(self.weights, FromArrays) else "published"
             warnings.warn(
@@ -121,6 +124,7 @@ class Job:
         """The job of a spec from a store. The caller compares the fingerprints."""
         job = cls.__new__(cls)
         job.data, job.held_out, job.sources = data, None, {}
+        job.held_out_sets = {}
         job.weights = weights and weights.fitted(spec.graph.parameters)
         job._spec, job._sealed, job._graphs = spec, True, {}
         return job
@@ -144,6 +148,28 @@ class Job:
                     job.outdated = None
                     return job
         return self.with_spec(spec)
+
+    def hold_out(self, sets: Mapping[str, Any]) -> None:
+        """Take these as the named held-out sets."""
+        if not isinstance(sets, Mapping):
+            raise Refused(f"held_out_sets is a dict of datasets, not a {type(sets).__name__}.")
+        for name in sets:
+            if not config.is_name(name):
+                raise Refused(f"A held-out set's name must be {config.NAME_RULE}, not {name!r}.")
+        self.held_out_sets = {name: datasets.as_dataset(sets[name]) for name in sorted(sets)}
+        for name, dataset in self._held_out().items():
+            if isinstance(self.data, datasets.Tokens) and isinstance(dataset, datasets.Tokens):
+                require_apart(self.data.paths, dataset.paths)
+            if dataset.fields != self.data.fields:
+                raise Refused(
+                    f"The {name} has the fields {dict(dataset.fields)}, "
+                    f"but the training data has {dict(self.data.fields)}."
+                )
+
+    def _held_out(self) -> dict[str, datasets.Dataset]:
+        """Every held-out set, by what a message calls it."""
+        named = {f"held-out set {name}": each for name, each in self.held_out_sets.items()}
+        return named if self.held_out is None else {"held-out data": self.held_out} | named
 
     def with_spec(self, spec: Spec) -> "Job":
         """The same data and starting weights under another spec."""
@@ -179,6 +205,8 @@ class Job:
             if self.held_out is not None:
                 self.held_out_fingerprint = self.held_out.seal()
                 self.sources = self.sources | {"held_out": self.held_out_fingerprint}
+            if sealed := {name: each.seal() for name, each in self.held_out_sets.items()}:
+                self.sources = self.sources | {"held_out_sets": sealed}
             self._sealed = True
         return self._spec
 
@@ -225,14 +253,14 @@ class Job:
         first, end = spec.rows(after + 1).lo, spec.rows(train.steps).hi
         most = min(2 * len(self.data), max(_ROWS_SEARCHED, train.batch))  # at least a whole epoch
         positions = Span(first, min(end, first + most))
-        searched = {"training": (self.data, spec.order(self.data, positions))}
-        if evaluation and self.held_out is not None:
-            scored = min(len(self.held_out), evaluation.batches * train.batch)
-            searched["held-out"] = self.held_out, np.arange(scored)
+        searched = {"training data": (self.data, spec.order(self.data, positions))}
+        if evaluation:
+            for name, each in self._held_out().items():
+                searched[name] = each, np.arange(min(len(each), evaluation.batches * train.batch))
         for name, (dataset, rows) in searched.items():
             if not any_target(spec.graph, dataset.read, rows):
                 raise Refused(
-                    f"The {name} data has no targets: the loss's mask is false throughout the "
+                    f"The {name} has no targets: the loss's mask is false throughout the "
                     f"first {len(np.unique(rows)):,} rows that would be used. Check the mask or "
                     "the labels. If prompts fill whole rows, use longer rows."
                 )
@@ -266,13 +294,6 @@ class Job:
                     f"optimizer.groups: {group.match!r} matches no parameter. "
                     f"Their names look like {', '.join(names[:4])}."
                 )
-        if isinstance(self.data, datasets.Tokens) and isinstance(self.held_out, datasets.Tokens):
-            require_apart(self.data.paths, self.held_out.paths)
-        if self.held_out is not None and self.held_out.fields != self.data.fields:
-            raise Refused(
-                f"The held-out data has the fields {dict(self.held_out.fields)}, "
-                f"but the training data has {dict(self.data.fields)}."
-            )
 
 
 class _File(Settings, frozen=True, kw_only=True):
@@ -281,6 +302,7 @@ class _File(Settings, frozen=True, kw_only=True):
     train: Train
     optimizer: Optimizer = Optimizer()
     schedule: Schedule = Schedule()
+    held_out: config.Table = {}  # noqa: RUF012
     lora: models.LoRA | None = None
 
 
@@ -325,6 +347,7 @@ def _with_stored_model(
     asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
     job = Job.stored(msgspec.structs.replace(spec, **asked, mixture=data.shares), data, weights)
     job.held_out, job.sources, job._sealed = held_out, sources, False
+    job.hold_out(named_sets(file.held_out, sources["data"], base, vocab_of(spec)))
     return job
 
 
@@ -364,6 +387,7 @@ def load(
         weights=weights,
         lora=file.lora,
         held_out=held_out,
+        held_out_sets=named_sets(file.held_out, sources["data"], base, vocab),
         sources=sources,
     )
     return job, settings

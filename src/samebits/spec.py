@@ -47,13 +47,14 @@ class Place(Section, frozen=True):
     """The steps up to `step` have taken `rows` rows of the sample order.
 
     A mixture's next weights hold from position `since`, when its sources had given `taken` rows,
-    by their fingerprints.
+    by their fingerprints. `tokens` corrects the count of tokens seen, for rows of another length.
     """
 
     step: Whole = 0
     rows: Annotated[int, msgspec.Meta(ge=0, lt=2**62)] = 0
     since: int = 0
     taken: tuple[tuple[str, int], ...] = ()
+    tokens: int = 0
 
 
 class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -88,6 +89,12 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """Every count of leaves that the ramp has."""
         return {self.leaves(step) for step, _ in self.train.ramp}
 
+    def tokens_seen(self, step: int) -> int:
+        """The positions that have a loss, masked or not, in all rows up to the end of a step."""
+        graph = self.graph
+        a_row = graph.types[graph.loss].size // graph.batch
+        return self.start.tokens + self.rows(step + 1).lo * a_row
+
     def order(self, data: Dataset, positions: Span) -> Indices:
         """The rows of `data` at these positions of the sample order."""
         if not self.mixture:
@@ -110,6 +117,11 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     def after(self, parent: "Spec", step: int) -> "Spec":
         """This spec for a fork, whose first batch follows the `parent`'s batch of `step`."""
+        spec = self._placed_after(parent, step)
+        tokens = parent.tokens_seen(step) - spec.tokens_seen(step)
+        return replace(spec, start=replace(spec.start, tokens=tokens))
+
+    def _placed_after(self, parent: "Spec", step: int) -> "Spec":
         plain, rows = replace(self, start=Place()), parent.rows(step + 1).lo
         placed = replace(self, start=Place(step, rows))
         if self.mixture:

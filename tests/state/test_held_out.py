@@ -5,7 +5,7 @@ import pytest
 
 import samebits
 from samebits import nn
-from samebits.state import held_out
+from samebits.state import metrics
 from tests.inference.runs import Classifier, points
 
 
@@ -38,8 +38,8 @@ def test_a_limit_on_batches_logs_the_loss_of_the_first_rows(tmp_path):
 
 
 def test_no_targets_or_an_infinite_loss_give_no_number():
-    assert math.isnan(held_out.add([]).mean)
-    assert math.isnan(held_out.add([held_out.Total(None, 1), held_out.Total(5, 1)]).mean)
+    assert math.isnan(metrics.add([]).mean)
+    assert math.isnan(metrics.add([metrics.Total(None, 1), metrics.Total(5, 1)]).mean)
 
 
 class Scored(nn.Module):

@@ -1,11 +1,10 @@
-import math
-from types import SimpleNamespace
-
 from samebits.config import Evaluation
 from samebits.state.record import StepRecord
 from samebits.training.loop import StepPart, take_steps
+from tests.training.harness import job_of, llama
 
-JOB = SimpleNamespace(held_out=[0], spec=SimpleNamespace(train=SimpleNamespace(steps=5)))
+JOB = job_of(*llama(), steps=5)
+JOB.held_out = JOB.data
 
 
 def step(number):
@@ -13,7 +12,7 @@ def step(number):
 
 
 def test_the_held_out_loss_is_taken_when_due_and_at_the_end_and_logged_only_if_finite():
-    losses = iter([2.0, math.nan, 3.0])
+    losses = iter({"loss": loss} for loss in (2.0, None, 3.0))
     parts = take_steps(JOB, range(1, 6), step, lambda *_: next(losses), Evaluation(every=2))
     assert [part.record.eval_loss for part in parts] == [None, 2.0, None, None, 3.0]
 

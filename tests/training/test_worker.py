@@ -201,7 +201,7 @@ def test_held_out_loss_is_the_same_in_every_layout_and_changes_no_training_bit()
 
     def train(worker):
         losses = []
-        evaluate = lambda worker, step: losses.append(worker.evaluate(held_out, 8))  # noqa: E731
+        evaluate = lambda worker, step: losses.append(worker.evaluate(held_out, 8)["loss"])  # noqa: E731
         return take_steps(worker, range(1, 4), evaluate), tuple(losses)
 
     seen = set()

@@ -72,7 +72,11 @@ def train_reference(
             guard(writer.begin(last))
             steps = range(reference.steps + 1, last + 1)
             parts = take_steps(
-                job, steps, lambda _: StepPart(reference.step()), reference.evaluate, settings.eval
+                job,
+                steps,
+                lambda step: StepPart(reference.step(settings.eval.has_norms(step))),
+                reference.evaluate,
+                settings.eval,
             )
             for event in writer.keep(parts, lambda step: stop.asked or step == last):
                 guard(event)

@@ -90,20 +90,8 @@ class TensorBoard:
                 except BlockingIOError:
                     return
             while self._pending:
-                self._files.add(self._pending[0].step, _scalars(self._pending[0]))
+                self._files.add(self._pending[0].step, self._pending[0].scalars())
                 self._pending.popleft()
-
-
-def _scalars(record: StepRecord) -> Scalars:
-    scalars = {
-        "train/loss": record.loss,
-        "train/grad_norm": record.grad_norm,
-        "train/skipped": record.skipped,
-        "eval/loss": record.eval_loss,
-        "speed/step_seconds": record.seconds,
-        "speed/tokens_per_second": record.tokens / record.seconds if record.seconds else None,
-    }
-    return {tag: float(value) for tag, value in scalars.items() if value is not None}
 
 
 class _EventFiles:

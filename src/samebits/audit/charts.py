@@ -1,7 +1,7 @@
 """Charts as inline SVG. Their size doesn't grow with the length of a run."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from html import escape
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ from samebits.audit.facts import Event
 WIDTH, HEIGHT = 520, 230
 LEFT, RIGHT, TOP, BOTTOM = 52, 14, 12, 26
 MOST_POINTS = 400
+MOST_LINES = 64
 Points = Sequence[tuple[float, float]]
 
 
@@ -35,7 +36,9 @@ class _Axis(NamedTuple):
         return [gap * k for k in range(math.ceil(self.low / gap), math.floor(self.high / gap) + 1)]
 
 
-def curve(title: str, points: Points, dots: Points = (), from_zero: bool = False) -> str:
+def curve(
+    title: str, points: Points, dots: Points = (), from_zero: bool = False, name: str = "loss"
+) -> str:
     """A line over steps. Long runs show each stretch's mean, and a band from least to most."""
     points, dots = ([p for p in some if abs(p[1]) < 1e30] for some in (points, dots))
     if not points:
@@ -55,12 +58,34 @@ def curve(title: str, points: Points, dots: Points = (), from_zero: bool = False
         f'<polyline class="line" points="{" ".join(means + means[-1:])}"/>',
         *(
             f'<circle class="dot" cx="{x.at(step)}" cy="{y.at(value)}" r="3">'
-            f"<title>held-out loss {value:.4f} at step {step}</title></circle>"
+            f"<title>held-out {escape(name)} {value:.4f} at step {step}</title></circle>"
             for step, value in dots[:: len(dots) // MOST_POINTS + 1]
         ),
     ]
     labels = [(tick, _short(tick)) for tick in x.ticks(1)]
     return _frame(title, WIDTH, x, labels, y, marks)
+
+
+def layers(title: str, series: Mapping[str, Points]) -> str:
+    """A line for each layer, from blue for the first to amber for the last.
+
+    Long runs show each stretch's largest value, so that a spike stays in sight.
+    """
+    shown = list(series.items())[:: math.ceil(len(series) / MOST_LINES)]
+    steps, values = np.concatenate([np.array(points, float) for _, points in shown]).T
+    x = _Axis(steps.min() - 1, steps.max(), LEFT, WIDTH - RIGHT)
+    y = _Axis(0, 1.05 * values.max() + 1e-9, HEIGHT - BOTTOM, TOP)
+    marks = []
+    for place, (name, points) in enumerate(shown):
+        stretches = np.array_split(np.array(points, float), min(MOST_POINTS // 4, len(points)))
+        peaks = [part[part[:, 1].argmax()] for part in stretches]
+        path = " ".join(f"{x.at(step)},{y.at(value)}" for step, value in [*peaks, peaks[-1]])
+        share = 100 * place // max(1, len(shown) - 1)
+        marks.append(
+            f'<polyline class="layer" style="--depth: {share}%" points="{path}">'
+            f"<title>{escape(text.printable(name))}</title></polyline>"
+        )
+    return _frame(title, WIDTH, x, [(tick, _short(tick)) for tick in x.ticks(1)], y, marks)
 
 
 def timeline(events: Sequence[Event]) -> str:

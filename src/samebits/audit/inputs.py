@@ -2,7 +2,7 @@
 
 import runpy
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -111,6 +111,7 @@ def stored_job(
     *,
     weights: models.Weights | None = None,
     held_out: Any = None,
+    held_out_sets: Mapping[str, Any] | None = None,
 ) -> Job:
     """A run's own job, from its stored graph, which `train` resumes without the model's code.
 
@@ -130,9 +131,10 @@ def stored_job(
     job.sources = log.sources()
     if held_out is not None:
         job.held_out = datasets.as_dataset(held_out)
-        if job.held_out.fields != job.data.fields:
-            raise Refused(f"The held-out data must have the fields {dict(job.data.fields)}.")
         job.held_out_fingerprint = job.held_out.seal()
+    job.hold_out(held_out_sets or {})
+    sealed = {name: each.seal() for name, each in job.held_out_sets.items()}
+    job.sources = job.sources | {"held_out_sets": sealed}
     return job
 
 

@@ -1,6 +1,7 @@
 """A report's page. It has no script and loads nothing, and all text from the run is escaped."""
 
 import shlex
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from html import escape
 from importlib.resources import files
@@ -44,6 +45,7 @@ def render(facts: Report) -> str:
         _verdict(facts),
         _figures(facts),
         _curves(facts),
+        _metrics(facts),
         _timeline(facts),
         _tag("div", _spec(facts), _tag("div", _fingerprints(facts), _machines(facts)), kind="pair"),
     )
@@ -106,6 +108,39 @@ def _curves(facts: Report) -> _Html:
         _section("Tokens a second, by step", _Html(charts.curve("Speed", speeds, from_zero=True))),
         kind="pair",
     )
+
+
+def _metrics(facts: Report) -> _Html:
+    series: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for record in facts.steps:
+        own = {"train/grad_norm": record.grad_norm, "train/lr": record.lr}
+        for name, value in (own | record.metrics).items():
+            if value is not None and abs(value) < 1e30:
+                series[name].append((record.step, value))
+    sections = []
+    titles = {"grad_norm": "Gradient norm", "lr": "Learning rate"}
+    for name, points in series.items():
+        kind, _, rest = name.partition("/")
+        if kind == "train":
+            dots = series.get(f"eval/{rest}", [])
+            title = f"{titles.get(rest, rest)}, by step" + ", and held out as dots" * bool(dots)
+            sections.append(_section(title, _Html(charts.curve(title, points, dots, name=rest))))
+    for name, points in series.items():
+        kind, _, rest = name.partition("/")
+        if kind == "eval" and "/" in rest:
+            held_out, _, metric = rest.partition("/")
+            title = f"Held-out set {held_out}: {metric}"
+            chart = charts.curve(title, points, points, name=metric)
+            sections.append(_section(title, _Html(chart)))
+    for kind, title in ("grad_norm/", "Gradient norm"), ("weight_norm/", "Weight norm"):
+        layers = {name.removeprefix(kind): x for name, x in series.items() if name.startswith(kind)}
+        if layers:
+            first, last = next(iter(layers)), next(reversed(layers))
+            legend = f"From {first} in blue to {last} in amber. Point at a line for its name."
+            chart = charts.layers(title, layers)
+            note = _tag("p", legend, kind="quiet")
+            sections.append(_section(f"{title} of each layer", _Html(chart), note))
+    return _tag("div", *sections, kind="pair")
 
 
 def _timeline(facts: Report) -> _Html:

@@ -279,3 +279,7 @@ def _compare(logged: StepRecord, found: StepRecord) -> None:
                 "machine shows which. If only a plain replay differs, samebits has a bug.",
                 found.step,
             )
+    for name, ours in found.metrics.items():
+        if (theirs := logged.metrics.get(name)) != ours:
+            detail = f"Its {name} is {ours} here, and {theirs} in the log. All else is the same."
+            raise Mismatch("state", detail, found.step)

@@ -25,6 +25,10 @@ def command(run: str, as_json: bool, entries: bool) -> None:
         for r in steps:
             loss, norm = ("-" if x is None else f"{x:.4f}" for x in (r.loss, r.grad_norm))
             note = "" if r.eval_loss is None else f"  held-out loss {r.eval_loss:.4f}"
+            named = (item for item in r.metrics.items() if item[0].startswith(("train/", "eval/")))
+            for name, value in named:
+                shown = "-" if value is None else f"{value:.4f}"
+                note += f"  {printable(name.removeprefix('train/'))} {shown}"
             print(
                 f"{r.step:8} {loss:>10} {norm:>10} {r.tokens:9} {r.seconds:9.3f}  "
                 f"{printable(r.digest[:16])}{'  skipped' * r.skipped}{note}"

@@ -22,6 +22,15 @@ MAX_TEXT = 64 << 20
 TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]
 Patterns = str | tuple[str, ...]
 _PATH_KEYS = ("files", "mask", "held_out", "held_out_mask")
+_INHERITED = (
+    "seq",
+    "dtype",
+    "documents",
+    "tokenizer",
+    "tokenizer_revision",
+    "tokenizer_rules",
+    "commits",
+)
 
 
 class _Tokenized(Section, frozen=True, kw_only=True):
@@ -174,6 +183,33 @@ def _tokenizes(table: Table) -> bool:
     """Whether a resolved table has text, whose tokens are made at each start."""
     tables = table.get("sources", {}).values() or [table]
     return any(own.get("kind") in ("text", "pydoc") for own in tables)
+
+
+def named_sets(tables: Table, training: Table, base: Path, vocab: int) -> dict[str, Dataset]:
+    """The `[held_out.NAME]` tables, whose rows are made as those of the `training` table are."""
+    sets = {}
+    for name, own in tables.items():
+        if not isinstance(own, dict):
+            raise Refused(f"held_out.{name} must be a table, such as [held_out.web] with files.")
+        try:
+            if "held_out" in own:
+                raise Refused("All of it is held out, so it takes no held_out key.")
+            keys = _checked({"seq": training["seq"]} | own).__struct_fields__
+            table = {key: training[key] for key in _INHERITED if key in keys and key in training}
+            table = resolve(table | own, base)
+            require_apart(_files(training), _files(table))
+            sets[name] = from_table(table, base, vocab)[0]
+        except Refused as problem:
+            raise Refused(f"In held_out.{name}: {problem}") from None
+    return sets
+
+
+def _files(table: Table) -> list[Path]:
+    """Those of a resolved table, and of its sources."""
+    tables = [table, *table.get("sources", {}).values()]
+    return [
+        path for own in tables for name in own.get("files", ()) if (path := Path(name)).exists()
+    ]
 
 
 def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:

@@ -9,7 +9,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from samebits.arithmetic.precision import PRECISIONS, Format
-from samebits.config import Count, GradientsName, PrecisionName
+from samebits.config import Count, GradientsName, PrecisionName, is_name
 from samebits.errors import Refused
 from samebits.graph import ops
 from samebits.graph.nodes import (
@@ -17,6 +17,7 @@ from samebits.graph.nodes import (
     Constant,
     Data,
     Field,
+    Metric,
     Node,
     ParameterInfo,
     Type,
@@ -30,7 +31,8 @@ class Graph(Data, frozen=True, dict=True):
     """The tape of one forward pass over the whole global batch.
 
     The summed loss is the sum of node `loss`, and the number of targets is the count of true
-    elements in node `mask`. Node `output` is what the model predicts, if its loss says so.
+    elements in node `mask`. Node `output` is what the model predicts, if its loss says so. The
+    loss reads none of the nodes that only `metrics` need.
     """
 
     batch: Count
@@ -46,6 +48,7 @@ class Graph(Data, frozen=True, dict=True):
     mask: int
     output: int | None
     gradients: GradientsName = "fp32"
+    metrics: tuple[Metric, ...] = ()
 
     def __post_init__(self) -> None:
         # A graph may come from a store, so nothing in it is taken on trust.
@@ -57,6 +60,11 @@ class Graph(Data, frozen=True, dict=True):
     @property
     def leaves(self) -> int:
         return self.batch // self.leaf_rows
+
+    @property
+    def results(self) -> list[int]:
+        """The nodes that a training step reports."""
+        return [self.loss, self.mask, *(each.node for each in self.metrics)]
 
     @property
     def gradient_format(self) -> Format:
@@ -197,6 +205,10 @@ class Graph(Data, frozen=True, dict=True):
         require(loss.batch and loss.dtype == "float32" and loss.split is None, "Bad loss.")
         require(mask == Type(loss.shape, "bool", loss.batch), "Bad mask.")
         require(self.output is None or self.types[self.output].batch, "Bad output.")
+        for each in self.metrics:
+            kind = self.types[each.node]
+            plain = kind.batch and kind.dtype == "float32" and kind.split is None
+            require(is_name(each.name) and plain and kind.shape == (self.batch, 2), "Bad metric.")
         require(self.grain == math.lcm(*self.degrees), "The grain doesn't fit the model.")
         read = [i for node in self.nodes for i in node.inputs if self.types[i].parameter]
         require(len(set(read)) == len(read), "Two nodes share one use of a parameter.")
@@ -279,7 +291,9 @@ def stored_parameters(
     learning = {types[i].parameter for i in learning_nodes(nodes, types, loss)}
     matrices = {types[index].parameter for _, index in _weights(nodes)}
     stored = []
-    for name in dict.fromkeys(node.name for node in nodes if node.op == "parameter"):
+    # A metric that reads a parameter first must not change their order, which digests follow.
+    in_order = [*(nodes[i] for i in needed_nodes(nodes, [loss])), *nodes]
+    for name in dict.fromkeys(node.name for node in in_order if node.op == "parameter"):
         info = by_name[name]
         require(name and math.isfinite(info.init.value), f"Bad parameter {name!r}.")
         shape = (padded_size(info.rows, grain if info.padded else 1), *info.shape[1:])

@@ -34,6 +34,13 @@ class Field(Data, frozen=True):
     dtype: DType
 
 
+class Metric(Data, frozen=True):
+    """A mean for the log. `node` has the shape [batch, 2]: each row's sum, and its count."""
+
+    name: str
+    node: Annotated[int, Meta(ge=0)]
+
+
 class Init(Data, frozen=True):
     """How a parameter starts: normal with deviation `value`, uniform within ±`value`, or at it."""
 

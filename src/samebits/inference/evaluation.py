@@ -22,7 +22,7 @@ from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
 from samebits.inference.trained import Trained
 from samebits.runtime.scoring import Scorer
-from samebits.state import held_out
+from samebits.state import held_out, metrics
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
 
@@ -101,7 +101,7 @@ def _totals(
     rows: int,
     shape: local.Ranks,
     on_progress: Callable[[int, int], None],
-) -> list[held_out.Total]:
+) -> list[metrics.Total]:
     """The loss of the first `rows` rows, and then their cross-entropy if the model has one."""
     most = graph.leaf_rows * local.micro_batch(graph, -(-rows // graph.leaf_rows), shape)
     done = 0
@@ -114,12 +114,12 @@ def _totals(
     by_replica = [spans[i :: shape.replicas] for i in range(shape.replicas)]
     work = partial(_work, graph, dataset, by_replica)
     parts = chain.from_iterable(local.run(graph, trained.weights, shape, work, on_message))
-    return [held_out.add(totals) for totals in zip(*parts, strict=True)]
+    return [metrics.add(totals) for totals in zip(*parts, strict=True)]
 
 
 def _work(
     graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], member: local.Member
-) -> list[list[held_out.Total]]:
+) -> list[list[metrics.Total]]:
     scorer_for = cache(lambda rows: Scorer(graph, rows, member.group, member.weights, entropy=True))
     parts = []
     for span in by_replica[member.replica]:

@@ -40,6 +40,7 @@ from samebits.nn.functional import (
 )
 from samebits.nn.indexing import argmax, conv2d, cumsum, take_along_dim, topk
 from samebits.nn.loss import Loss
+from samebits.nn.metrics import metric
 from samebits.nn.modules import (
     GELU,
     ColumnLinear,
@@ -104,6 +105,7 @@ __all__ = [
     "log_softmax",
     "logsigmoid",
     "maximum",
+    "metric",
     "minimum",
     "mse_loss",
     "normal",

@@ -7,7 +7,7 @@ from contextvars import ContextVar
 from msgspec.structs import replace
 
 from samebits.errors import Refused
-from samebits.graph.nodes import MAX_CONSTANT_BYTES, Constant, Node, ParameterInfo, Type
+from samebits.graph.nodes import MAX_CONSTANT_BYTES, Constant, Metric, Node, ParameterInfo, Type
 
 
 class Tape:
@@ -19,6 +19,7 @@ class Tape:
         self.constants: dict[Constant, int] = {}
         self.layer = ""
         self.output: int | None = None
+        self.metrics: list[Metric] = []
         self.overwritten: dict[int, object] = {}  # what `+=` and its like changed, by id()
         self._streams = 0
 

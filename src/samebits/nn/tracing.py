@@ -12,6 +12,7 @@ from samebits.config import Train
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, degrees_of, input_type, needed_nodes, stored_parameters
 from samebits.graph.nodes import Field, Node
+from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
 from samebits.nn import ambient
 from samebits.nn.functional import constant, gather
@@ -47,7 +48,9 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
     forward = partial(_forward, model, fields, train.batch)
     with ambient.without_counters(modules, forward), ambient.without_draws(modules):
         tape, loss, mask = forward()
-    kept = needed_nodes(tape.nodes, [loss, mask])
+    for_loss = needed_nodes(tape.nodes, [loss, mask])
+    _require_only_reading(tape, for_loss, train.max_tp)
+    kept = needed_nodes(tape.nodes, [loss, mask, *(each.node for each in tape.metrics)])
     number = {old: new for new, old in enumerate(kept)}
     types = [tape.types[i] for i in kept]
     nodes = [tape.nodes[i] for i in kept]
@@ -67,8 +70,35 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
         nodes=tuple(nodes),
         loss=number[loss],
         mask=number[mask],
-        output=None if tape.output is None else number.get(tape.output),
+        output=number[tape.output] if tape.output in for_loss else None,
+        metrics=tuple(replace(each, node=number[each.node]) for each in tape.metrics),
     )
+
+
+def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:
+    """Refuses a metric that would change a training bit, by what it adds to the graph."""
+
+    def degrees(indices: list[int]) -> tuple[int, ...]:
+        nodes, types = [tape.nodes[i] for i in indices], [tape.types[i] for i in indices]
+        return degrees_of(nodes, types, max_tp)
+
+    parameters = {tape.types[i].parameter for i in for_loss}
+    for each in tape.metrics:
+        own = sorted(set(needed_nodes(tape.nodes, [each.node])).difference(for_loss))
+        for node in (tape.nodes[i] for i in own):
+            weighted = node.op in OPS and OPS[node.op].weight is not None
+            new = node.op == "parameter" and node.name not in parameters
+            require(
+                not (weighted or new or node.name.startswith("dropout.")),
+                f"The metric {each.name} has its own {node.op} ({node.name or node.layer}), which "
+                "would change the training. Compute it from values that the loss depends on.",
+            )
+        splits = any(tape.types[i].even_split is not None for i in own)
+        require(
+            not splits or degrees(for_loss + own) == degrees(for_loss),
+            f"The metric {each.name} splits an axis in a way that allows fewer TP degrees, which "
+            "would change the training. Call nn.gather before you reshape its values.",
+        )
 
 
 def _forward(model: Module, fields: Mapping[str, Field], rows: int) -> tuple[Tape, int, int]:

@@ -20,6 +20,7 @@ class Compiled:
     def __init__(self, graph: Graph, masters: Mapping[str, Array], seed: int, memory: int) -> None:
         self._graph, self._masters, self._seed = graph, masters, seed
         self._programs: dict[int, Program] = {}
+        self.metrics: list[tuple[str, Array]] = []  # of the last `gradients`
         self._working = {
             info.name: np.zeros(info.shape, info.copy_dtype)
             if info.downcast
@@ -41,10 +42,12 @@ class Compiled:
         if rows not in self._programs:
             self._programs[rows] = Program(self._graph, rows, Alone(), self._working, self._seed)
         sink = _Dense([np.zeros_like(self._masters[use.parameter]) for use in self._graph.uses])
-        return *self._programs[rows].run(batch, step, first_row, sink), sink.values
+        loss, count = self._programs[rows].run(batch, step, first_row, sink)
+        self.metrics = self._programs[rows].metrics()
+        return loss, count, sink.values
 
     def scorer(self, rows: int) -> Scorer:
-        return Scorer(self._graph, rows, Alone(), self._working)
+        return Scorer(self._graph, rows, Alone(), self._working, metrics=True)
 
 
 class _Dense:

@@ -15,7 +15,7 @@ from samebits.optim import clipping, muon, optimizer
 from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
 from samebits.reference.plain.interpreter import Interpreter
-from samebits.state import digest, held_out
+from samebits.state import digest, held_out, metrics
 from samebits.state.blocks import Block, blocks_of
 from samebits.state.non_finite import naming_bad_data
 from samebits.state.record import StepRecord
@@ -35,6 +35,7 @@ class Reference:
         self.steps = 0
         self.arrays: dict[str, list[Floats]] = {}
         self._last: StepRecord | None = None
+        self._sums: list[tuple[str, metrics.Total]] = []  # of the last `gradients`
         for info in self.graph.parameters:
             state = [
                 np.zeros(info.shape, np.float32) for _ in range(optimizer.slots(job.spec, info))
@@ -58,7 +59,8 @@ class Reference:
             raise Damaged(f"{name} doesn't match its step digest.")
         self.steps, self._last = manifest.step, None
 
-    def step(self) -> StepRecord:
+    def step(self, norms: bool = False) -> StepRecord:
+        """With `norms`, the record has each layer's."""
         started, step = time.perf_counter(), self.steps + 1
         loss, count, gradients = self.gradients(step)
         squares = clipping.add_squares(
@@ -66,6 +68,10 @@ class Reference:
             for name, gradient in gradients.items()
             for block in self.blocks[name]
         )
+        for name, gradient in gradients.items() if norms else ():
+            for block in self.blocks[name]:
+                rows = slice(block.start, block.stop)
+                self._sums += metrics.of_block(name, gradient[rows], self.arrays[name][0][rows])
         self.check()
         with naming_bad_data(self.spec, self.job.data, step):
             decision = optimizer.decide(self.spec, step, loss, count, squares)
@@ -79,7 +85,14 @@ class Reference:
                 optimizer.update(self.spec, info, decision, state, gradient, None)
         self.steps, digest, seconds = step, self.digest(), time.perf_counter() - started
         self._last = StepRecord(
-            step, decision.loss, decision.grad_norm, count, seconds, digest, not decision.applies
+            step,
+            decision.loss,
+            decision.grad_norm,
+            count,
+            seconds,
+            digest,
+            not decision.applies,
+            metrics=metrics.of_step(self.graph, metrics.add_by_name(self._sums), count),
         )
         return self._last
 
@@ -95,23 +108,26 @@ class Reference:
         """A step's summed loss, its count of targets, and the summed loss's gradients."""
         self._passes.read_weights()
         gradients: dict[str, Floats] = {}
+        self._sums = []
         with np.errstate(all="ignore"):
             loss, count, by_use = self._tree(step, Span(0, self.spec.leaves(step)))
             for use, value in zip(self.graph.uses, by_use, strict=True):
                 gradients[use.parameter] = gradients.get(use.parameter, np.float32(0)) + value
         return loss, count, gradients
 
-    def evaluate(self, dataset: Dataset, batches: int) -> float:
-        """The mean loss, without dropout, over the rows of the first `batches` batches."""
+    def evaluate(self, dataset: Dataset, batches: int) -> metrics.Metrics:
+        """The loss and metrics, without dropout, over the rows of the first `batches` batches."""
         self._passes.read_weights()
-        graph, parts = self.graph, []
+        graph = self.graph
+        parts: list[tuple[str, metrics.Total]] = []
         end = held_out.rows_used(graph, dataset, batches)
         most = min(self._passes.most_leaves, graph.leaves) * graph.leaf_rows
         scorer_for = cache(self._scorer)
         for first in range(0, end, most):
             rows = Span(first, min(first + most, end))
-            parts += held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
-        return held_out.add(parts).mean
+            totals = held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
+            parts += zip(held_out.names(graph), totals, strict=True)
+        return held_out.means(graph, metrics.add_by_name(parts))
 
     def state(self) -> list[tuple[Block, list[Floats]]]:
         """Every block, with its rows of the master weights and moments."""
@@ -136,6 +152,7 @@ class Reference:
         else:
             batch, first_row = self.job.batch(step, span), span.lo * self.graph.leaf_rows
             loss, count, gradients = self._passes.gradients(batch, step, first_row)
+            self._sums += metrics.of_pass(self._passes.metrics)
         for use, value in enumerate(gradients):
             gradients[use] = kernels.rounded(value, self.graph.gradient_format)
         return loss, count, gradients

@@ -41,6 +41,7 @@ class Run:
     sink: GradientSink | None = None
     before_use: Callable[[str], None] | None = None
     results: list[Array] = field(default_factory=list)
+    metrics: list[tuple[str, Array]] = field(default_factory=list)
 
 
 @dataclass(eq=False, slots=True)

@@ -72,7 +72,8 @@ class Lowering:
 
     def loss(self) -> None:
         """Makes the program report the summed loss, and then the mask of what counts in it."""
-        self.forward(needed_nodes(self.graph.nodes, [self.graph.loss, self.graph.mask]))
+        self.forward(needed_nodes(self.graph.nodes, self.graph.results))
+        self.report_metrics()
         self.report_loss()
 
     def report_loss(self) -> None:
@@ -82,6 +83,12 @@ class Lowering:
         b.call(kernels.column_sums, total.written, by_leaf.reshape(-1, 1), leaves=b.leaves)
         b.call(_report, b.run, total)
         b.call(_report, b.run, self._values[graph.mask])
+
+    def report_metrics(self) -> None:
+        """Those that this program has computed. In a pipeline, just one stage has each."""
+        for each in self.graph.metrics:
+            if each.node in self._values:
+                self.b.call(_report_metric, self.b.run, each.name, self._values[each.node])
 
     def report(self, index: int) -> None:
         """Makes the program report the whole value of a node, whose calls are already made."""
@@ -280,6 +287,10 @@ def _announce(run: Run, name: str) -> None:
 
 def _report(run: Run, value: Array) -> None:
     run.results.append(np.array(value, order="C"))
+
+
+def _report_metric(run: Run, name: str, value: Array) -> None:
+    run.metrics.append((name, np.array(value, order="C")))
 
 
 def _tree_of_rows(x: View) -> Call:

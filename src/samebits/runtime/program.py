@@ -55,7 +55,7 @@ class Bound:
         self.calls = [call.mapped(self._array).bind() for call in calls]
 
     def __call__(self) -> list[Array]:
-        self.run.results = []
+        self.run.results, self.run.metrics = [], []
         with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
             for call in self.calls:
                 call()
@@ -138,6 +138,10 @@ class Program:
         run.sink, run.before_use = sink, before_use
         loss, mask = self._bound()
         return loss[0], int(np.count_nonzero(mask))
+
+    def metrics(self) -> list[tuple[str, Array]]:
+        """The last run's value of each metric node."""
+        return self._bound.run.metrics
 
 
 class Predictor:

@@ -22,7 +22,10 @@ class RowLosses(NamedTuple):
 
 
 class Scorer:
-    """Scores micro-batches of `rows` rows. With `entropy`, it gives the cross-entropy alone too."""
+    """Scores micro-batches of `rows` rows.
+
+    With `entropy` it gives the cross-entropy alone too, and with `metrics` the graph's metrics.
+    """
 
     def __init__(
         self,
@@ -32,13 +35,16 @@ class Scorer:
         weights: Mapping[str, Array],
         arena: Arena | None = None,
         entropy: bool = False,
+        metrics: bool = False,
     ) -> None:
         self._rows = rows
         self._terms = [[graph.loss, graph.mask]]
         if entropy and (nodes := _entropy_nodes(graph)):
             self._terms.append(nodes)
         lowering = Lowering(graph, rows, GroupRank.of(group))
-        lowering.forward(needed_nodes(graph.nodes, [graph.loss, graph.mask]))
+        results = graph.results if metrics else [graph.loss, graph.mask]
+        lowering.forward(needed_nodes(graph.nodes, results))
+        lowering.report_metrics()
         for nodes in self._terms:
             for index in nodes:
                 lowering.report(index)
@@ -47,10 +53,11 @@ class Scorer:
     def run(
         self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
     ) -> list[RowLosses]:
-        """The model's whole loss, and then its cross-entropy if that was asked for and exists."""
+        """The model's whole loss, and then what else was asked for and exists."""
         self._bound.run.batch, self._bound.run.before_use = batch, before_use
         results = iter(self._bound())
-        return [self._by_row(*(next(results) for _ in nodes)) for nodes in self._terms]
+        losses = [self._by_row(*(next(results) for _ in nodes)) for nodes in self._terms]
+        return losses + [RowLosses(*rows.reshape(-1, 2).T) for _, rows in self._bound.run.metrics]
 
     def _by_row(self, values: Array, *masks: Array) -> RowLosses:
         counted = np.ones(values.shape, bool)

@@ -85,7 +85,8 @@ class StageProgram:
         """Each `next` works up to the next pause."""
         run, self._neighbours = self.bound.run, given.neighbours
         run.batch, run.step, run.first_row = given.batch, given.step, given.first_row
-        run.sink, run.before_use, run.results = given.sink, given.before_use, []
+        run.sink, run.before_use = given.sink, given.before_use
+        run.results, run.metrics = [], []
         for call in self.bound.calls:
             if type(call) is Pause:
                 yield call
@@ -96,6 +97,10 @@ class StageProgram:
         """From `AT_LOSS` on: the summed loss, and the number of targets."""
         loss, mask = self.bound.run.results
         return loss[0], int(np.count_nonzero(mask))
+
+    def metrics(self) -> list[tuple[str, Array]]:
+        """Once a pass has ended: the value of each metric node in this stage."""
+        return self.bound.run.metrics
 
     def _lower(self, lowering: Lowering, cuts: Sequence[Cut], blocks: Mapping[int, range]) -> None:
         b, graph, first, last = lowering.b, lowering.graph, cuts[-1], cuts[0]
@@ -119,6 +124,7 @@ class StageProgram:
             if start:
                 b.call(Pause.AT_CUT)
             lowering.forward(index for index in nodes if start <= index < stop)
+        lowering.report_metrics()
 
         if last.crossing:
             self._send_all(b, False, [lowering.value(index) for index in last.crossing])

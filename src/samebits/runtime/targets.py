@@ -31,6 +31,7 @@ def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows:
         loss=len(nodes),
         mask=number[mask],
         output=None,
+        metrics=(),
     )
     program = Program(alone, graph.leaf_rows, Alone(), {}, training=False)
     leaves = np.resize(rows, (-(-len(rows) // graph.leaf_rows), graph.leaf_rows))

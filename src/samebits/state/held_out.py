@@ -1,8 +1,7 @@
 """The held-out loss. Rows' losses are added exactly, so no order or layout can change it."""
 
-import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Mapping, Sequence
+from typing import Protocol
 
 import numpy as np
 
@@ -11,7 +10,8 @@ from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation
 from samebits.data import Dataset
 from samebits.graph.graph import Graph
-from samebits.optim.clipping import UNITS, add_squares
+from samebits.state import metrics
+from samebits.state.metrics import Metrics, Total
 
 
 class RowScorer(Protocol):
@@ -19,25 +19,6 @@ class RowScorer(Protocol):
         self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
     ) -> Sequence[tuple[Array, Array]]:
         """For each kind of loss, every row's summed loss and its number of targets."""
-
-
-class Total(NamedTuple):
-    """Some rows' summed loss in units of 2^-149, or None if not finite; and their targets."""
-
-    units: int | None = 0
-    targets: int = 0
-
-    @property
-    def mean(self) -> float:
-        """A float32. It is NaN if a loss was not finite, or if no target counts."""
-        if self.units is None or not self.targets:
-            return math.nan
-        return float(np.float32(self.units / (UNITS * self.targets)))
-
-
-def add(parts: Iterable[Total]) -> Total:
-    parts = list(parts)
-    return Total(add_squares(part.units for part in parts), sum(part.targets for part in parts))
 
 
 def is_due(evaluation: Evaluation, step: int, last: int) -> bool:
@@ -60,9 +41,14 @@ def score(
     # A program takes whole leaves. Copies of the last row fill them out, and are not counted.
     size = -(-rows.size // leaf_rows) * leaf_rows
     indices = np.minimum(np.arange(rows.lo, rows.lo + size), rows.hi - 1)
-    totals = []
-    for sums, counts in scorer_for(size).run(dataset.read(indices), before_use):
-        losses = sums[: rows.size].tolist()
-        units = add_squares(int(x * UNITS) if math.isfinite(x) else None for x in losses)
-        totals.append(Total(units, int(counts[: rows.size].sum())))
-    return totals
+    scored = scorer_for(size).run(dataset.read(indices), before_use)
+    return [metrics.of_rows(sums[: rows.size], counts[: rows.size]) for sums, counts in scored]
+
+
+def names(graph: Graph) -> list[str]:
+    """Of the totals from a scorer with metrics."""
+    return ["loss", *(each.name for each in graph.metrics)]
+
+
+def means(graph: Graph, sums: Mapping[str, Total]) -> Metrics:
+    return {name: metrics.if_finite(sums.get(name, Total()).mean) for name in names(graph)}

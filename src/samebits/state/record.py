@@ -8,12 +8,17 @@ RATE_STEPS = 20  # the last steps that a run's current rate is taken over
 
 
 class StepRecord(msgspec.Struct, frozen=True):
-    """One step. Every field but the times and `eval_loss` follows from the spec alone.
+    """One step. No field but the times depends on the layout.
 
     `loss` and `grad_norm` are None where they were not finite, and `loss` also where the batch
     had no targets. A `skipped` step changed no state.
     `eval_loss` is the held-out loss after the step, on the steps where it was measured.
     `compute` has each host's seconds in forward and backward, without its waits for other hosts.
+    `lr` is optimizer.lr as scheduled for this step. `tokens_seen` counts every position of every
+    row so far, masked or not. Both are None in steps that release 0.1.0 logged.
+    `metrics` has "train/NAME", "eval/NAME", "eval/SET/NAME", "grad_norm/LAYER" and
+    "weight_norm/LAYER", each on the steps where it was measured. None means not finite, or a
+    mean of nothing.
     """
 
     step: int
@@ -25,10 +30,31 @@ class StepRecord(msgspec.Struct, frozen=True):
     skipped: bool = False
     eval_loss: float | None = None
     compute: tuple[float, ...] = ()
+    lr: float | None = None
+    tokens_seen: int | None = None
+    metrics: dict[str, float | None] = {}
 
     def __post_init__(self) -> None:
         if not self.tokens and self.loss == 0:  # as release 0.1.0 logged a step without targets
             msgspec.structs.force_setattr(self, "loss", None)
+
+    def __hash__(self) -> int:
+        return hash((self.step, self.digest))
+
+    def scalars(self) -> dict[str, float]:
+        """Every number that this step has, under its name for a tracker."""
+        scalars = {
+            "train/loss": self.loss,
+            "train/grad_norm": self.grad_norm,
+            "train/lr": self.lr,
+            "train/tokens_seen": self.tokens_seen,
+            "train/skipped": self.skipped,
+            "eval/loss": self.eval_loss,
+            **self.metrics,
+            "speed/step_seconds": self.seconds,
+            "speed/tokens_per_second": self.tokens / self.seconds if self.seconds else None,
+        }
+        return {name: float(value) for name, value in scalars.items() if value is not None}
 
 
 def tokens_a_second(records: Collection[StepRecord]) -> float | None:

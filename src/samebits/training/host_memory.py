@@ -6,6 +6,7 @@ from samebits.layout.layout import Layout
 from samebits.layout.stages import MOST_LANES
 from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
+from samebits.state import metrics
 from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
@@ -16,6 +17,7 @@ from samebits.zero.whole_matrices import MatrixMemory
 TOTALS_BYTES = 8192
 TOTALS_BYTES_A_HOST = 32
 TOTALS_BYTES_A_REPLICA = 512
+TOTALS_BYTES_A_NAME = 128  # and the name's own
 # When work moves, a replica's lanes hardly come to more than this many of its usual passes.
 MOST_PASSES_OPEN = 8
 
@@ -56,6 +58,7 @@ class HostMemory(ZeroMemory):
 
         room = TOTALS_BYTES + TOTALS_BYTES_A_HOST * len(layout.ranks)
         room += TOTALS_BYTES_A_REPLICA * layout.replicas * bool(layout.replica_bytes)
+        room += sum(TOTALS_BYTES_A_NAME + len(name.encode()) for name in metrics.names(graph))
         self.totals = shared.array((len(ranks) + 1, room), np.uint8)
         self.totals_in = Barriers([len(ranks)])
         self.result_out = Barriers([1])

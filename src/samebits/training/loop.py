@@ -1,6 +1,5 @@
 """The step loop. A cluster's ranks, a replay and the reference trainer all run this one."""
 
-import math
 import time
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -10,7 +9,9 @@ from msgspec.structs import replace
 from samebits.config import Evaluation
 from samebits.data import Dataset
 from samebits.job import Job
+from samebits.optim import schedules
 from samebits.state import held_out
+from samebits.state.metrics import Metrics
 from samebits.state.record import StepRecord
 
 
@@ -26,19 +27,30 @@ def take_steps(
     job: Job,
     steps: range,
     take_step: Callable[[int], StepPart],
-    evaluate: Callable[[Dataset, int], float],
+    evaluate: Callable[[Dataset, int], Metrics],
     evaluation: Evaluation | None = None,
 ) -> Iterator[StepPart]:
-    """Each step, with its held-out loss where one is due. The caller logs, saves and stops.
+    """Each step, with its held-out scores where they are due. The caller logs, saves and stops.
 
     A step's time runs from the end of the one before, so it includes what the caller did.
     """
-    began, last = time.perf_counter(), job.spec.train.steps
+    sets = {} if job.held_out is None else {"eval": job.held_out}
+    sets |= {f"eval/{name}": dataset for name, dataset in job.held_out_sets.items()}
+    began, spec = time.perf_counter(), job.spec
     for step in steps:
-        part, loss = take_step(step), math.nan
-        if evaluation and job.held_out is not None and held_out.is_due(evaluation, step, last):
-            loss = evaluate(job.held_out, evaluation.batches)
-        ended = time.perf_counter()
-        eval_loss = loss if math.isfinite(loss) else None
-        yield part._replace(record=replace(part.record, seconds=ended - began, eval_loss=eval_loss))
+        part, found = take_step(step), Metrics()
+        if evaluation and held_out.is_due(evaluation, step, spec.train.steps):
+            for prefix, dataset in sets.items():
+                scores = evaluate(dataset, evaluation.batches)
+                found |= {f"{prefix}/{name}": value for name, value in scores.items()}
+        eval_loss, ended = found.pop("eval/loss", None), time.perf_counter()
+        record = replace(
+            part.record,
+            seconds=ended - began,
+            eval_loss=eval_loss,
+            lr=schedules.learning_rate(spec, step),
+            tokens_seen=spec.tokens_seen(step),
+            metrics=part.record.metrics | found,
+        )
+        yield part._replace(record=record)
         began = ended

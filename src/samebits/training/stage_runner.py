@@ -21,6 +21,7 @@ from samebits.job import Job
 from samebits.layout.assignment import BatchAssignment, MicroBatch
 from samebits.layout.stages import Stage, pipelines
 from samebits.runtime.stage import Pass, Pause, StageProgram
+from samebits.state import metrics
 from samebits.system.stopwatch import Stopwatch
 from samebits.training.lanes import Lanes
 from samebits.transport.mesh import Mesh, Transfer
@@ -83,13 +84,14 @@ class StageRunner:
         self._accumulator, self._clock, self._before_use = accumulator, clock, before_use
         self._changed = threading.Event()
         self._assignment: BatchAssignment | None = None
+        self.sums: list[tuple[str, metrics.Total]] = []  # of the last step's metrics
 
     def run(self, assignment: BatchAssignment, step: int) -> Losses:
         """The summed loss and the count of targets, for each pass that has the loss."""
         if assignment is not self._assignment:
             self._adopt(assignment)
         self._clock.restart()
-        self._step, self._losses = step, Losses()
+        self._step, self._losses, self.sums = step, Losses(), []
         self._finished = Counter[Stage]()
         whole, *others = lanes = [deque(_Pass(*each) for each in lane) for lane in self._plan]
         for each in (each for lane in lanes for each in lane):
@@ -170,5 +172,6 @@ class StageRunner:
                 break
             self._losses[leaves] = each.program.loss()
         if each.pause is None:
+            self.sums += metrics.of_pass(each.program.metrics())
             self._finished[stage] += 1
             lane.popleft()

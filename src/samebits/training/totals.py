@@ -1,6 +1,6 @@
 """The all-reduce of a step's totals. No rank learns them until every rank has given its part."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import reduce
 from operator import add, or_
 
@@ -13,9 +13,11 @@ from samebits.errors import Refused
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
 from samebits.optim.clipping import add_squares
-from samebits.state import digest
+from samebits.state import digest, metrics
 from samebits.training.host_memory import HostMemory
 from samebits.transport.mesh import Mesh
+
+Named = dict[str, tuple[str | None, int]]
 
 
 class Totals(msgspec.Struct, frozen=True, array_like=True):
@@ -28,8 +30,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     rank: int
     losses: tuple[tuple[Span, float], ...] = ()  # subtrees of the batch
     count: int = 0
-    # An exact sum, of the gradient's squares or of held-out losses. It is too large for
-    # MessagePack, so it is in decimal.
+    # The exact sum of the gradient's squares. It is too large for MessagePack, so it is in decimal.
     squares: str | None = "0"
     flags: int = 0
     compute: dict[int, float] = {}  # each host's seconds in forward and backward, waits left out
@@ -41,10 +42,18 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     paces: dict[int, float] = {}
     byte: float = 0.0
     stages: tuple[Stage, ...] = ()
+    named: Named = {}  # the sums for metrics, layers' norms and held-out sets
 
     @property
     def exact_sum(self) -> int | None:
         return None if self.squares is None else int(self.squares)
+
+    @property
+    def sums(self) -> metrics.Sums:
+        return {
+            name: metrics.Total(None if units is None else int(units), count)
+            for name, (units, count) in self.named.items()
+        }
 
     @property
     def loss(self) -> float:
@@ -58,6 +67,11 @@ Answer = Callable[[Totals], Totals]
 
 def in_decimal(exact_sum: int | None) -> str | None:
     return None if exact_sum is None else str(exact_sum)
+
+
+def named(parts: Iterable[tuple[str, metrics.Total]]) -> Named:
+    sums = metrics.add_by_name(parts)
+    return {name: (in_decimal(units), count) for name, (units, count) in sums.items()}
 
 
 def merge(root: Span, parts: Sequence[Totals]) -> Totals:
@@ -96,6 +110,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         held=(sum(part.held[0] for part in parts), sum(part.held[1] for part in parts)),
         paces={host: pace for part in parts for host, pace in part.paces.items()},
         byte=max(part.byte for part in parts),
+        named=named(item for part in parts for item in part.sums.items()),
     )
 
 

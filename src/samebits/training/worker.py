@@ -19,7 +19,7 @@ from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
 from samebits.optim import optimizer
 from samebits.runtime.scoring import Scorer
-from samebits.state import digest, held_out
+from samebits.state import digest, held_out, metrics
 from samebits.state.non_finite import naming_bad_data
 from samebits.state.record import StepRecord
 from samebits.store import Manifest, Store, read_blocks
@@ -30,7 +30,7 @@ from samebits.training.lanes import Lanes
 from samebits.training.loop import StepPart
 from samebits.training.rebalancing import Rebalancing
 from samebits.training.stage_runner import Losses, StageRunner
-from samebits.training.totals import Totals, TotalsAllReduce, in_decimal, merge
+from samebits.training.totals import Named, Totals, TotalsAllReduce, in_decimal, merge, named
 from samebits.transport.mesh import Mesh
 from samebits.zero.accumulator import GradientAccumulator
 from samebits.zero.all_gather import WeightAllGather
@@ -116,8 +116,11 @@ class Worker:
         self._assign(step + 1, total.stages)
         return found
 
-    def step(self, step: int, flags: int = 0) -> StepPart:
-        """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together."""
+    def step(self, step: int, flags: int = 0, norms: bool = False) -> StepPart:
+        """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together.
+
+        With `norms`, the record has each layer's.
+        """
         self._steps += 1
         whole = Stopwatch()
 
@@ -135,6 +138,7 @@ class Worker:
 
         # 3. All-reduce the loss, the count of targets and the gradient's norm.
         buckets = self._expect_after(step)
+        ours = replace(ours, named=self._named_sums(norms))
         ours = replace(ours, squares=in_decimal(squares), flags=flags, seconds=whole.seconds())
         with self._span("totals"):
             total = self._rebalancing.step(ours, self._spec.leaves(step + 1))
@@ -160,6 +164,7 @@ class Worker:
             digest="",
             skipped=not decision.applies,
             compute=tuple(round(total.compute.get(host, 0.0), 4) for host in hosts),
+            metrics=metrics.of_step(self._spec.graph, total.sums, total.count),
         )
         return StepPart(record, partial_digest.tobytes(), total.flags)
 
@@ -173,6 +178,11 @@ class Worker:
         leaves, segments = self._spec.leaves(step), self._memory.buckets.segments
         if told or leaves != self.assignment.root.size:
             self.adopt(told or BatchAssignment.even(self.layout, leaves, segments).stages)
+
+    def _named_sums(self, norms: bool) -> Named:
+        # Every rank of a replica has the same metrics.
+        sums = self._runner.sums if self._micro_batches and not self.group.index else []
+        return named([*sums, *self.optimizer.layer_squares()] if norms else sums)
 
     def _check_weights(self) -> None:
         """Those that this step read, and that no update here will check."""
@@ -228,23 +238,25 @@ class Worker:
         part = Totals(subject, self.rank, losses, count)
         return merge(self.assignment.root, [part]) if len(losses) > 1 else part
 
-    def evaluate(self, dataset: Dataset, batches: int) -> float:
-        """The mean loss, without dropout, over the rows of the first `batches` batches."""
-        graph, parts = self._spec.graph, []
+    def evaluate(self, dataset: Dataset, batches: int) -> metrics.Metrics:
+        """The loss and metrics, without dropout, over the rows of the first `batches` batches."""
+        graph = self._spec.graph
+        parts: list[tuple[str, metrics.Total]] = []
         end = held_out.rows_used(graph, dataset, batches)
         own = self._memory.even_assignment.micro_batches(self.rank // self.layout.tp)
         for first in range(0, end, graph.batch):
             for each in own:
                 lo, hi = (min(first + edge * graph.leaf_rows, end) for edge in each.leaves)
                 if lo < hi:
-                    parts += held_out.score(
+                    totals = held_out.score(
                         self._scorer, dataset, Span(lo, hi), graph.leaf_rows, self._before_use
                     )
+                    parts += zip(held_out.names(graph), totals, strict=True)
         # Every rank of a replica has the same losses.
-        units, count = held_out.add([] if self.group.index else parts)
-        ours = Totals("the held-out loss", self.rank, count=count, squares=in_decimal(units))
-        total = self._totals.all_reduce(ours)
-        return held_out.Total(total.exact_sum, total.count).mean
+        ours = Totals(
+            "the held-out loss", self.rank, named=named([] if self.group.index else parts)
+        )
+        return held_out.means(graph, self._totals.all_reduce(ours).sums)
 
     def weights(self) -> Mapping[str, Array]:
         """This host's working copy, once all that it needs has arrived."""
@@ -287,7 +299,9 @@ class Worker:
     def _scorer(self, rows: int) -> Scorer:
         if rows not in self._scorers:
             graph, weights = self._spec.graph, self._memory.weights
-            self._scorers[rows] = Scorer(graph, rows, self.group, weights, self._lanes.arena)
+            self._scorers[rows] = Scorer(
+                graph, rows, self.group, weights, self._lanes.arena, metrics=True
+            )
         return self._scorers[rows]
 
     def _before_use(self, parameter: str) -> None:

@@ -19,7 +19,7 @@ from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.optim import clipping, optimizer
 from samebits.spec import Spec
-from samebits.state import digest
+from samebits.state import digest, metrics
 from samebits.state.blocks import Block
 from samebits.store import Manifest, Store
 from samebits.zero.all_gather import Checksum, WeightShard
@@ -162,6 +162,13 @@ class ShardedOptimizer:
             each.check_state(self._rank, first=1)
             optimizer.direction(self._spec, decision, out[each.within], each.arrays, each.gradient)
             each.renew_state(first=1)
+
+    def layer_squares(self) -> Iterator[tuple[str, metrics.Total]]:
+        """What this rank's blocks add to their layers' norms. Ask before the update."""
+        for each in self._stretches():
+            for block, arrays in each.blocks if each.piece.info.trainable else ():
+                gradient = each.gradient[each.piece.within(block.start, block.stop)]
+                yield from metrics.of_block(block.parameter, gradient, arrays[0])
 
     def update(
         self,

@@ -19,6 +19,10 @@ def terms_of(job: Job, settings: Settings, named: Collection[str]) -> Terms:
     facts = {
         "samebits release": samebits.__version__,
         "held-out data (fingerprint)": job.held_out_fingerprint,
+        **{
+            f"held-out set {name} (fingerprint)": job.sources["held_out_sets"][name]
+            for name in job.held_out_sets
+        },
         TIMEOUT: f"{values.pop(TIMEOUT):g}",
         **_ownership(job.graph),
     }

@@ -154,7 +154,8 @@ class Rank:
 
         def take_step(step: int) -> StepPart:
             with span("step", step=step):
-                return worker.step(step, context.orders.flags_for(step, snapped))
+                flags = context.orders.flags_for(step, snapped)
+                return worker.step(step, flags, plan.evaluation.has_norms(step))
 
         steps = range(plan.step + 1, plan.until + 1)
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):

@@ -70,6 +70,7 @@ class Interpreter:
 
     def __init__(self, graph: Graph, masters: Mapping[str, Array], seed: int) -> None:
         self._graph, self._masters, self._seed = graph, masters, seed
+        self.metrics: list[tuple[str, Array]] = []  # of the last `gradients`
         self.read_weights()
 
     def read_weights(self) -> None:
@@ -89,6 +90,7 @@ class Interpreter:
     ) -> tuple[np.float32, int, list[Array]]:
         """The summed loss, the number of targets, and for each use a gradient of its own memory."""
         leaf = self.leaf(batch, step, first_row)
+        self.metrics = leaf.metrics
         return leaf.loss, leaf.targets, [gradient.copy() for gradient in leaf.backward()]
 
     def scorer(self, rows: int) -> "Interpreter":
@@ -98,7 +100,8 @@ class Interpreter:
         self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
     ) -> list[tuple[Array, Array]]:
         """As a scorer of held-out rows. It has no weights to wait for."""
-        return [self.leaf(batch).by_row()]
+        leaf = self.leaf(batch)
+        return [leaf.by_row(), *((rows[:, 0], rows[:, 1]) for _, rows in leaf.metrics)]
 
 
 class Leaf:
@@ -143,6 +146,10 @@ class Leaf:
     @property
     def targets(self) -> int:
         return int(np.count_nonzero(self.values[self.graph.mask]))
+
+    @property
+    def metrics(self) -> list[tuple[str, Array]]:
+        return [(each.name, self.values[each.node]) for each in self.graph.metrics]
 
     def by_row(self) -> tuple[Array, Array]:
         """Each row's summed loss, and its number of targets."""

@@ -9,7 +9,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
-from samebits.graph.graph import Graph
+from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.builder import Builder, Call
 from samebits.runtime.site import Lowered, Site
 from samebits.runtime.views import View
@@ -24,6 +24,8 @@ def lower(b: Builder, graph: Graph, site: Site, values: Mapping[int, View]) -> L
     """None unless `site` is the loss of a linear layer's logits. That layer's call is left dead."""
     if not (site.node.op == "cross_entropy" and b.training and site.type.learns):
         return None
+    if sum(node.inputs.count(site.node.inputs[0]) for node in graph.nodes) > 1:
+        return None  # A metric reads the logits, which would then be computed twice.
     shape, product = site.inputs[0].shape, _product_of(b, b.rows(site.inputs[0]))
     if product is None or (mask := _known_gradient(b, graph, site, values)) is None:
         return None
@@ -63,7 +65,8 @@ def _known_gradient(
         (last.op, last.inputs[:2]) == ("where", (graph.mask, index))
         and graph.mask < index
         and (kind.shape, kind.batch) == (mask.shape, mask.batch)
-        and sum(node.inputs.count(index) for node in graph.nodes) == 1
+        and sum(graph.nodes[i].inputs.count(index) for i in needed_nodes(graph.nodes, [graph.loss]))
+        == 1
     )
     if not known:
         return None

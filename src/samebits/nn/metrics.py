@@ -1,0 +1,57 @@
+"""Named means that a model reports beside its loss."""
+
+from samebits.config import NAME_RULE, is_name
+from samebits.graph.nodes import Metric
+from samebits.graph.ops.base import require
+from samebits.nn import tape
+from samebits.nn.functional import constant, gather, stack, zeros_like
+from samebits.nn.loss import Loss
+from samebits.nn.tensor import Operand, Tensor, as_tensor, where
+
+MOST_METRICS = 100
+_LOGGED_ALREADY = ("loss", "grad_norm", "lr", "skipped", "tokens_seen")
+
+
+def metric(name: str, values: Loss | Operand, mask: Operand | None = None) -> None:
+    """Log the mean of `values` over the global batch, or over its elements where `mask` holds.
+
+    A loss brings its own mask. Values that are reported under one name share one mean.
+    """
+    require(is_name(name), f"A metric's name must be {NAME_RULE}, not {name!r}.")
+    require(name not in _LOGGED_ALREADY, f"The log has {name} already. Rename the metric.")
+    on = tape.current()
+    require(
+        len({name, *(each.name for each in on.metrics)}) <= MOST_METRICS,
+        f"The metric {name} is over the limit of {MOST_METRICS} names, which every step logs.",
+    )
+    if isinstance(values, Loss):
+        require(mask is None, f"The metric {name} is a mean already, so it takes no mask.")
+        mask, values = values.mask, values.unmasked
+    values = gather(as_tensor(values).float())
+    counted = constant(True) if mask is None else gather(as_tensor(mask))
+    require(counted.dtype == "bool", f"The mask of the metric {name} must be bool: {counted!r}.")
+    if not values.type.batch:
+        require(
+            values.numel() == 1 and mask is None,
+            f"The metric {name} must have the batch on axis 0, or be one number with no mask, "
+            f"but it has the shape {values.shape}.",
+        )
+        values = values.reshape().expand_as(_each_row(on))
+    masked = values if mask is None else where(counted, values, 0.0)
+    require(
+        masked.shape == values.shape,
+        f"A mask of shape {counted.shape} doesn't fit the metric {name}, of shape {values.shape}.",
+    )
+    rows = values.type.batch
+    sums = masked.reshape(rows, -1).sum(1)
+    if mask is None:
+        counts = zeros_like(sums) + values.numel() // rows
+    else:
+        counts = counted.expand_as(values).float().reshape(rows, -1).sum(1)
+    on.metrics.append(Metric(name, stack([sums, counts], 1).node(on)))
+
+
+def _each_row(on: tape.Tape) -> Tensor:
+    """Any tensor with one element for each row. A tape begins with the batch's fields."""
+    field = Tensor(on, 0)
+    return field.reshape(field.type.batch, -1)[:, 0]

@@ -1,0 +1,95 @@
+"""A step's named numbers. Rows and blocks are added exactly, so no layout can change them."""
+
+import math
+import re
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.graph.graph import Graph
+from samebits.optim import clipping
+from samebits.optim.clipping import UNITS, add_squares
+
+Metrics = dict[str, float | None]  # None where a number is not finite, or is a mean of nothing
+_NORMS = ("grad_norm", "weight_norm")
+
+
+class Total(NamedTuple):
+    """Some rows' sum in units of 2^-149, or None if not finite; and how many elements count."""
+
+    units: int | None = 0
+    targets: int = 0
+
+    @property
+    def mean(self) -> float:
+        """A float32. It is NaN if a row's sum was not finite, or if nothing counts."""
+        if self.units is None or not self.targets:
+            return math.nan
+        return float(np.float32(self.units / (UNITS * self.targets)))
+
+
+Sums = dict[str, Total]
+
+
+def of_rows(sums: Array, counts: Array) -> Total:
+    units = add_squares(int(x * UNITS) if math.isfinite(x) else None for x in sums.tolist())
+    return Total(units, int(counts.astype(np.int64).sum()))
+
+
+def add(parts: Iterable[Total]) -> Total:
+    parts = list(parts)
+    return Total(add_squares(part.units for part in parts), sum(part.targets for part in parts))
+
+
+def add_by_name(parts: Iterable[tuple[str, Total]]) -> Sums:
+    sums: Sums = {}
+    for name, part in parts:
+        sums[name] = add([sums.get(name, Total()), part])
+    return sums
+
+
+def of_pass(reported: Iterable[tuple[str, Array]]) -> list[tuple[str, Total]]:
+    """From the values of a graph's metric nodes, which have each row's sum and count."""
+    return [(f"train/{name}", of_rows(*rows.reshape(-1, 2).T)) for name, rows in reported]
+
+
+def layer_of(parameter: str) -> str:
+    """The item of a module list that a parameter is in, or else its module."""
+    item = re.match(r"(\w+\.)*?\d+(?=\.|$)", parameter)
+    return item[0] if item else parameter.rpartition(".")[0] or parameter
+
+
+def of_block(parameter: str, gradient: Array, weights: Array) -> list[tuple[str, Total]]:
+    """What one block adds to its layer's norms."""
+    return [
+        (f"{kind}/{layer_of(parameter)}", Total(clipping.squares(values)))
+        for kind, values in zip(_NORMS, (gradient, weights), strict=True)
+    ]
+
+
+def names(graph: Graph) -> list[str]:
+    """All that a step may have, in the model's order."""
+    layers = [layer_of(info.name) for info in graph.parameters if info.trainable]
+    found = [f"train/{each.name}" for each in graph.metrics]
+    return list(dict.fromkeys(found + [f"{kind}/{layer}" for kind in _NORMS for layer in layers]))
+
+
+def of_step(graph: Graph, sums: Mapping[str, Total], targets: int) -> Metrics:
+    """The whole batch's `sums` as the log has them."""
+    found: Metrics = {}
+    for name in names(graph) if sums else ():
+        if name not in sums:
+            continue
+        total, kind = sums[name], name.partition("/")[0]
+        if kind not in _NORMS or total.units is None:
+            found[name] = if_finite(total.mean)
+        else:  # The gradient is of the mean loss, and is not clipped yet.
+            divisor = max(targets, 1) if kind == "grad_norm" else 1
+            found[name] = float(np.float32(math.sqrt(total.units / UNITS) / divisor))
+    return found
+
+
+def if_finite(value: float) -> float | None:
+    return value if math.isfinite(value) else None
