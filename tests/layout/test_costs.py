@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from samebits.config import Optimizer
 from samebits.layout.costs import CostModel, least_traffic
 from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers
@@ -38,22 +39,41 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout, mo
         assert total == pytest.approx(CostModel(job.spec, layout).traffic(host), rel=0.05)
 
 
+def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
+    layout, sent, estimated = layout_of([2, 2, 2], tp=2), {}, {}
+
+    def work(worker):
+        worker._all_gather._encoder.encode = lambda olds, news: b""
+        worker._reduce_scatter._backlog.link_is_the_limit = lambda: False
+        worker.step(1)
+        return worker.mesh.sent_bytes, worker.mesh.connections
+
+    for kind in ("adamw", "muon"):
+        job = job_of(*llama(**SHAPE), Optimizer(kind), batch=3)
+        by_rank, connections = zip(*on_workers(job, layout, work), strict=True)
+        assert max(connections) == 2
+        sent[kind], estimated[kind] = sum(by_rank[:2]), CostModel(job.spec, layout).traffic(0)
+    more = sent["muon"] - sent["adamw"]
+    assert more == pytest.approx(estimated["muon"] - estimated["adamw"], rel=0.1)
+
+
 @pytest.mark.parametrize(
-    ("precision", "layout"),
+    ("precision", "layout", "kind"),
     [
-        ("fp32", layout_of([4])),
-        ("bf16", layout_of([4], tp=2, micro_batch=1)),
-        ("bf16", layout_of([2, 2])),
+        ("fp32", layout_of([4]), "adamw"),
+        ("bf16", layout_of([4], tp=2, micro_batch=1), "adamw"),
+        ("bf16", layout_of([2, 2]), "adamw"),
+        ("bf16", layout_of([2, 2]), "muon"),
     ],
 )
-def test_memory_is_within_15_percent_of_the_estimate(precision, layout):
+def test_memory_is_within_15_percent_of_the_estimate(precision, layout, kind):
     with ProcessPoolExecutor(1, get_context("spawn")) as fresh:  # or ranks inherit pytest's heap
-        estimated, measured = fresh.submit(memory_of, precision, layout).result()
+        estimated, measured = fresh.submit(memory_of, precision, layout, kind).result()
     assert estimated == pytest.approx(measured, rel=0.15)
 
 
-def memory_of(precision, layout):
-    job = job_of(*llama(seq=32, layers=6, **SHAPE), batch=8, precision=precision)
+def memory_of(precision, layout, kind):
+    job = job_of(*llama(seq=32, layers=6, **SHAPE), Optimizer(kind), batch=8, precision=precision)
 
     def work(worker):
         worker.step(1)

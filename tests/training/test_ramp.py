@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.errors import Refused
+from tests import jobs
 from tests.jobs import small_job
 from tests.training.harness import job_of, layout_of, llama, reference, sharded
 
@@ -78,3 +79,14 @@ def test_a_fork_with_another_ramp_goes_on_from_its_parents_rows():
     parent = ramping().spec
     child = replace(parent, train=replace(parent.train, ramp=((6, 2),))).after(parent, 4)
     assert [child.rows(step) for step in (5, 6, 7)] == [(8, 10), (10, 12), (12, 20)]
+
+
+def test_plan_shows_each_batchs_step_and_counts_the_rows_that_are_taken():
+    job = ramping()
+    found = samebits.plan(job, ranks=2, tp=1, memory=1)
+    one, five = found.now.ramp
+    assert [(one.last, one.rows), (five.last, five.rows)] == [(3, 1), (7, 5)]
+    assert one.step_seconds < five.step_seconds < found.now.step_seconds
+    assert found.epochs == {"data": (3 * 1 + 4 * 5 + 5 * 8) / len(job.data)}
+    shown = jobs.samebits("plan", jobs.TINY, "--ranks", 2, "--set", "train.ramp=[[30, 2]]").stdout
+    assert "2 rows through step 30: " in shown

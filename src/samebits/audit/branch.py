@@ -208,7 +208,8 @@ def _misfits(old: Spec, new: Spec) -> Iterator[str]:
         if a.split != b.split:
             yield f"{a.name} is split in one model only"
         if slots(old, a) != slots(new, b):
-            yield f"{a.name} is frozen in one model only"
+            what = "is frozen" if a.trainable != b.trainable else "is one of Muon's matrices"
+            yield f"{a.name} {what} in one model only"
 
 
 def _copy(contents: Contents, store: Store, spec: str) -> Manifest:

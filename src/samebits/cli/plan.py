@@ -80,6 +80,11 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     given = f"{core} GFLOP/s a core{link}, {rates.store_gbytes:g} GB/s of storage"
     yield f"\nProjected from {given}", ""
     yield "step", _speed(found.now)
+    if muon := found.now.muon_seconds:
+        yield "of which Muon", f"{muon:.3g} s, {muon / found.now.step_seconds:.1%}"
+    for index, stage in enumerate(found.now.ramp):
+        rows = f"{text.count(stage.rows, 'row')} through step {stage.last:,}"
+        yield "ramp" * (not index), f"{rows}: {stage.step_seconds:.3g} s"
     if isinstance(found.after_loss, Situation):
         yield "a host fewer", _speed(found.after_loss)
     for count, saving in found.saving.items():

@@ -13,10 +13,11 @@ from samebits.layout.layout import HostShape, Layout
 from samebits.layout.search import Room, even_stages, fastest
 from samebits.layout.stages import by_replica
 from samebits.layout.timing import Speeds, Workload, expected, predict
-from samebits.optim import optimizer
+from samebits.optim import newton_schulz, optimizer
 from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
+from samebits.zero import whole_matrices
 from samebits.zero.buckets import Buckets, dense_sizes
 from samebits.zero.snapshot import writers
 
@@ -61,7 +62,7 @@ class Memory(NamedTuple):
     state: int  # owned master weights, moments and summed gradients
     snapshot: int  # shards being written; more are copied ahead only into memory that is free
     gradients: int  # the replicas' stacks and rings
-    exchange: int  # weights on their way out, and subtrees that wait for their siblings
+    exchange: int  # weights on their way out, subtrees that wait for siblings, Muon's matrices
     activations: int
     processes: int
 
@@ -84,6 +85,7 @@ class StepSeconds(NamedTuple):
     compute: float  # on the busiest replica
     link: float  # on the busiest host
     total: float
+    muon: float  # orthogonalizing, with its transfers, on the host that takes longest
 
 
 class CostModel:
@@ -93,6 +95,12 @@ class CostModel:
         self.spec, self.layout = spec, layout
         self._buckets = buckets or Buckets(spec.graph, layout)
         self.assignment = BatchAssignment.even(layout, spec.graph.leaves, self._buckets.segments)
+        self._ramp = [
+            BatchAssignment.even(layout, leaves, self._buckets.segments)
+            for leaves in spec.ramp_leaves
+        ]
+        self._homes = whole_matrices.homes(spec, layout)
+        self._matrix_bytes = [2 * sum(map(_size, each)) for each in self._homes]
         hosts = range(len(layout.ranks))
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
@@ -112,7 +120,7 @@ class CostModel:
 
     def _estimate_memory(self, host: int) -> Memory:
         spec, layout, buckets = self.spec, self.layout, self._buckets
-        ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
+        ranks = layout.ranks_on(host)
         owned = len(ranks) / layout.size
 
         def summed(info: ParameterInfo) -> bool:
@@ -122,27 +130,49 @@ class CostModel:
             _size(info) * (optimizer.slots(spec, info) - (not info.downcast) + summed(info))
             for info in spec.graph.parameters
         )
-        gradients = activations = 0
-        for rank in ranks:
-            passes = self.assignment.micro_batches(rank // layout.tp)
-            gradients += sum(map(len, buckets.written_by(passes).values()))
-            if passes:
-                leaves = max(each.leaves.size for each in passes)
-                activations += self._pass_bytes(leaves, rank in local)
+        # A smaller batch's tree may have larger passes, or need more levels.
+        needs = (self._for_passes(each, host) for each in (self.assignment, *self._ramp))
+        gradients, activations = max(needs, key=sum)
         waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
         exchange = buckets.dtype.itemsize * self._dense * owned * waiting
         if owned < 1:
             exchange += owned * sum(info.copy_bytes for info in spec.graph.parameters)
+        queues = whole_matrices.queues(self._homes[host], layout, host)
+        exchange += 2 * sum(map(whole_matrices.scratch_elements, queues))
+        exchange += self._matrix_bytes[host] + self._matrix_traffic(host)[0]
         being_written = len(ranks) * writers(max(1, len(ranks))) * SHARD_BYTES
         return Memory(
             weights=self._copy_bytes(host, lambda info: info.copy_bytes),
             state=int(4 * state * owned),
             snapshot=min(int(checkpoint_bytes(spec) * owned), being_written),
-            gradients=buckets.dtype.itemsize * gradients,
+            gradients=gradients,
             exchange=int(exchange),
             activations=activations,
             processes=HOST_BYTES + RANK_BYTES * len(ranks),
         )
+
+    def _for_passes(self, assignment: BatchAssignment, host: int) -> tuple[int, int]:
+        """The bytes of the host's gradients, and of its activations."""
+        layout, local = self.layout, self.layout.local_groups_on(host)
+        gradients = activations = 0
+        for rank in layout.ranks_on(host):
+            passes = assignment.micro_batches(rank // layout.tp)
+            gradients += sum(map(len, self._buckets.written_by(passes).values()))
+            if passes:
+                leaves = max(each.leaves.size for each in passes)
+                activations += self._pass_bytes(leaves, rank in local)
+        return self._buckets.dtype.itemsize * gradients, activations
+
+    def _matrix_traffic(self, host: int) -> tuple[float, float]:
+        """For Muon, the bytes that `host` sends as an owner, and those that it sends as a home."""
+        owned, own = self.layout.ranks[host] / self.layout.size, self._matrix_bytes[host]
+        return (sum(self._matrix_bytes) - own) * owned, own * (1 - owned)
+
+    def _muon_seconds(self, host: int, speeds: Speeds) -> float:
+        """Nothing hides the way there, the products, or the way back."""
+        flops = sum(newton_schulz.flops(info.shape) for info in self._homes[host])
+        leaves = flops / self.layout.ranks[host] / leaf_seconds(self.spec.graph, self.layout, 1)
+        return leaves * speeds.paces[host] + 2 * max(self._matrix_traffic(host)) * speeds.byte
 
     def level_bytes(self, host: int) -> int:
         """What one more stack level for every replica would take."""
@@ -174,18 +204,18 @@ class CostModel:
         gradients = self._buckets.dtype.itemsize * self._dense / layout.tp * nodes * (1 - owned)
         others = (other for other in range(len(layout.ranks)) if other != host)
         weights = owned * sum(self._copy_bytes(other, _sent_bytes) for other in others)
-        return int(gradients + weights)
+        return int(gradients + weights + sum(self._matrix_traffic(host)))
 
     def balance(self) -> Balance:
         replicas = self.layout.replicas
         most = max(map(self.assignment.leaves_of, range(replicas)))
         return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
 
-    def step(self, speeds: Speeds, cores: int) -> StepSeconds:
+    def step(self, speeds: Speeds, cores: int, leaves: int | None = None) -> StepSeconds:
         """With the stages that balancing settles on, for hosts that have `speeds` when alone."""
-        work = self.workload()
+        work = self.workload(leaves)
         network = (work.weights + work.gradients[-1]) * CORE_SECONDS_A_BYTE / cores
-        more = network * self.layout.replicas / work.leaves
+        more = network * min(1, self.layout.replicas / work.leaves)
         beside = speeds._replace(paces=tuple(pace + more for pace in speeds.paces))
         options = [even_stages(work)]
         options += [fastest(work, self.room(), beside)[0]] if len(self.hosts) > 1 else []
@@ -193,9 +223,10 @@ class CostModel:
         paces, own = work.replica_paces(speeds), by_replica(stages)
         compute = max(work.load(each) * paces[replica] for replica, each in own.items())
         link = max(predict(work, stages, beside).sent.values()) * speeds.byte
-        return StepSeconds(compute, link, seconds)
+        muon = max(self._muon_seconds(host, speeds) for host in self.hosts)
+        return StepSeconds(compute, link, seconds + muon, muon)
 
-    def workload(self) -> Workload:
+    def workload(self, leaves: int | None = None) -> Workload:
         """For simulating a step. Nothing hides the embeddings, or one bucket of weights."""
         graph, buckets = self.spec.graph, self._buckets
         away = 1 - 1 / len(self.hosts)
@@ -208,7 +239,7 @@ class CostModel:
         total, last = buckets.cuts[-1].flops, buckets.segments
         return Workload(
             layout=self.layout,
-            leaves=graph.leaves,
+            leaves=leaves or graph.leaves,
             uses=len(graph.uses),
             compute=[
                 cut.flops / total if total else at / last for at, cut in enumerate(buckets.cuts)

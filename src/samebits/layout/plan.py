@@ -64,6 +64,14 @@ class _Hosts(Section, frozen=True):
         return [HostShape(each, self.cores or each, memory)] * self.hosts
 
 
+class RampStage(Struct, frozen=True):
+    """The steps through `last`, which have a smaller batch."""
+
+    last: int
+    rows: int
+    step_seconds: float
+
+
 class Situation(Struct, frozen=True):
     """The job on a number of hosts. Bytes are those of the host with the most."""
 
@@ -76,6 +84,8 @@ class Situation(Struct, frozen=True):
     compute_seconds: float
     transfer_seconds: float
     step_seconds: float
+    muon_seconds: float  # a part of the step's
+    ramp: tuple[RampStage, ...]
 
 
 class Saving(Struct, frozen=True):
@@ -184,7 +194,9 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     gflops = given[:hosts] if isinstance(given, tuple) else (given,) * hosts
     leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
     byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
-    step = costs.step(Speeds(tuple(leaf / rate for rate in gflops), byte, rates.jitter), host.cores)
+    speeds = Speeds(tuple(leaf / rate for rate in gflops), byte, rates.jitter)
+    step = costs.step(speeds, host.cores)
+    seconds = {each: costs.step(speeds, host.cores, each).total for each in spec.ramp_leaves}
     traffic = max(map(costs.traffic, costs.hosts))
     return Situation(
         layout,
@@ -194,6 +206,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
         balance.most * spec.graph.leaf_rows,
         balance.efficiency,
         *step,
+        tuple(RampStage(last, rows, seconds[spec.leaves(last)]) for last, rows in spec.train.ramp),
     )
 
 

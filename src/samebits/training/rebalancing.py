@@ -49,7 +49,7 @@ class Rebalancing:
     def _begin(self, leaves: int, paces: Mapping[int, float], byte: float) -> None:
         """For a batch of a new size, all ranks take even stages unless they are told others."""
         if costs := self._costs:
-            self.balancer = LoadBalancer(costs.workload()._replace(leaves=leaves), costs.room())
+            self.balancer = LoadBalancer(costs.workload(leaves), costs.room())
             self._leaves, self._told = leaves, self.balancer.stages
             self.balancer.remember(paces, byte)
 
