@@ -95,7 +95,12 @@ def test_the_log_command_and_the_report_show_them(whole, tmp_path):
     assert "eval/web/accuracy 0." in CliRunner().invoke(log.command, [str(whole)]).output
     samebits.report(whole, tmp_path / "report.html")
     page = (tmp_path / "report.html").read_text()
-    for words in "Learning rate", "accuracy, by step", "set web: loss", "<title>blocks.2</title>":
+    for words in (
+        "Learning rate",
+        "accuracy, by step",
+        "<title>web</title>",
+        "<title>blocks.2</title>",
+    ):
         assert words in page
 
 

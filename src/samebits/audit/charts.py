@@ -36,6 +36,12 @@ class _Axis(NamedTuple):
         return [gap * k for k in range(math.ceil(self.low / gap), math.floor(self.high / gap) + 1)]
 
 
+def _upright(low: float, high: float, from_zero: bool) -> _Axis:
+    low = 0 if from_zero else low
+    margin = max(0.05 * (high - low), 1e-4 * abs(high), 1e-9)
+    return _Axis(low if from_zero else low - margin, high + margin, HEIGHT - BOTTOM, TOP)
+
+
 def curve(
     title: str, points: Points, dots: Points = (), from_zero: bool = False, name: str = "loss"
 ) -> str:
@@ -45,10 +51,8 @@ def curve(
         return '<p class="empty">No steps yet.</p>'
     stretches = np.array_split(np.array(points, float), min(MOST_POINTS, len(points)))
     values = [value for _, value in (*points, *dots)]
-    low, high = 0 if from_zero else min(values), max(values)
-    margin = max(0.05 * (high - low), 1e-4 * abs(high), 1e-9)
     x = _Axis(points[0][0] - 1, points[-1][0], LEFT, WIDTH - RIGHT)
-    y = _Axis(low if from_zero else low - margin, high + margin, HEIGHT - BOTTOM, TOP)
+    y = _upright(min(values), max(values), from_zero)
     means, highs, lows = (
         [f"{x.at(part[:, 0].mean())},{y.at(pick(part[:, 1]))}" for part in stretches]
         for pick in (np.mean, np.max, np.min)
@@ -66,23 +70,27 @@ def curve(
     return _frame(title, WIDTH, x, labels, y, marks)
 
 
-def layers(title: str, series: Mapping[str, Points]) -> str:
-    """A line for each layer, from blue for the first to amber for the last.
+def depth(place: int, count: int) -> str:
+    """The attribute that gives one of `count` lines its colour."""
+    return f'style="--depth: {100 * place // max(1, count - 1)}%"'
+
+
+def lines(title: str, series: Mapping[str, Points], from_zero: bool = False) -> str:
+    """A line for each name, from blue for the first to amber for the last.
 
     Long runs show each stretch's largest value, so that a spike stays in sight.
     """
     shown = list(series.items())[:: math.ceil(len(series) / MOST_LINES)]
     steps, values = np.concatenate([np.array(points, float) for _, points in shown]).T
     x = _Axis(steps.min() - 1, steps.max(), LEFT, WIDTH - RIGHT)
-    y = _Axis(0, 1.05 * values.max() + 1e-9, HEIGHT - BOTTOM, TOP)
+    y = _upright(values.min(), values.max(), from_zero)
     marks = []
     for place, (name, points) in enumerate(shown):
         stretches = np.array_split(np.array(points, float), min(MOST_POINTS // 4, len(points)))
         peaks = [part[part[:, 1].argmax()] for part in stretches]
         path = " ".join(f"{x.at(step)},{y.at(value)}" for step, value in [*peaks, peaks[-1]])
-        share = 100 * place // max(1, len(shown) - 1)
         marks.append(
-            f'<polyline class="layer" style="--depth: {share}%" points="{path}">'
+            f'<polyline class="layer" {depth(place, len(shown))} points="{path}">'
             f"<title>{escape(text.printable(name))}</title></polyline>"
         )
     return _frame(title, WIDTH, x, [(tick, _short(tick)) for tick in x.ticks(1)], y, marks)

@@ -17,6 +17,8 @@ from samebits.state.record import tokens_a_second
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 _KINDS = ("generation", "checkpoint", "fault", "rewind", "end")
+_TITLES = {"grad_norm": "Gradient norm", "weight_norm": "Weight norm", "lr": "Learning rate"}
+_MOST_IN_A_LEGEND = 8
 
 
 class _Html(str):
@@ -118,29 +120,34 @@ def _metrics(facts: Report) -> _Html:
             if value is not None and abs(value) < 1e30:
                 series[name].append((record.step, value))
     sections = []
-    titles = {"grad_norm": "Gradient norm", "lr": "Learning rate"}
+    groups: dict[str, dict[str, charts.Points]] = defaultdict(dict)
     for name, points in series.items():
         kind, _, rest = name.partition("/")
         if kind == "train":
             dots = series.get(f"eval/{rest}", [])
-            title = f"{titles.get(rest, rest)}, by step" + ", and held out as dots" * bool(dots)
+            title = f"{_TITLES.get(rest, rest)}, by step" + ", and held out as dots" * bool(dots)
             sections.append(_section(title, _Html(charts.curve(title, points, dots, name=rest))))
-    for name, points in series.items():
-        kind, _, rest = name.partition("/")
-        if kind == "eval" and "/" in rest:
+        elif kind in _TITLES:
+            groups[f"{_TITLES[kind]} of each layer"][rest] = points
+        elif "/" in rest:
             held_out, _, metric = rest.partition("/")
-            title = f"Held-out set {held_out}: {metric}"
-            chart = charts.curve(title, points, points, name=metric)
-            sections.append(_section(title, _Html(chart)))
-    for kind, title in ("grad_norm/", "Gradient norm"), ("weight_norm/", "Weight norm"):
-        layers = {name.removeprefix(kind): x for name, x in series.items() if name.startswith(kind)}
-        if layers:
-            first, last = next(iter(layers)), next(reversed(layers))
-            legend = f"From {first} in blue to {last} in amber. Point at a line for its name."
-            chart = charts.layers(title, layers)
-            note = _tag("p", legend, kind="quiet")
-            sections.append(_section(f"{title} of each layer", _Html(chart), note))
+            groups[f"{metric}, on each held-out set"][held_out] = points
+    for title, lines in sorted(groups.items(), key=lambda item: "held-out" in item[0]):
+        chart = charts.lines(title, lines, from_zero="held-out" not in title)
+        sections.append(_section(title, _Html(chart), _legend(list(lines))))
     return _tag("div", *sections, kind="pair")
+
+
+def _legend(names: Sequence[str]) -> _Html:
+    """Of many lines it names a few. Pointing at a line shows its name."""
+    last = len(names) - 1
+    places = sorted({*range(0, last, last // _MOST_IN_A_LEGEND + 1), last})
+    badges = (
+        f'<span class="badge layer" {charts.depth(place, len(names))}>'
+        f"{escape(text.printable(names[place]))}</span> "
+        for place in places
+    )
+    return _tag("p", *map(_Html, badges), kind="legend")
 
 
 def _timeline(facts: Report) -> _Html:

@@ -3,7 +3,7 @@
 import inspect
 import linecache
 import traceback
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from types import FrameType
@@ -26,11 +26,14 @@ _IGNORED = -100
 
 
 class _WithLoss(torch.nn.Module):  # type: ignore[misc]
-    """The module, as a function from the batch to its loss."""
+    """The module, as a function from the batch to its loss and then its metrics."""
 
-    def __init__(self, module: Any, arguments: Mapping[str, str] | None) -> None:
+    def __init__(
+        self, module: Any, arguments: Mapping[str, str] | None, note: Callable[[list[str]], None]
+    ) -> None:
         super().__init__()
         self.module, self.arguments = module, arguments
+        self.note = note  # is told the metrics' names, since export undoes changes to attributes
 
     def forward(self, batch: dict[str, Any]) -> Any:
         with _Watch():
@@ -38,10 +41,23 @@ class _WithLoss(torch.nn.Module):  # type: ignore[misc]
 
     def _loss(self, batch: dict[str, Any]) -> Any:
         if self.arguments is not None:
-            return _loss_in(self.module(**{k: batch[field] for k, field in self.arguments.items()}))
+            output = self.module(**{k: batch[field] for k, field in self.arguments.items()})
+            metrics = _metrics_in(output)
+            self.note(list(metrics))
+            return _loss_in(output), *metrics.values()
         logits, targets = self.module(input_ids=batch["inputs"]).logits, batch["targets"]
         targets = targets.masked_fill(~batch["mask"], _IGNORED) if "mask" in batch else targets
         return torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
+
+
+def _metrics_in(output: Any) -> Mapping[str, Any]:
+    found = output.get("metrics") if isinstance(output, Mapping) else getattr(output, "metrics", {})
+    if found is not None and not isinstance(found, Mapping):
+        raise Refused(f"An output's metrics must be a dict, not a {type(found).__name__}.")
+    for name, value in (found or {}).items():
+        if not isinstance(value, torch.Tensor) or value.numel() != 1:
+            raise Refused(f"The metric {name} must be a tensor of one number, such as a mean.")
+    return found or {}
 
 
 def _loss_in(output: Any) -> Any:
@@ -177,8 +193,8 @@ def capture(
     batch: int,
     renamed: Mapping[str, str],
     known: Container[str],
-) -> Call:
-    """The call that gives the module's loss on `batch` rows of these fields."""
+) -> tuple[Call, dict[str, Call]]:
+    """The calls that give the module's loss and its metrics on `batch` rows of these fields."""
     for name, part in module.named_modules():
         if isinstance(part, torch.nn.modules.batchnorm._BatchNorm) and part.training:
             raise Refused(
@@ -188,7 +204,8 @@ def capture(
     for name, part in (*module.named_modules(), *module.named_parameters()):
         if part._backward_hooks:
             raise Refused(f"{name or 'The module'} has a backward hook, which can't be captured.")
-    wrapped = _WithLoss(module, _arguments(module, fields, renamed))
+    noted: list[list[str]] = [[]]
+    wrapped = _WithLoss(module, _arguments(module, fields, renamed), noted.append)
     with _without_caches(module):
         small, large = (_export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
     first_names = {id(value): name for name, value in module.named_parameters()}
@@ -203,4 +220,6 @@ def capture(
             sources.append(("constant", {"value": steady(as_array(held[spec.target]))}))
         else:
             sources.append(("input", {"name": next(names)}))
-    return Reader(batch, known, _simpler).read(small.graph_module, large.graph_module, sources)
+    reader = Reader(batch, known, _simpler)
+    loss, *metrics = reader.read(small.graph_module, large.graph_module, sources)
+    return loss, dict(zip(noted[-1], metrics, strict=False))

@@ -35,6 +35,7 @@ def from_torch(
     """A PyTorch module as a model for `Job`, and a copy of its weights.
 
     Its `forward` gets the batch's fields by name, and returns a loss or an output that has one.
+    That output's `metrics`, a dict of means over the batch, go to the log.
     `arguments` gives the field for an argument of another name. `splits` maps patterns of layer
     names to "column", "row", "vocabulary" or "whole", in place of what `print(model)` shows.
     """
@@ -53,6 +54,7 @@ class Imported(Placed):
     ) -> None:
         self._module, self._wishes, self._arguments = module, dict(wishes), dict(arguments)
         self._calls: list[Call] = []
+        self._metrics: dict[str, Call] = {}
         self._parameters: dict[str, nn.Parameter] = {}
         self.splits: dict[str, splits.Split] = {}
         self.places = {}
@@ -71,7 +73,8 @@ class Imported(Placed):
     def prepare(self, fields: Mapping[str, Field], batch: int) -> dict[str, Any]:
         from samebits.models.pytorch.capture import capture
 
-        root = capture(self._module, fields, batch, self._arguments, {*_KNOWN, *patterns.PARTS})
+        known = {*_KNOWN, *patterns.PARTS}
+        root, self._metrics = capture(self._module, fields, batch, self._arguments, known)
         buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
         fold(root)
         patterns.recognize(root)
@@ -144,7 +147,33 @@ class Imported(Placed):
         total = scope.made.get(self._calls[-1])
         if not isinstance(total, Total) or total.factor != total.factor:
             raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
-        return total.whole()
+        loss, output = total.whole(), on.output
+        for name, root in self._metrics.items():
+            nn.metric(name, self._metric(scope, name, root))
+        on.output = output
+        return loss
+
+    def _metric(self, scope: Scope, name: str, root: Call) -> Any:
+        """It is translated after the whole loss, which is thus recorded as it is without it."""
+        fold(root)
+        for call in in_order(root):
+            if call in scope.made or call.op == "constant" or numbers_rows(call):
+                continue
+            _require_known(call)
+            if call.op in ("dense", "embedding") or (
+                call.op == "parameter" and call["name"] not in self._parameters
+            ):
+                raise call.refusal(f"The metric {name} may read only layers that the loss reads.")
+            try:
+                source = scope.made.get(call[0]) if call.op == "detach" else None
+                is_mean = isinstance(source, Total)
+                scope.made[call] = source if source and is_mean else self._translated(scope, call)
+            except Refused as error:
+                raise call.refusal(f"In the metric {name}: {error}") from None
+        found = scope.scalar(root)
+        if isinstance(found, Total) and found.factor != found.factor:
+            raise Refused(f"The metric {name} must be a mean or a sum over the rows of the batch.")
+        return found.whole() if isinstance(found, Total) else found
 
     def _translated(self, scope: Scope, call: Call) -> Value | Total:
         axes = range(len(call.shape))

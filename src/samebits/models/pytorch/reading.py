@@ -58,7 +58,10 @@ class Reader:
         self._here = Call("", {}, (), "float32", None)
         self._gradients = True
 
-    def read(self, small: Any, large: Any, sources: Sequence[tuple[str, dict[str, Any]]]) -> Call:
+    def read(
+        self, small: Any, large: Any, sources: Sequence[tuple[str, dict[str, Any]]]
+    ) -> list[Call]:
+        """The call for each of the graph's outputs."""
         made: dict[str, _Slot] = {}
         slots = []
         for node, twin, (op, args) in zip(
@@ -68,7 +71,7 @@ class Reader:
             slot.fixed = "" if op == "input" else _LASTING
             tied = op == "parameter" and made.setdefault(args["name"], slot)
             slots.append(tied or slot)
-        return self._current(self._graph(small, large, slots)[0])
+        return [self._current(each) for each in self._graph(small, large, slots)]
 
     def _graph(self, small: Any, large: Any, inputs: Sequence[Any]) -> Any:
         held: dict[Any, Any] = dict(zip(small.graph.nodes, inputs, strict=False))

@@ -55,7 +55,10 @@ def cumsum(b: Builder, site: Site) -> Lowered:
 
 
 def _top(out: Array, x: Array, axis: int, descending: int) -> None:
-    if descending:  # NaN counts as the largest, and equal elements keep their order.
+    # NaN counts as the largest, and equal elements keep their order.
+    if descending and out.shape[axis] == 1:  # Sorting logits for an accuracy would take steps.
+        order = np.argmax(x, axis, keepdims=True)
+    elif descending:
         order = x.shape[axis] - 1 - np.flip(np.argsort(np.flip(x, axis), axis, "stable"), axis)
     else:
         order = np.argsort(x, axis, "stable")
