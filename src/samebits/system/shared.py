@@ -47,11 +47,13 @@ class Region:
     def __init__(self, expected: int = 0) -> None:
         self._file = processes.memory_file()
         weakref.finalize(self, os.close, self._file)
-        self._early = _map(expected, self._file) if expected else np.empty(0, np.uint8)
+        self.expected = _map(expected, self._file) if expected else np.empty(0, np.uint8)
 
     def array(self, nbytes: int, index: int = 0, count: int = 1) -> NDArray[np.uint8]:
         """Its first `nbytes`, all of which will be used. For the rest, see `will_use`."""
-        memory = (self._early if nbytes <= len(self._early) else _map(nbytes, self._file))[:nbytes]
+        memory = (self.expected if nbytes <= len(self.expected) else _map(nbytes, self._file))[
+            :nbytes
+        ]
         will_use(memory, index, count)
         return memory
 
@@ -70,9 +72,14 @@ def _map(size: int, file: int = -1) -> NDArray[np.uint8]:
             f"Can't map {text.size(size)} of shared memory: {error}. "
             "Raise `ulimit -v` and `ulimit -f`, or use more hosts."
         ) from None
+    record(memory)
+    return memory
+
+
+def record(memory: NDArray[np.uint8]) -> None:
+    """Tell the `WorkBoard` that is recording, if any, about memory that its ranks will share."""
     if (mappings := _RECORDED.get()) is not None:
         mappings.append(memory)
-    return memory
 
 
 def will_use(part: NDArray[Any], index: int = 0, count: int = 1) -> None:

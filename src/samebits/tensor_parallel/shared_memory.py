@@ -14,9 +14,9 @@ class GroupMemory:
     Each of its `lanes` has barriers of its own, so that so many passes can be open at once.
     """
 
-    def __init__(self, size: int, expected_bytes: int = 0, lanes: int = 1) -> None:
+    def __init__(self, size: int, activations: shared.Region | None = None, lanes: int = 1) -> None:
         self.size, self.lanes = size, lanes
-        self.activations = shared.Region(expected_bytes)
+        self.activations = activations or shared.Region()
         # Two sets, used in turn: a rank can be one pass ahead of the slowest.
         self.labels = shared.array((lanes, 2, size * LABEL_BYTES), np.uint8)
         self.barriers = shared.Barriers([size] * MOST_AHEAD * lanes)

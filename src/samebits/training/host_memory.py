@@ -2,14 +2,16 @@
 
 import numpy as np
 
+from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.layout.stages import MOST_LANES
-from samebits.runtime.program import activation_bytes
+from samebits.runtime.program import PassBytes, activation_bytes
 from samebits.spec import Spec
 from samebits.state import metrics
 from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
+from samebits.training.activations import Activations
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.whole_matrices import MatrixMemory
 
@@ -33,7 +35,12 @@ class HostMemory(ZeroMemory):
     """Made once for each host, before its ranks are forked. Pages cost nothing until touched."""
 
     def __init__(
-        self, spec: Spec, layout: Layout, host: int, speeds: RememberedSpeeds | None = None
+        self,
+        spec: Spec,
+        layout: Layout,
+        host: int,
+        speeds: RememberedSpeeds | None = None,
+        activations: Activations | None = None,
     ) -> None:
         graph, ranks = spec.graph, layout.ranks_on(host)
         rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
@@ -41,18 +48,23 @@ class HostMemory(ZeroMemory):
         sizes = activation_bytes(
             graph, rows, layout.tp, layout.recompute, layout.groups_fit_on(host)
         )
-        own, common = (
-            max(size, min(MOST_PASSES_OPEN * size, layout.replica_bytes // ranks_using))
-            for size, ranks_using in zip(sizes, (layout.tp, 1), strict=True)
-        )
+        passes = MOST_PASSES_OPEN if layout.replica_bytes else 1
+        own = max(sizes.own, min(passes * sizes.own, layout.replica_bytes // layout.tp))
+        activations = activations or Activations()
         # One for whole passes, those of pipelines, and one in which a group agrees which is next.
         self.lanes = 2 + MOST_LANES if layout.replica_bytes else 1
         self.speeds = (speeds or RememberedSpeeds()).values
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
             super().__init__(graph, layout, host, spec.ramp_leaves)
-            self.groups = {first: GroupMemory(layout.tp, common, self.lanes) for first in firsts}
-            self.arenas = {rank: shared.array(own, np.uint8) for rank in ranks}
+            # The room doesn't depend on the number of hosts, so that a resize can keep it.
+            least = min((self._rows_at_once(graph, rank // layout.tp) for rank in ranks), default=0)
+            needed = PassBytes(*(size * least // rows for size in sizes))
+            addresses = PassBytes(*(size * passes for size in sizes))
+            activations.prepare(len(ranks), len(firsts), addresses, needed)
+            regions = zip(firsts, activations.regions, strict=True)
+            self.groups = {first: GroupMemory(layout.tp, x, self.lanes) for first, x in regions}
+            self.arenas = {rank: x[:own] for rank, x in zip(ranks, activations.arenas, strict=True)}
             self.matrices = MatrixMemory(spec, layout, self)
         self.spec_hash = spec.hash
 
@@ -62,3 +74,7 @@ class HostMemory(ZeroMemory):
         self.totals = shared.array((len(ranks) + 1, room), np.uint8)
         self.totals_in = Barriers([len(ranks)])
         self.result_out = Barriers([1])
+
+    def _rows_at_once(self, graph: Graph, replica: int) -> int:
+        sizes = (each.leaves.size for each in self.even_assignment.micro_batches(replica))
+        return max(sizes, default=0) * graph.leaf_rows

@@ -38,6 +38,7 @@ from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor, Pipe
+from samebits.training.activations import Activations
 from samebits.training.host_memory import HostMemory, RememberedSpeeds
 
 Report = Ready | Stepped | Stopping | Written
@@ -92,6 +93,7 @@ class ForkServer:
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
         self._step = 0
         self._speeds = RememberedSpeeds()
+        self._activations = Activations()
         self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
@@ -118,11 +120,13 @@ class ForkServer:
 
     def _start(self, start: StartRanks) -> None:
         plan, loop, began = start.plan, self._loop, time.perf_counter()
+        if self._children:  # they would write into the next ranks' activations
+            self._kill()
         self._step = plan.step
         self._orders = SharedOrders()
         self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
-        memory = HostMemory(self._job.spec, layout, start.host, self._speeds)
+        memory = HostMemory(self._job.spec, layout, start.host, self._speeds, self._activations)
         context = RankContext(
             self._job,
             self._store,

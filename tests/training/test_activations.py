@@ -1,0 +1,48 @@
+"""The memory for activations passes from one generation of ranks to the next."""
+
+from samebits.state import digest
+from samebits.training import spawn
+from samebits.training.activations import Activations
+from samebits.training.host_memory import HostMemory
+from samebits.training.worker import Worker
+from tests.training.harness import job_of, layout_of, llama
+
+
+def everything(memory):
+    return [*memory.arenas.values(), *(x.activations.expected for x in memory.groups.values())]
+
+
+def dirtied(spec, layout):
+    kept = Activations()
+    for array in everything(HostMemory(spec, layout, 0, None, kept)):
+        array[...] = 0xFF
+    return kept
+
+
+def test_a_resize_keeps_only_the_pages_that_the_host_needs_again():
+    spec = job_of(*llama(seq=64), batch=8).spec
+
+    def kept_after(layout, host=0):
+        kept = dirtied(spec, layout_of([2, 2], tp=2, micro_batch=4))
+        return [(x == 0xFF).mean() for x in everything(HostMemory(spec, layout, host, None, kept))]
+
+    assert kept_after(layout_of([2], tp=2, micro_batch=4)) == [1] * 3
+    assert all(0.5 <= x < 0.6 for x in kept_after(layout_of([2] * 4, tp=2, micro_batch=4)))
+    assert kept_after(layout_of([2], tp=1, micro_batch=4)) == [0] * 2
+
+
+def test_what_the_last_generation_left_changes_no_bit():
+    job, layout = job_of(*llama(seq=16), batch=4), layout_of([2], tp=2, micro_batch=2)
+
+    def work(host, rank, memory, mesh):
+        worker = Worker(job, layout, rank, memory, mesh)
+        worker.initialize()
+        part = worker.step(1).partial_digest
+        worker.close()
+        return part
+
+    def step(kept):
+        parts = spawn.run_ranks([2], lambda _: HostMemory(job.spec, layout, 0, None, kept()), work)
+        return digest.finish(digest.add_encoded(parts))
+
+    assert step(lambda: dirtied(job.spec, layout)) == step(Activations)
