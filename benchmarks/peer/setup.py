@@ -24,6 +24,7 @@ class Setup(config.Section, frozen=True, omit_defaults=True):
     tp: int = 1  # with fsdp2
     compile: Literal["none", "blocks", "model"] = "blocks"
     fused: bool = False  # one product for Q, K and V, and one for gate and up
+    int8: Literal["none", "blocks", "model"] = "none"  # where torchao's int8 products are used
     allocator: Literal["stock", "glibc", "tcmalloc"] = "glibc"
     blas: Literal["stock", "intel", "onednn"] = "intel"
     bucket_mb: int = 25

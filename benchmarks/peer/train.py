@@ -100,6 +100,17 @@ def distribute(model: nn.Module, setup: Setup, bf16: bool) -> nn.Module:
     )
 
 
+def quantize(part: nn.Module) -> None:
+    """torchao's int8 training, with one scale a row, in every linear layer of `part`."""
+    from torchao.prototype.quantized_training import Int8MixedPrecisionTrainingConfig
+    from torchao.quantization import quantize_
+
+    quantize_(part, Int8MixedPrecisionTrainingConfig(module_swap=True))
+    for layer in part.modules():
+        if isinstance(layer, nn.Linear):  # torchao follows autocast only on CUDA
+            layer.register_forward_pre_hook(lambda _, inputs: inputs[0].bfloat16())
+
+
 def whole(tensor: Tensor) -> Tensor:
     return getattr(tensor, "full_tensor", lambda: tensor)()
 
@@ -107,12 +118,13 @@ def whole(tensor: Tensor) -> Tensor:
 class Trainer:
     def __init__(self, workload: Workload, setup: Setup) -> None:
         self.setup, self.clip = setup, workload.optimizer.clip
-        bf16 = workload.train.precision == "bf16"
+        bf16 = workload.train.precision != "fp32"
         self.autocast = bf16 and setup.strategy != "fsdp2"
         torch.manual_seed(workload.train.seed)
-        self.model = distribute(
-            models.build(workload.shape, workload.seq, setup.fused), setup, bf16
-        )
+        model = models.build(workload.shape, workload.seq, setup.fused)
+        if setup.int8 != "none":
+            quantize(model if setup.int8 == "model" else model.blocks)
+        self.model = distribute(model, setup, bf16)
         # Under TP the norms' gains live on another mesh, and one fused call can't take both.
         meshes: dict[object, list[nn.Parameter]] = {}
         for weight in self.model.parameters():
