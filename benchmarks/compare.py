@@ -1,6 +1,7 @@
 """Runs samebits and tuned PyTorch in turn on the same cores, and checks our digests.
 
-Without CONFIGS it runs models S and M.
+Without CONFIGS it runs models S and M. Our bf16 and int8 share the runs of PyTorch, and the
+instruction peak of bf16.
 """
 
 import statistics
@@ -32,7 +33,7 @@ class Result(msgspec.Struct, frozen=True):
     cores: int
     tp: int | None
     processor: str
-    peak: float  # GFLOP/s a core
+    peak: float  # GFLOP/s a core, in the peer's precision
     flops_per_token: int
     checked: str  # what our first steps' digests were compared with
     ours: list[Run]
@@ -68,26 +69,34 @@ def _degree(workload: Workload) -> int:
 
 
 def compare(
-    workload: Workload,
+    workloads: Sequence[Workload],
     cores: list[int],
     tp: int | None,
     setup: Setup | None,
     runs: int,
     timed: range,
-) -> Result:
-    ours, peer, peaks = [], [], []
-    wished = workload.changed(f"layout.tp={tp}") if tp else workload
-    isa = dict(each.split("=", 1) for each in workload.overrides).get("layout.isa")
+) -> list[Result]:
+    """Runs each of `workloads` in turn with the peer, whose one precision serves them all."""
+    first = workloads[0]
+    ours: list[list[Run]] = [[] for _ in workloads]
+    peer, peaks = [], []
+    isa = dict(each.split("=", 1) for each in first.overrides).get("layout.isa")
     for _ in range(runs):
-        peaks.append(peak(cores, workload.train.precision, isa))
-        ours.append(run_ours(wished, cores, timed))
+        peaks.append(peak(cores, first.peer_precision, isa))
+        for workload, done in zip(workloads, ours, strict=True):
+            wished = workload.changed(f"layout.tp={tp}") if tp else workload
+            done.append(run_ours(wished, cores, timed))
         if setup is not None:
-            peer.append(run_peer(workload, cores, timed, setup))
-    require_equal([run.digests for run in ours], "repeated runs")
-    digests, checked = other_digests(workload, cores, ours[0])
-    require_equal([ours[0].digests, digests], f"the timed runs and {checked}")
-    facts = workload.name, workload.train.precision, len(cores), tp, processor()
-    return Result(*facts, statistics.median(peaks), workload.flops_per_token, checked, ours, peer)
+            peer.append(run_peer(first, cores, timed, setup))
+    results = []
+    for workload, done in zip(workloads, ours, strict=True):
+        require_equal([run.digests for run in done], "repeated runs")
+        digests, checked = other_digests(workload, cores, done[0])
+        require_equal([done[0].digests, digests], f"the timed runs and {checked}")
+        facts = workload.name, workload.train.precision, len(cores), tp, processor()
+        rates = statistics.median(peaks), workload.flops_per_token
+        results.append(Result(*facts, *rates, checked, done, peer))
+    return results
 
 
 def spread(values: Sequence[float], form: str) -> str:
@@ -115,7 +124,7 @@ def describe(result: Result) -> str:
 @click.command(help=__doc__)
 @click.argument("configs", nargs=-1, type=options.CONFIG)
 @options.cores
-@click.option("--precision", "precisions", multiple=True, type=click.Choice(["fp32", "bf16"]))
+@click.option("--precision", "precisions", multiple=True, type=options.PRECISION)
 @click.option("--tp", type=click.IntRange(min=1), help="Make both sides use this TP degree.")
 @click.option("--peer", help="The peer's set-up, or 'none'. [default: the best known]")
 @click.option("--runs", type=click.IntRange(min=1), default=3, help="Of each side.")
@@ -135,16 +144,19 @@ def main(
 ) -> None:
     chosen = first_cores(cores)
     for config in configs or [Path(__file__).with_name(f"{n}.toml") for n in ("small", "medium")]:
-        for precision in precisions or ("fp32", "bf16"):
+        groups: dict[str, list[Workload]] = {}
+        for precision in precisions or ("fp32", "bf16", "int8"):
             workload = Workload.read(config, [*overrides, f"train.precision={precision}"])
+            groups.setdefault(workload.peer_precision, []).append(workload)
+        for group in groups.values():
             setup = None
             if peer != "none":
-                setup = best(workload, len(chosen), tp or 1) if peer is None else Setup.parse(peer)
-            timed = timed_steps(workload, len(chosen), seconds)
-            result = compare(workload, chosen, tp, setup, runs, timed)
-            click.echo(describe(result))
-            if out:
-                click.echo(msgspec.json.encode(result).decode(), out)
+                setup = best(group[0], len(chosen), tp or 1) if peer is None else Setup.parse(peer)
+            timed = timed_steps(group[0], len(chosen), seconds)
+            for result in compare(group, chosen, tp, setup, runs, timed):
+                click.echo(describe(result))
+                if out:
+                    click.echo(msgspec.json.encode(result).decode(), out)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@
 
 The rate counts from the first new token to the last. The times to that first token and to the
 last count from the start of loading the model, and "launch" from that of the process.
+Against our int8, transformers runs in bf16.
 """
 
 import json
@@ -17,6 +18,7 @@ from pathlib import Path
 
 import click
 
+from benchmarks.options import precision as precision_option
 from benchmarks.peer.setup import Setup
 from samebits.system import machine
 
@@ -62,7 +64,7 @@ def peer(order: dict) -> Timed:
         def end(self) -> None:
             pass
 
-    dtype = torch.bfloat16 if order["precision"] == "bf16" else torch.float32
+    dtype = torch.float32 if order["precision"] == "fp32" else torch.bfloat16
     began = time.time()
     model = AutoModelForCausalLM.from_pretrained(order["model"], dtype=dtype)
     longest = max(map(len, order["prompts"]))
@@ -101,7 +103,7 @@ def run(order: dict, cores: list[int], environment: dict[str, str]) -> dict:
 
 @click.command(help=__doc__)
 @click.option("--model", default=SMOL, show_default=True)
-@click.option("--precision", type=click.Choice(["fp32", "bf16"]), default="fp32")
+@precision_option
 @click.option("--cores", default=8, show_default=True)
 @click.option("--batch", default=1, show_default=True)
 @click.option("--prompt", default=32, show_default=True, help="Tokens in each prompt.")

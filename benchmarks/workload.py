@@ -69,6 +69,11 @@ class Workload(msgspec.Struct, frozen=True):
         return Path(self.path).stem
 
     @property
+    def peer_precision(self) -> str:
+        """PyTorch meets our int8 with bf16 autocast; its set-up may add int8 products to that."""
+        return "fp32" if self.train.precision == "fp32" else "bf16"
+
+    @property
     def tokens(self) -> int:
         """Tokens in a step; for the classifier, rows."""
         return self.train.batch * self.seq

@@ -78,7 +78,7 @@ def best(workload: Workload, cores: int, tp: int = 1) -> Setup:
     """The fastest set-up that `benchmarks.tune` has found, for the nearest number of cores."""
     table = tomllib.loads(Path(__file__).with_name("best.toml").read_text())
     name = workload.name + (f"-tp{tp}" if tp > 1 else "")
-    known = table.get(name, {}).get(workload.train.precision)
+    known = table.get(name, {}).get(workload.peer_precision)
     if not known:
         return Setup(strategy="fsdp2", tp=tp) if tp > 1 else Setup()
     return Setup.parse(known[min(known, key=lambda tuned: abs(int(tuned) - cores))])

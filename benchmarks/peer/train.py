@@ -118,7 +118,7 @@ def whole(tensor: Tensor) -> Tensor:
 class Trainer:
     def __init__(self, workload: Workload, setup: Setup) -> None:
         self.setup, self.clip = setup, workload.optimizer.clip
-        bf16 = workload.train.precision != "fp32"
+        bf16 = workload.peer_precision == "bf16"
         self.autocast = bf16 and setup.strategy != "fsdp2"
         torch.manual_seed(workload.train.seed)
         model = models.build(workload.shape, workload.seq, setup.fused)
