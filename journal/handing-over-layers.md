@@ -50,7 +50,8 @@ a new spec with a new product epilogue. Handing over layers moves no bit.
 - **A pipeline's gradients never wait for ring space,** and are never joined with a whole stage's. Otherwise a replica could block
   on a sibling that needs its help.
 - **Programs are made for each range.** The 2B model's whole one takes 0.1 s to lower, so one program for each layer wasn't worth it. On real
-  hosts a change took 0.6 s.
+  hosts a change took 0.6 s. A change also gives back the memory that the new stages don't use, which is dear to touch again on
+  virtual machines. That is one more reason to change seldom.
 - **The link's speed is measured** from frames that wait in the send window. We first meant to infer it from the step's wait, but a hidden
   link looks just slow enough to be hidden, and that would have ruled out every giver.
 
@@ -65,7 +66,7 @@ Each of these changes was simulated by itself:
 ## On real processes
 
 `experiments/emulated_hosts.py` runs the real step loop on 16 hosts whose compute is a sleep, on a busy machine, over loopback.
-One run each, with digests equal to the reference's. The even split of equal hosts took 1.05.
+One run each, with digests equal to the reference's. Equal hosts took 1.05.
 
 | | Even | The last two of seven steps with stages |
 |---|--:|--:|

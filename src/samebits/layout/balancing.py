@@ -20,7 +20,8 @@ SHIFT = 0.2
 WORTHWHILE = 0.95
 WORTH_KEEPING = 0.98
 # What a search takes, and making programs. Steps run for REST times as long before the next search.
-SEARCH_SECONDS_A_REPLICA = 0.008
+SEARCH_SECONDS_A_HOST = 0.006
+SEARCH_SECONDS_A_REPLICA = 0.002
 CHANGE_SECONDS_A_USE = 0.003
 REST = 30
 # After this many steps, a host left with no work is tried again, and so are stages that didn't pay.
@@ -103,7 +104,8 @@ class LoadBalancer:
         work, speeds = self._work, self.speeds()
         if speeds is None:
             return
-        self._rest = REST * SEARCH_SECONDS_A_REPLICA * work.layout.replicas
+        self._rest = REST * SEARCH_SECONDS_A_HOST * len(self._paces)
+        self._rest += REST * SEARCH_SECONDS_A_REPLICA * work.layout.replicas
         if len(self._recent) > 1:
             gaps = (self._gap(step, speeds) for step in self._recent)
             self._unexplained[self.stages is self._even] = median_low(gaps)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
@@ -202,9 +203,12 @@ class CostModel:
         nodes = sum(map(len, self._shipped[host]))
         owned = layout.ranks[host] / layout.size
         gradients = self._buckets.dtype.itemsize * self._dense / layout.tp * nodes * (1 - owned)
-        others = (other for other in range(len(layout.ranks)) if other != host)
-        weights = owned * sum(self._copy_bytes(other, _sent_bytes) for other in others)
+        weights = owned * (sum(self._weights_received) - self._weights_received[host])
         return int(gradients + weights + sum(self._matrix_traffic(host)))
+
+    @cached_property
+    def _weights_received(self) -> list[int]:
+        return [self._copy_bytes(host, _sent_bytes) for host in range(len(self.layout.ranks))]
 
     def balance(self) -> Balance:
         replicas = self.layout.replicas
