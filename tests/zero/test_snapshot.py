@@ -10,7 +10,7 @@ from samebits.errors import Diverged
 from samebits.store import Store, read_blocks, read_manifest, shards, write_manifest
 from samebits.store.directory import Directory
 from samebits.zero import snapshot as snapshots
-from samebits.zero.snapshot import SHARDS_A_HOST, Snapshot
+from samebits.zero.snapshot import SHARDS_A_HOST, Snapshot, upload_slots
 
 PARTS = 6
 
@@ -50,7 +50,13 @@ def store(tmp_path):
 
 def snapshot_of(state, check=lambda: None):
     """On a host with so many ranks that each writes one shard at a time."""
-    return Snapshot(0, SHARDS_A_HOST, [(id, list(each)) for id, each in enumerate(state)], check)
+    return Snapshot(
+        0,
+        SHARDS_A_HOST,
+        [(id, list(each)) for id, each in enumerate(state)],
+        check,
+        upload_slots(1),
+    )
 
 
 def loaded(store, written):
@@ -106,3 +112,25 @@ def test_the_check_comes_after_the_last_copy(state):
     snapshot = snapshot_of(state, lambda: copies.append(len(snapshot._drafts)))
     snapshot.detach()
     assert copies == [PARTS]
+
+
+def test_the_ranks_of_one_host_among_many_take_turns_at_the_store():
+    slots, inside, counts = upload_slots(64), [], []
+    pair = threading.Barrier(2)
+
+    class Crowded:
+        def create(self, name, parts):
+            inside.append(name)
+            pair.wait(60)  # Two are let in together,
+            counts.append(len(inside))
+            pair.wait(60)
+            inside.remove(name)
+            return True
+
+    def save(rank):
+        blocks = [(rank, [np.zeros(4, np.float32)])]
+        return Snapshot(rank, 16, blocks, lambda: None, slots).write(Crowded(), 1, 1)
+
+    with ThreadPoolExecutor(16) as ranks:
+        assert sum(map(len, ranks.map(save, range(16)))) == 16
+    assert counts == [2] * 16  # and no more.

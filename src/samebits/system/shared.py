@@ -196,6 +196,19 @@ class Counters:
             wait.wake(self._words, at)
 
 
+class Semaphore:
+    """Lets `slots` holders in at a time, from any process, in the order in which they came."""
+
+    def __init__(self, slots: int) -> None:
+        self._slots, self._counters = slots, Counters(2)  # those who have come, and have left
+
+    def __enter__(self) -> None:
+        self._counters.wait(1, self._counters.add(0) - self._slots)
+
+    def __exit__(self, *error: object) -> None:
+        self._counters.add(1)
+
+
 class Barriers:
     """Barrier i opens once in each round, when `parties[i]` arrivals have come.
 

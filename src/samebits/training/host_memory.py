@@ -13,6 +13,7 @@ from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.training.activations import Activations
 from samebits.zero.memory import ZeroMemory
+from samebits.zero.snapshot import upload_slots
 from samebits.zero.whole_matrices import MatrixMemory
 
 # Room for a rank's totals: a partial digest, its subtrees' losses, times for each host, and stages.
@@ -74,6 +75,7 @@ class HostMemory(ZeroMemory):
         self.totals = shared.array((len(ranks) + 1, room), np.uint8)
         self.totals_in = Barriers([len(ranks)])
         self.result_out = Barriers([1])
+        self.upload_slots = upload_slots(len(layout.ranks))
 
     def _rows_at_once(self, graph: Graph, replica: int) -> int:
         sizes = (each.leaves.size for each in self.even_assignment.micro_batches(replica))

@@ -268,7 +268,8 @@ class Worker:
         self._detach()
         blocks = sorted((block.id, arrays) for block, arrays in self.optimizer.blocks())
         ranks = self.layout.ranks[self._memory.host]
-        self._snapshot = Snapshot(self.rank, ranks, blocks, self.optimizer.check_all)
+        check, slots = self.optimizer.check_all, self._memory.upload_slots
+        self._snapshot = Snapshot(self.rank, ranks, blocks, check, slots)
         return self._snapshot
 
     def _detach(self) -> None:

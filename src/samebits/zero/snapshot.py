@@ -13,8 +13,16 @@ from samebits.store import Shard, Store
 from samebits.store.files import THREADS
 from samebits.store.shards import Blocks, Draft, cut, size_of
 from samebits.system import machine
+from samebits.system.shared import Semaphore
 
 SHARDS_A_HOST = 16  # being written at once
+# With a thousand uploads open, a store leaves some unread for so long that their connections fail.
+SHARDS_A_JOB = 128
+
+
+def upload_slots(hosts: int) -> Semaphore:
+    """What a host's ranks share, to take turns at the store. Make it before they fork."""
+    return Semaphore(min(SHARDS_A_HOST, max(2, SHARDS_A_JOB // hosts)))
 
 
 def writers(ranks: int) -> int:
@@ -29,9 +37,12 @@ class Snapshot:
     by then is found.
     """
 
-    def __init__(self, rank: int, ranks: int, blocks: Blocks, check: Callable[[], None]) -> None:
+    def __init__(
+        self, rank: int, ranks: int, blocks: Blocks, check: Callable[[], None], slots: Semaphore
+    ) -> None:
         self.stall = 0.0  # seconds that `detach` held training up
         self._rank, self._ranks, self._check = rank, ranks, check
+        self._slots = slots
         self._live = dict(enumerate(cut(blocks)))
         self._parts = len(self._live)
         self._live_bytes = sum(size_of(arrays) for _, arrays in blocks)
@@ -42,11 +53,12 @@ class Snapshot:
         """Make it durable. Any thread may call this, once."""
 
         def write_part(part: int) -> Shard:
-            with self._copied:
-                if part in self._live:
-                    self._copy(part)
-                draft = self._drafts.pop(part)
-            return draft.write(store, step, generation, self._rank, part)
+            with self._slots:
+                with self._copied:
+                    if part in self._live:
+                        self._copy(part)
+                    draft = self._drafts.pop(part)
+                return draft.write(store, step, generation, self._rank, part)
 
         with ThreadPoolExecutor(writers(self._ranks)) as pool:
             shards = tuple(pool.map(write_part, range(self._parts)))
