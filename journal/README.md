@@ -25,6 +25,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The document is the standard](the-document-is-the-standard.md)
 - [The matrix product](matrix-product.md)
 - [The int8 scheme](int8-scheme.md)
+- [The int8 product: quantizing while packing, and packing once](int8-products.md)
 - [The order of attention and of the softmax over the vocabulary](attention-and-softmax.md)
 - [The step digest and the gradient norm: two sums with no order](digest-and-norm.md)
 - [What went into C](what-went-into-c.md)

@@ -158,6 +158,13 @@ def muon():
     return Job(model, Zipf(seq=9, vocab=53), train, Optimizer("muon", lr=5e-3))
 
 
+def quantized():
+    """Slices of two blocks, ragged ones, short ones in bfloat16, and an output layer."""
+    config = LlamaConfig(136, 1, 4, 140, 67, kv_heads=2, head_dim=6, qkv_bias=True)
+    train = Train(STEPS, 3, seed=6, precision="int8", max_tp=4)
+    return Job(Llama(config), Zipf(seq=33, vocab=67), train, Optimizer(lr=3e-3))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
@@ -170,3 +177,4 @@ JOBS["piecewise-fp32"] = partial(
     recipe, Schedule("piecewise", points=((0, 0), (33, 1), (250, 0.3)))
 )
 JOBS |= {f"packed-{precision}": partial(packed, precision) for precision in ("fp32", "bf16")}
+JOBS["llama-int8"] = quantized

@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
-from samebits.arithmetic.precision import PRECISIONS
+from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.assignment import BatchAssignment, leaves_in
@@ -38,7 +38,8 @@ WEIGHT_DIFFERENCES = 0.2
 CORE_SECONDS_A_BYTE = 3.5e-9
 
 # For `rough_seconds`, which only ranks layouts: ratios matter, and absolute values don't.
-CORE_FLOPS = 1e11  # in float32, and twice that in bfloat16
+CORE_FLOPS = 1e11  # in float32
+SPEEDUP = {Format.FP32: 1, Format.BF16: 2, Format.INT8: 3}  # of a step, by its linear layers
 # Without layout.link_gbit, on the fast side: a slow link is a guess, and what it buys a sure cost.
 LINK_BYTES = 3e9
 PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
@@ -322,7 +323,7 @@ def rough_seconds(
     graph, tp = spec.graph, layout.tp
     passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
     seconds = leaves_in(busiest) * leaf_seconds(graph, layout, CORE_FLOPS)
-    seconds *= PRECISIONS[graph.precision].linear.dtype.itemsize / 4
+    seconds /= SPEEDUP[PRECISIONS[graph.precision].linear]
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
     seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / width
     elements = sum(dense_sizes(graph, tp))
