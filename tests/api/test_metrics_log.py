@@ -13,6 +13,7 @@ import samebits
 from samebits import job as jobs
 from samebits.cli import log
 from samebits.errors import Refused
+from samebits.state import metrics
 from samebits.store import RunLog
 from tests import needs
 from tests.jobs import ROOT
@@ -72,6 +73,16 @@ def test_a_run_that_is_resumed_at_another_size_and_rewound_logs_the_same(whole, 
     samebits.train(job(), tmp_path, ranks=3, tp=1, **options)
     assert logged(tmp_path) == logged(whole)
     assert heard == {r.step: r.metrics for r in logged(whole)}
+
+
+def test_they_need_no_code_to_resume_and_a_replay_checks_them(whole, tmp_path, monkeypatch):
+    samebits.train_reference(job(), tmp_path, until=2, overrides=SETTINGS)
+    stored = samebits.stored_job(tmp_path, DATA, held_out=DATA, held_out_sets=job().held_out_sets)
+    samebits.train_reference(stored, tmp_path, overrides=SETTINGS)
+    assert logged(tmp_path) == logged(whole)
+    assert samebits.replay(tmp_path, data=DATA, plain=True).ok
+    monkeypatch.setattr(metrics, "if_finite", lambda _: 0.25)
+    assert not samebits.replay(tmp_path, data=DATA, plain=True).ok
 
 
 def test_a_fork_can_add_metrics_and_keeps_the_digests(whole, tmp_path):

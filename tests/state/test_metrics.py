@@ -114,6 +114,12 @@ def test_every_rank_of_every_layout_has_the_references_numbers(layout, precision
     assert on_workers(ours, layout, on_ranks) == [steps_of(Reference(ours))] * layout.size
 
 
+def test_muon_and_a_ramp_have_the_references_numbers():
+    ours = job_of(Model(), DATA, Optimizer(kind="muon"), batch=12, ramp=((1, 2), (3, 12)))
+    found = on_workers(ours, layout_of([2, 4], tp=2), on_ranks)
+    assert found == [steps_of(Reference(ours))] * 6
+
+
 def test_a_row_whose_layers_run_on_several_hosts_is_counted_once():
     ours, steps = job(), range(1, 7)
 
