@@ -282,6 +282,12 @@ class Job:
                     "Job the weights that pretrained returned, and keep the model's embed layer "
                     "with its other layers. To start afresh, use type(model)(model.config)."
                 )
+        trained = {info.name for info in self.graph.parameters if info.trainable}
+        if self._spec.optimizer.kind == "muon" and not trained & self.graph.hidden_matrices:
+            raise Refused(
+                "Muon is for the weights of hidden linear layers, and this model trains none. "
+                'Set optimizer.kind = "adamw", which Muon would use for all of its parameters.'
+            )
         steps, schedule = self._spec.train.steps, self._spec.schedule
         if schedule.decay and schedule.warmup + schedule.decay > steps:
             raise Refused(

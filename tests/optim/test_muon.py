@@ -143,3 +143,11 @@ def test_momentum_that_changed_in_memory_is_found_before_it_is_used():
 
     with pytest.raises(Diverged, match=r"moments of blocks\.0\.mlp\.up\.weight changed"):
         sharded(job_of(*llama(), MUON), layout_of([1]), range(1, 3), flip)
+
+
+def test_a_model_that_trains_no_hidden_matrix_is_refused():
+    model, data = llama(tied=False)
+    for name, parameter in model.named_parameters():
+        parameter.requires_grad = name == "head.weight"
+    with pytest.raises(Refused, match="this model trains none"):
+        job_of(model, data, MUON)
