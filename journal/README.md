@@ -42,6 +42,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Keeping stored runs through new keys and new traces](editions.md)
 - [Gradients without a copy for each slice or leaf](gradients-without-copies.md)
 - [Published weights, and running a trained model](published-weights.md)
+- [Adapters, changed losses, and where an export came from](weights-in-and-out.md)
 - [Importing PyTorch modules](importing-pytorch.md)
 
 ## Tensor parallelism and ZeRO
