@@ -57,6 +57,7 @@ doubling of the group costs 1.4 over the root of the width. The model had also i
 precision, and the cost of merging replicas' gradients, which together are why the 1B model was
 given TP 1 and ran slower than PyTorch. With 256 tokens a rank, its weight gradients ran at a third
 of the speed of the other products, because sixteen replicas each wrote a whole one to memory.
+The term was [fitted again](activation-memory.md) once ranks stole work.
 
 ## A slow host
 

@@ -73,3 +73,19 @@ We expected unpinned ranks to win, because Linux could move a stalled rank to an
 leave no core idle.
 
 Where ranks outnumber cores nothing is offered: the scheduler evens them out, and a thief would only add packing.
+On the busy machine, with 16 ranks on 4 cores, a pass took 1,706 ms against 1,197 for 4 ranks. Pinning four ranks to
+each core changed nothing. Asking Linux for time slices of 40 ms gave 1,526, inside the noise, and needs
+Linux 6.12, so it was left out.
+
+## It doesn't replace taking turns
+
+We hoped to drop [the rotation of replicas over cores](taking-turns.md). With stealing on, through the
+command line, on 16 cores of the idle Zen 3 machine in bf16. Tokens/s, median and range of three alternated runs:
+
+| | With rotation | Without |
+|---|--:|--:|
+| S, TP 1 | 31,488 (30,434-33,832) | 24,355 (22,968-25,554) |
+| M cut to 3 layers, TP 1 | 6,824 (5,856-6,874) | 5,397 (5,197-5,824) |
+| the same, TP 4, micro-batch 4 | 5,600 (5,239-5,948) | 6,054 (5,448-6,060) |
+
+So it stays. Our guess is that a late replica has many short calls left, and thieves can only share the one at hand.
