@@ -114,8 +114,8 @@ class Job:
         weights = self.weights
         layers = chosen(self.graph, lora, names, lambda n: weights is not None and n not in weights)
         self._graphs = {n: with_adapters(graph, lora, *layers) for n, graph in self._graphs.items()}
-        self._spec = msgspec.structs.replace(self._spec, graph=self._graphs[max(self._graphs)])
-        self.sources["lora"] = msgspec.to_builtins(lora)
+        graph = self._graphs[max(self._graphs)]
+        self._spec = msgspec.structs.replace(self._spec, graph=graph, lora=lora)
 
     @classmethod
     def stored(
@@ -334,14 +334,12 @@ def _arrays_at(table: config.Table) -> tuple[dict[str, NDArray[Any]], config.Tab
     return arrays, table if step is None else table | {"weights_step": step}
 
 
-def _holds_the_model(earlier: config.Table, table: config.Table, lora: models.LoRA | None) -> bool:
+def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
     """Whether a run can stand in for this `[model]` table, and for what that names."""
     if table == {"kind": "stored"}:
         return bool(earlier)
     first = earlier.get("model", {})
-    adapted = config.convert(earlier["lora"], models.LoRA) if "lora" in earlier else None
-    same = models.as_recorded(table, first) == first and lora == adapted
-    return same and _has_own_weights(earlier)
+    return _has_own_weights(earlier) and models.as_recorded(table, first) == first
 
 
 def _with_stored_model(
@@ -351,6 +349,7 @@ def _with_stored_model(
         weights = models.from_table(sources["model"], base)[1]
     data, held_out = datasets.from_table(sources["data"], base, vocab_of(spec))
     asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
+    spec = msgspec.structs.replace(spec, lora=file.lora)
     job = Job.stored(msgspec.structs.replace(spec, **asked, mixture=data.shares), data, weights)
     job.held_out, job.sources, job._sealed = held_out, sources, False
     job.hold_out(named_sets(file.held_out, sources["data"], base, vocab_of(spec)))
@@ -371,7 +370,7 @@ def load(
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
     earlier = recorded() if pinned or "weights" in table else {}
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
-    if stored and _holds_the_model(earlier, table, file.lora):
+    if stored and _holds_the_model(earlier, table):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
         return _with_stored_model(file, base, earlier | {"data": data_table}, *stored()), settings
     found = models.as_recorded(table, earlier.get("model", {}))

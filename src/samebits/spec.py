@@ -21,7 +21,7 @@ from samebits.data.dataset import Dataset, Indices, sample_order
 from samebits.data.shares import Phase, Share, whole_weights
 from samebits.errors import Damaged, Refused
 from samebits.graph.graph import Graph
-from samebits.models import to_table
+from samebits.models import LoRA, to_table
 from samebits.nn import Module
 
 ARITHMETIC = 1
@@ -73,6 +73,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     model: dict[str, Any] | None = None
     start: Place = Place()
     mixture: tuple[Share, ...] = ()
+    lora: LoRA | None = None  # what added the adapters that the graph has
 
     def rows(self, step: int) -> Span:
         """The positions in the sample order that make up a step's batch. Steps count from 1."""
@@ -234,7 +235,7 @@ def differences(a: Spec, b: Spec) -> list[str]:
     graphs = left.pop("graph"), right.pop("graph")
     lines = list(_differing("", left, right))
     # Most settings change the graph too. Name it only where nothing else explains the change.
-    if not any(line.startswith(("model", "train.")) for line in lines):
+    if not any(line.startswith(("model", "lora", "train.")) for line in lines):
         first = next(_differing("graph", *graphs), None)
         if first:
             lines.append(f"the model's traced operations, first at {first}")

@@ -130,3 +130,9 @@ def test_what_no_adapter_can_hold_is_refused(tmp_path):
         samebits.export(run, tmp_path / "out", adapter=True)
     with pytest.raises(Refused, match="mean of adapters"):
         samebits.export(run, tmp_path / "out", adapter=True, average=[2, 4])
+
+
+def test_a_resume_with_other_adapters_names_the_key(tmp_path):
+    samebits.train_reference(path := config(tmp_path), tmp_path / "run", until=1)
+    with pytest.raises(Refused, match=r"lora\.rank: 3 against 4"):
+        samebits.train_reference(path, tmp_path / "run", overrides=["lora.rank=4"])

@@ -11,8 +11,10 @@ from samebits.inference.exporting import export
 
 
 def _steps(context: click.Context, option: click.Parameter, text: str | None) -> list[int]:
-    steps = click.IntRange(min=0)
-    return [steps(each, option, context) for each in text.split(",")] if text is not None else []
+    steps = [] if text is None else text.split(",")
+    if not all(step.strip().isdecimal() for step in steps):
+        raise click.BadParameter(f"give steps with commas between them, not {text!r}.")
+    return list(map(int, steps))
 
 
 @click.command()

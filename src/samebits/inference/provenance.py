@@ -86,6 +86,8 @@ def verify_export(
 
 
 def _read(export: Path) -> Provenance:
+    if not export.is_dir():
+        raise Refused(f"There is no folder {export}.")
     if not (path := export / folder.PROVENANCE).exists():
         raise Refused(f"{export} has no {path.name}, so it can't be tied to a run. Export again.")
     try:

@@ -19,9 +19,10 @@ from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field, ParameterInfo
-from samebits.models import lora
 from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
+from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
+from samebits.models.lora import adapted, factors, with_adapters
 from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
 from samebits.optim.optimizer import Floats
@@ -60,11 +61,14 @@ class Trained:
     starting: StoredWeights | FromArrays | None = None  # the arrays that it began with
     spec: str = ""  # the hash of a run's spec
     digest: str = ""  # of its checkpoint
+    lora: models.LoRA | None = None
 
     @staticmethod
     def open(source: str | os.PathLike[str], step: int | None = None) -> "Trained":
         """A run, by its store, or a published model, by its Hugging Face name or folder."""
         name = os.fspath(source)
+        if _holds_only_an_adapter(expanded(name)):
+            raise Refused(f"{name} holds an adapter alone. Name its run, or a merged export.")
         if "://" in name or _holds_a_run(expanded(name)):
             return Trained.from_run(name, step)
         if step is not None:
@@ -97,8 +101,8 @@ class Trained:
         sources = log.sources()
         known = checkpoint.step, *_known(spec, sources)
         memo = StoreMemo(log.store, read_only=True)
-        hashes = spec.hash, checkpoint.digest
-        return Trained(os.fspath(run), *known, weights, spec.data, memo, starting, *hashes)
+        rest = spec.hash, checkpoint.digest, spec.lora
+        return Trained(os.fspath(run), *known, weights, spec.data, memo, starting, *rest)
 
     @staticmethod
     def from_config(path: str | os.PathLike[str]) -> "Trained":
@@ -113,7 +117,7 @@ class Trained:
         rows = _Initial({info.name: info for info in spec.graph.parameters}, spec.train, weights)
         known = _known(spec, sources)
         starting = weights if isinstance(weights, StoredWeights | FromArrays) else None
-        return Trained(os.fspath(name), 0, *known, rows, spec.data, None, starting)
+        return Trained(os.fspath(name), 0, *known, rows, spec.data, None, starting, lora=spec.lora)
 
     def model(self) -> models.LanguageModel | None:
         model = None if self.table is None else models.from_table(self.table, Path())[0]
@@ -130,7 +134,7 @@ class Trained:
                 f"{self.name} holds a user's own model, which runs only as it was trained: in "
                 f"{self.train.precision}, on {needs}. It was given {dict(fields)}."
             )
-        return _adapted_like(self.graph, self.sources, nn.trace(model, fields, train))
+        return _adapted_like(self.graph, self.lora, nn.trace(model, fields, train))
 
     def architecture(self) -> tuple[str, models.LanguageModel] | None:
         """The Llama or GPT-2 whose logits it computes, and the prefix of that one's parameters."""
@@ -145,12 +149,8 @@ class Trained:
             plain = nn.trace(model, {k: v for k, v in fields.items() if k in _READ}, self.train)
         except Refused:
             return None
-        plain = _adapted_like(self.graph, self.sources, plain, prefix)
+        plain = _adapted_like(self.graph, self.lora, plain, prefix)
         return (prefix, model) if has_logits_of(self.graph, prefix, plain) else None
-
-    @property
-    def lora(self) -> models.LoRA | None:
-        return _lora(self.sources)
 
     @cached_property
     def by_inputs(self) -> set[str]:
@@ -161,9 +161,8 @@ class Trained:
     @property
     def base_parameters(self) -> list[str]:
         """The names of all parameters but the adapters'."""
-        adapted = lora.adapted(self.graph) if self.lora else ()
-        factors = {factor for name in adapted for factor in lora.factors(name)}
-        return [info.name for info in self.graph.parameters if info.name not in factors]
+        added = {each for name in adapted(self.graph) for each in factors(name) if self.lora}
+        return [info.name for info in self.graph.parameters if info.name not in added]
 
     @property
     def seq(self) -> int:
@@ -228,6 +227,11 @@ def _starting_weights(spec: Spec, sources: Table) -> models.Weights | None:
     return weights.fitted(spec.graph.parameters)
 
 
+def _holds_only_an_adapter(folder: Path) -> bool:
+    more = (folder / CONFIG, folder / entry_name(0))
+    return os.path.exists(folder / ADAPTER_CONFIG) and not any(map(os.path.exists, more))
+
+
 def _holds_a_run(folder: Path) -> bool:
     """A run may have been exported into its own folder, and have trained on since."""
     published = (folder / "config.json").exists() and not (folder / entry_name(0)).exists()
@@ -236,21 +240,19 @@ def _holds_a_run(folder: Path) -> bool:
 
 def _known(spec: Spec, sources: Table) -> tuple[Train, Graph, Table | None, Table]:
     begun_as = {"architecture": {"prefix": "", "model": spec.model}} if spec.model else {}
-    return spec.train, spec.graph, _built_in(spec, sources), begun_as | sources
+    return spec.train, spec.graph, _built_in(spec), begun_as | sources
 
 
-def _lora(sources: Table) -> models.LoRA | None:
-    return convert(sources["lora"], models.LoRA, "lora") if "lora" in sources else None
-
-
-def _adapted_like(graph: Graph, sources: Table, plain: Graph, prefix: str = "") -> Graph:
+def _adapted_like(
+    graph: Graph, config: models.LoRA | None, plain: Graph, prefix: str = ""
+) -> Graph:
     """`plain` with the adapters that a run's `graph` has."""
-    if (config := _lora(sources)) is None:
+    if config is None:
         return plain
-    return lora.with_adapters(plain, config, {n.removeprefix(prefix) for n in lora.adapted(graph)})
+    return with_adapters(plain, config, {n.removeprefix(prefix) for n in adapted(graph)})
 
 
-def _built_in(spec: Spec, sources: Table) -> Table | None:
+def _built_in(spec: Spec) -> Table | None:
     """The spec's `[model]` table, unless a script changed that model after building it."""
     if spec.model is None:
         return None
@@ -259,7 +261,7 @@ def _built_in(spec: Spec, sources: Table) -> Table | None:
         plain, _ = editions.in_each(lambda: nn.trace(model, spec.graph.fields, spec.train))
     except Refused:
         return None
-    graphs = (_adapted_like(spec.graph, sources, graph) for graph in plain.values())
+    graphs = (_adapted_like(spec.graph, spec.lora, graph) for graph in plain.values())
     return spec.model if _structure(spec.graph) in map(_structure, graphs) else None
 
 
