@@ -1,6 +1,7 @@
 """samebits replay"""
 
 import json
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -10,11 +11,39 @@ from samebits.audit.inputs import from_script
 from samebits.audit.replay import replay
 from samebits.cli import options
 from samebits.data.bucket import SCHEME
-from samebits.errors import Diverged
 from samebits.state.record import StepRecord
-from samebits.text import count, printable
+from samebits.text import count
 
 _FILE = click.Path(dir_okay=False, path_type=Path)
+
+
+def input_options(command: Callable[..., None]) -> Callable[..., None]:
+    """The options that say where a run's inputs are."""
+    data = click.option(
+        "--data", multiple=True, metavar="PATH", help="Where the data files are now; a glob will do."
+    )
+    config = click.option(
+        "--config", type=_FILE, help="Take the data from a config, and check its spec."
+    )
+    script = click.option(
+        "--script", type=_FILE, help="Run this Python file, and use the `job` or `data` it sets."
+    )
+    return data(config(script(options.overrides(command))))
+
+
+def brought(
+    data: tuple[str, ...], config: Path | None, script: Path | None, overrides: tuple[str, ...]
+) -> dict[str, Any]:
+    """Those options as arguments of `replay`."""
+    if script and (config or data or not all(key.startswith("layout.") for key in overrides)):
+        raise click.UsageError(
+            "--script brings the job, so leave out --config and --data, and --set only layout.*."
+        )
+    if data:
+        paths = [path if path.startswith(SCHEME) else str(Path(path).absolute()) for path in data]
+        files = json.dumps(paths, ensure_ascii=False)
+        overrides = (*overrides, f"data.files={files}")
+    return {"overrides": overrides} | (from_script(script) if script else {"job": config})
 
 
 @click.command()
@@ -27,14 +56,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 @options.tp
 @options.threads
 @options.plain
-@click.option(
-    "--data", multiple=True, metavar="PATH", help="Where the data files are now; a glob will do."
-)
-@click.option("--config", type=_FILE, help="Take the data from a config, and check its spec.")
-@click.option(
-    "--script", type=_FILE, help="Run this Python file, and use the `job` or `data` it sets."
-)
-@options.overrides
+@input_options
 @click.option(
     "--parent", "parents", multiple=True, metavar="STORE", help="Where a fork's parent is now."
 )
@@ -47,19 +69,9 @@ def command(
     **rest: Any,
 ) -> None:
     """Compute steps of RUN again, and compare each digest with its log."""
-    if script and (config or data or not all(key.startswith("layout.") for key in overrides)):
-        raise click.UsageError(
-            "--script brings the job, so leave out --config and --data, and --set only layout.*."
-        )
-    if data:
-        paths = [path if path.startswith(SCHEME) else str(Path(path).absolute()) for path in data]
-        files = json.dumps(paths, ensure_ascii=False)
-        overrides = (*overrides, f"data.files={files}")
-    brought = from_script(script) if script else {"job": config}
-    result = replay(run, overrides=overrides, on_step=_show, **brought, **rest)
-    if found := result.difference:
-        where = "" if found.step is None else f" at step {found.step}"
-        raise Diverged(printable(f"The {found.kind} differs{where}. {found.detail}"))
+    result = replay(run, on_step=_show, **brought(data, config, script, overrides), **rest)
+    if result.difference:
+        raise result.difference.error()
     done = count(result.equal, "step")
     click.echo(f"ok: steps {result.first} to {result.last} are equal ({done} recomputed)")
 

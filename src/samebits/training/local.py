@@ -1,13 +1,15 @@
 """Workers on this machine with no log and no protocol, as a replay runs them."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
 from samebits.job import Job
 from samebits.layout.layout import Layout
+from samebits.optim.optimizer import Floats
 from samebits.state import digest
+from samebits.state.blocks import Block
 from samebits.state.record import StepRecord
 from samebits.store import Manifest, open_store
 from samebits.training import spawn
@@ -55,17 +57,31 @@ def run_steps(
     until: int,
     start: Start = None,
     on_step: Callable[[StepRecord], None] | None = None,
+    masters: Mapping[str, Floats] | None = None,
 ) -> list[StepRecord]:
-    """Run from `start` through step `until`. An exception from `on_step` ends the run at once."""
+    """Run from `start` through step `until`. An exception from `on_step` ends the run at once.
+
+    `masters` are filled with the master weights after that step.
+    """
     records: list[StepRecord] = []
     steps = range(start[1].step + 1 if start else 1, until + 1)
     partial_digests: dict[int, list[bytes]] = {}
 
-    def train(worker: Worker) -> None:
-        for part in take_steps(job, steps, worker.step, worker.evaluate):
-            cast(spawn.RankMesh, worker.mesh).tell(part)
+    wants_masters = masters is not None  # so that the ranks aren't handed the arrays
 
-    def collect(part: StepPart) -> None:
+    def train(worker: Worker) -> None:
+        tell = cast(spawn.RankMesh, worker.mesh).tell
+        for part in take_steps(job, steps, worker.step, worker.evaluate):
+            tell(part)
+        if wants_masters:
+            for block, arrays in worker.optimizer.blocks():
+                tell((block, arrays[0]))
+
+    def collect(part: StepPart | tuple[Block, Floats]) -> None:
+        if not isinstance(part, StepPart):
+            block, rows = part
+            (masters or {})[block.parameter][block.start : block.stop] = rows
+            return
         step = part.record.step
         partial_digests.setdefault(step, []).append(part.partial_digest)
         if len(partial_digests[step]) == layout.size:

@@ -1,0 +1,203 @@
+"""One step's values, from the plain interpreter. Only one leaf's activations exist at a time."""
+
+import difflib
+import math
+from collections.abc import Callable, Iterable, Mapping
+from functools import cached_property
+from typing import Literal, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
+from samebits.arithmetic.tree import Span
+from samebits.errors import Refused
+from samebits.graph.graph import needed_nodes
+from samebits.job import Job
+from samebits.optim import clipping, optimizer
+from samebits.reference.plain.interpreter import Interpreter, Leaf
+from samebits.state.blocks import blocks_of
+
+
+class Statistics(Struct, frozen=True):
+    """Of the finite values of an array. `largest` is a magnitude."""
+
+    count: int = 0
+    non_finite: int = 0
+    mean: float = 0.0
+    rms: float = 0.0
+    largest: float = 0.0
+
+    @staticmethod
+    def of(values: Array) -> "Statistics":
+        finite = values.reshape(-1)
+        if not _is_finite(finite):
+            finite = finite[np.isfinite(finite)]
+        if not (count := finite.size):
+            return Statistics(0, values.size)
+        mean = float(finite.mean(dtype=np.float64))
+        squares = float(np.einsum("i,i", finite, finite, dtype=np.float64))
+        largest = max(abs(float(finite.max())), abs(float(finite.min())))
+        return Statistics(count, values.size - count, mean, math.sqrt(squares / count), largest)
+
+    def joined(self, other: "Statistics") -> "Statistics":
+        count = self.count + other.count
+        ours, theirs = self.count / max(count, 1), other.count / max(count, 1)
+        return Statistics(
+            count,
+            self.non_finite + other.non_finite,
+            ours * self.mean + theirs * other.mean,
+            math.sqrt(ours * self.rms**2 + theirs * other.rms**2),
+            max(self.largest, other.largest),
+        )
+
+    def divided(self, by: int) -> "Statistics":
+        return replace(self, mean=self.mean / by, rms=self.rms / by, largest=self.largest / by)
+
+
+class BadValue(Struct, frozen=True):
+    """Where a step stopped being finite.
+
+    `row` is a place in the batch, and `index` one in that row's part of the array. Without a row,
+    the index is in the whole array.
+    """
+
+    kind: Literal["input", "weight", "activation", "gradient", "sum"]
+    name: str
+    value: str
+    row: int | None = None
+    index: tuple[int, ...] = ()
+
+
+class Sums(NamedTuple):
+    """A subtree's summed loss, its targets, and the gradient of each use."""
+
+    loss: np.float32
+    targets: int
+    by_use: list[Array]
+
+
+class Dissection:
+    """The passes of `step`, on the `masters` that it began with."""
+
+    def __init__(self, job: Job, masters: Mapping[str, Array], step: int) -> None:
+        self.job, self.graph, self.step = job, job.spec.graph, step
+        self.rows = job.spec.rows(step).size
+        self._interpreter = Interpreter(self.graph, masters, job.spec.train.seed)
+
+    def leaf(self, number: int) -> Leaf:
+        batch = self.job.batch(self.step, Span(number, number + 1))
+        return self._interpreter.leaf(batch, self.step, number * self.graph.leaf_rows)
+
+    @np.errstate(all="ignore")
+    def sums(self, visit: Callable[[int, Leaf, list[Array]], None], span: Span | None = None) -> Sums:
+        """The batch's tree. `visit` gets each leaf's number, the leaf and its gradients."""
+        span = span or Span(0, self.rows // self.graph.leaf_rows)
+        if span.size > 1:
+            left, right = (self.sums(visit, half) for half in span.halves())
+            for total, value in zip(left.by_use, right.by_use, strict=True):
+                total += value
+            loss, targets, by_use = left.loss + right.loss, left.targets + right.targets, left.by_use
+        else:
+            leaf = self.leaf(span.lo)
+            loss, targets, by_use = leaf.loss, leaf.targets, [x.copy() for x in leaf.backward()]
+            visit(span.lo, leaf, by_use)
+        return Sums(loss, targets, [kernels.rounded(x, self.graph.gradient_format) for x in by_use])
+
+    @np.errstate(all="ignore")
+    def by_parameter(self, by_use: Iterable[Array]) -> dict[str, Array]:
+        gradients: dict[str, Array] = {}
+        for use, value in zip(self.graph.uses, by_use, strict=True):
+            gradients[use.parameter] = gradients.get(use.parameter, np.float32(0)) + value
+        return gradients
+
+    def squares(self, gradients: Mapping[str, Array]) -> dict[str, int | None]:
+        """Each parameter's part of the squared norm, or None if it is not finite."""
+        blocks = blocks_of(self.graph)
+        return {
+            name: clipping.add_squares(clipping.squares(x[b.start : b.stop]) for b in blocks[name])
+            for name, x in gradients.items()
+        }
+
+    def decide(self, sums: Sums, squares: Mapping[str, int | None]) -> optimizer.Decision:
+        """As the run did, but a step that is not finite raises nothing."""
+        spec = replace(self.job.spec, train=replace(self.job.spec.train, non_finite="skip"))
+        total = clipping.add_squares(squares.values())
+        return optimizer.decide(spec, self.step, sums.loss, sums.targets, total)
+
+    @cached_property
+    def outputs(self) -> dict[str, int]:
+        """Each module's output: the last node that it, or a module in it, adds towards the loss."""
+        outputs = {}
+        for index in needed_nodes(self.graph.nodes, [self.graph.loss]):
+            node, kind = self.graph.nodes[index], self.graph.types[index]
+            if node.layer and kind.batch and kind.dtype == "float32" and node.op != "input":
+                parts = node.layer.split(".")
+                outputs |= {".".join(parts[: n + 1]): index for n in range(len(parts))}
+        return outputs
+
+    @cached_property
+    def names(self) -> dict[str, int]:
+        """The node of each module's output, of each field of the batch, and of each label."""
+        nodes = list(enumerate(self.graph.nodes))
+        batched = [(i, node) for i, node in nodes if self.graph.types[i].batch]
+        named = {node.label(i): i for i, node in batched}
+        named |= {node.name: i for i, node in batched if node.op == "input"}
+        if self.graph.output is not None:
+            named["output"] = self.graph.output
+        return named | {"loss": self.graph.loss} | self.outputs
+
+    def node(self, name: str, others: Iterable[str] = ()) -> int:
+        if name not in self.names:
+            close = difflib.get_close_matches(name, [*self.names, *others], cutoff=0.3)
+            hint = f" The closest: {', '.join(close)}." if close else ""
+            raise Refused(f"The model has no value named {name!r}.{hint}")
+        return self.names[name]
+
+    def first_bad_value(self, number: int, leaf: Leaf, by_use: list[Array]) -> "Found | None":
+        """Values that are masked out before the loss, as -inf before a softmax is, don't count."""
+        graph = self.graph
+        if not np.isfinite(leaf.loss):
+            bad, reached = [], {graph.loss}
+            for index in range(graph.loss, -1, -1):
+                if index in reached and not _is_finite(leaf.values[index]):
+                    reached.update(graph.nodes[index].inputs)
+                    bad.append(index)
+            # A table of masks is infinite in every step, so it is blamed last.
+            varying = [i for i in bad if (t := graph.types[i]).batch or t.learns or t.parameter]
+            if bad:
+                index = min(varying or bad)
+                return Found(index, self._located(number, index, leaf.values[index], False))
+        elif not all(map(_is_finite, by_use)):
+            index = max(i for i, x in leaf.gradients.items() if not _is_finite(x))
+            found = self._located(number, index, leaf.gradients[index], True)
+            return Found(2 * len(graph.nodes) - index, found)
+        return None
+
+    def _located(self, number: int, index: int, values: Array, backward: bool) -> BadValue:
+        graph, node = self.graph, self.graph.nodes[index]
+        name = node.name if node.op in ("input", "parameter") else node.label(index)
+        at = tuple(map(int, np.unravel_index(np.isfinite(values).argmin(), values.shape)))
+        value, row = str(values[at]), None
+        if graph.types[index].batch:
+            row, within = divmod(at[0], len(values) // graph.leaf_rows)
+            at = at[1:] if len(values) == graph.leaf_rows else (within, *at[1:])
+            row += number * graph.leaf_rows
+        if backward:
+            return BadValue("gradient", name, value, row, at)
+        if node.op == "parameter":
+            return BadValue("weight", name, value, row, at)
+        return BadValue("input" if node.op == "input" else "activation", name, value, row, at)
+
+
+class Found(NamedTuple):
+    """`when` orders bad values as the forward and the backward pass reach them."""
+
+    when: int
+    value: BadValue
+
+
+def _is_finite(values: Array) -> bool:
+    return bool(np.isfinite(values).all())
