@@ -2,6 +2,8 @@
 
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
 
 import numpy as np
@@ -15,6 +17,8 @@ MAX_THREADS = 1024
 
 class _Choice:
     isa: str
+    threads: int
+    lock = threading.RLock()
 
 
 def _product_on(isa: str) -> tuple[float, bytes]:
@@ -59,7 +63,7 @@ def configure(isa: str | None = None, threads: int = 1) -> None:
         raise Refused(f"This processor can't run {isa!r} kernels. It can run: {', '.join(usable)}.")
     if not 1 <= threads <= MAX_THREADS:
         raise Refused(f"A rank can use 1 to {MAX_THREADS} threads, not {threads}.")
-    _Choice.isa = isa
+    _Choice.isa, _Choice.threads = isa, threads
     _native.configure(
         _native.instruction_sets().index(usable[0] if isa == ORACLE else isa), threads
     )
@@ -67,6 +71,18 @@ def configure(isa: str | None = None, threads: int = 1) -> None:
     for index in range(1, threads):
         if (name := f"samebits-kernels-{index}") not in running:
             threading.Thread(target=_native.serve, args=(index,), name=name, daemon=True).start()
+
+
+@contextmanager
+def using_threads(threads: int) -> Iterator[None]:
+    """For work in a user's own process, which has one set of these threads for all callers."""
+    with _Choice.lock:
+        before = _Choice.threads
+        configure(_Choice.isa, threads)
+        try:
+            yield
+        finally:
+            configure(_Choice.isa, before)
 
 
 configure()

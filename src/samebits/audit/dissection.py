@@ -92,14 +92,20 @@ class Dissection:
         return self._interpreter.leaf(batch, self.step, number * self.graph.leaf_rows)
 
     @np.errstate(all="ignore")
-    def sums(self, visit: Callable[[int, Leaf, list[Array]], None], span: Span | None = None) -> Sums:
+    def sums(
+        self, visit: Callable[[int, Leaf, list[Array]], None], span: Span | None = None
+    ) -> Sums:
         """The batch's tree. `visit` gets each leaf's number, the leaf and its gradients."""
         span = span or Span(0, self.rows // self.graph.leaf_rows)
         if span.size > 1:
             left, right = (self.sums(visit, half) for half in span.halves())
             for total, value in zip(left.by_use, right.by_use, strict=True):
                 total += value
-            loss, targets, by_use = left.loss + right.loss, left.targets + right.targets, left.by_use
+            loss, targets, by_use = (
+                left.loss + right.loss,
+                left.targets + right.targets,
+                left.by_use,
+            )
         else:
             leaf = self.leaf(span.lo)
             loss, targets, by_use = leaf.loss, leaf.targets, [x.copy() for x in leaf.backward()]

@@ -3,8 +3,8 @@
 import math
 import operator
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from os import PathLike
 from typing import Any
 
@@ -13,8 +13,9 @@ from msgspec import Struct
 
 from samebits import config
 from samebits import job as jobs
-from samebits.arithmetic import kernels, selftest
+from samebits.arithmetic import selftest
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.machine import using_threads
 from samebits.audit import replay
 from samebits.audit.dissection import BadValue, Dissection, Found, Statistics
 from samebits.audit.inputs import Mismatch
@@ -74,7 +75,7 @@ class Inspection:
         self._parts, self._masters, self._threads = parts, masters, threads
         self.step, self.logged = parts.step, False
         seen = _Survey(parts, on_progress)
-        with _threaded(threads):
+        with using_threads(threads):
             sums = parts.sums(seen.add)
         self._gradients = parts.by_parameter(sums.by_use)
         squares = parts.squares(self._gradients)
@@ -118,7 +119,9 @@ class Inspection:
     def gradient(self, name: str, rows: int | Sequence[int] | None = None) -> Array:
         """The gradient of a parameter, or of a value that `activation` gives."""
         targets = np.float32(max(self.tokens, 1))
-        no_gradient = Refused(f"{name} has no gradient: it is frozen, or nothing trains through it.")
+        no_gradient = Refused(
+            f"{name} has no gradient: it is frozen, or nothing trains through it."
+        )
         if info := next((x for x in self._parts.graph.parameters if x.name == name), None):
             if rows is not None:
                 raise Refused(f"{name} is a parameter, whose gradient is over the whole batch.")
@@ -146,7 +149,7 @@ class Inspection:
         shared.require_memory(4 * kind.size // graph.batch * len(places), "Holding so many rows")
         out = np.empty((len(places), kind.shape[0] // graph.batch, *kind.shape[1:]), kind.dtype)
         leaves, within = np.divmod(places, graph.leaf_rows)
-        with _threaded(self._threads):
+        with using_threads(self._threads):
             for number in np.unique(leaves).tolist():
                 by_row = of(parts.leaf(number)).reshape(graph.leaf_rows, *out.shape[1:])
                 out[leaves == number] = by_row[within[leaves == number]]
@@ -277,12 +280,3 @@ def _tokens(row: dict[str, Array]) -> tuple[int, ...] | None:
         shifted = np.array_equal(inputs[0, 1:], targets[0, :-1])
         inputs = np.append(inputs, targets[:, -1:], 1) if shifted else inputs
     return tuple(inputs[0].tolist())
-
-
-@contextmanager
-def _threaded(threads: int) -> Iterator[None]:
-    kernels.configure(threads=threads)
-    try:
-        yield
-    finally:
-        kernels.configure(threads=1)

@@ -9,8 +9,10 @@ import msgspec
 
 from samebits.cli import model_options, options
 from samebits.errors import Refused
-from samebits.inference import generate
+from samebits.inference import Completion, LoadedModel, generate, load
+from samebits.inference.prompts import Prompt
 
+_Chat = list[dict[str, str]]
 _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 
@@ -29,6 +31,10 @@ _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 @click.option("--top-p", default=1.0, help="Sample from this much probability. [default: 1]")
 @click.option("--seed", default=0, show_default=True)
 @click.option("--ids", is_flag=True, help='Prompts and output are token numbers, as in "5 17 2".')
+@click.option(
+    "--chat", is_flag=True, help="Answer as the assistant. With no PROMPTS, talk on standard input."
+)
+@click.option("--system", help="The chat's system message. It implies --chat.")
 @model_options.step
 @model_options.tokenizer
 @model_options.precision
@@ -42,6 +48,8 @@ def command(
     more: tuple[str, ...],
     stop: tuple[str, ...],
     ids: bool,
+    chat: bool,
+    system: str | None,
     as_json: bool,
     **keys: Any,
 ) -> None:
@@ -50,17 +58,59 @@ def command(
     MODEL is a run, or a Hugging Face name or folder.
     """
     prompts += more
+    keys["stop"] = stop or None
+    before = None if system is None and not chat else _messages("system", system)
+    if before is not None and ids:
+        raise click.UsageError("A chat is text, so leave out --ids.")
+    if before is not None and not prompts:
+        _talk(model, before, as_json, keys)
+    else:
+        _complete(model, prompts, before, ids, as_json, keys)
+
+
+def _talk(model: str, history: _Chat, as_json: bool, keys: dict[str, Any]) -> None:
+    """Each line is the user's next turn, until the input ends."""
+    loading = {name: keys.pop(name) for name in ("step", "tokenizer", "precision", "threads")}
+    if keys["ranks"] or keys["tp"]:
+        raise click.UsageError("A conversation runs in one process. Use --threads.")
+    with load(model, **loading) as loaded:
+        loaded.tokenizer.chat_template()
+        while True:
+            if sys.stdin.isatty():
+                click.echo("> ", nl=False, err=True)
+            if not (line := sys.stdin.readline()):
+                return
+            if said := line.removeprefix("\ufeff").strip():
+                (done,) = _complete(loaded, (said,), history, False, as_json, keys)
+                history += _messages("user", said) + _messages("assistant", done.text)
+
+
+def _messages(role: str, content: str | None) -> _Chat:
+    return [] if content is None else [{"role": role, "content": content}]
+
+
+def _complete(
+    model: str | LoadedModel,
+    prompts: tuple[str, ...],
+    before: _Chat | None,
+    ids: bool,
+    as_json: bool,
+    keys: dict[str, Any],
+) -> list[Completion]:
+    """Prints each completion. With the messages `before` them, the prompts are a user's turns."""
     streams = len(prompts) == 1 and not (ids or as_json)
+    echoed = prompts if before is None else ("",) * len(prompts)
     shown: list[str] = []
 
     def show(number: int, token: int, text: str) -> None:
-        _echo(text if shown else prompts[0] + text, nl=False)
+        _echo(text if shown else echoed[0] + text, nl=False)
         shown.append(text)
 
-    inputs = [_numbers(prompt) if ids else prompt for prompt in prompts]
-    completions = generate(
-        model, inputs, stop=stop or None, on_token=show if streams else None, **keys
-    )
+    inputs: list[Prompt] = [
+        _numbers(x) if ids else x if before is None else before + _messages("user", x)
+        for x in prompts
+    ]
+    completions = generate(model, inputs, on_token=show if streams else None, **keys)
     for number, (prompt, done) in enumerate(zip(prompts, completions, strict=True)):
         if as_json:
             line = {"prompt": prompt, "text": done.text, "tokens": done.tokens}
@@ -70,7 +120,8 @@ def command(
         elif shown:
             _echo((done.text or "")[sum(map(len, shown)) :])
         else:
-            _echo("\n" * bool(number) + prompt + (done.text or ""))
+            _echo("\n" * bool(number) + echoed[number] + (done.text or ""))
+    return completions
 
 
 def _numbers(prompt: str) -> list[int]:

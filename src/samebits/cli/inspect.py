@@ -16,7 +16,17 @@ from samebits.state.record import StepRecord
 from samebits.text import count, printable
 
 _EXCERPT = 72  # characters
-_FACTS = "step", "loss", "grad_norm", "tokens", "logged", "non_finite", "rows", "layers", "parameters"
+_FACTS = (
+    "step",
+    "loss",
+    "grad_norm",
+    "tokens",
+    "logged",
+    "non_finite",
+    "rows",
+    "layers",
+    "parameters",
+)
 
 
 @click.command()
@@ -82,7 +92,11 @@ def _table(title: str, layers: list[Layer]) -> list[str]:
         x, dx = layer.values, layer.gradient or Statistics()
         numbers = [(x, x.mean), (x, x.rms), (x, x.largest), (dx, dx.rms), (dx, dx.largest)]
         cells = "".join(f"{f'{n:.3g}' if of.count else '-':>13}" for of, n in numbers)
-        bad = [count(n, noun) for n, noun in ((x.non_finite, "value"), (dx.non_finite, "gradient")) if n]
+        bad = [
+            count(n, noun)
+            for n, noun in ((x.non_finite, "value"), (dx.non_finite, "gradient"))
+            if n
+        ]
         lines.append(f"{layer.name:{width}}{cells}" + f"  not finite: {', '.join(bad)}" * bool(bad))
     return lines
 

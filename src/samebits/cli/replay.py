@@ -20,7 +20,10 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 def input_options(command: Callable[..., None]) -> Callable[..., None]:
     """The options that say where a run's inputs are."""
     data = click.option(
-        "--data", multiple=True, metavar="PATH", help="Where the data files are now; a glob will do."
+        "--data",
+        multiple=True,
+        metavar="PATH",
+        help="Where the data files are now; a glob will do.",
     )
     config = click.option(
         "--config", type=_FILE, help="Take the data from a config, and check its spec."

@@ -1,8 +1,6 @@
 """Generates text. A prompt's completion depends on neither the layout nor the other prompts."""
 
 import math
-import operator
-import os
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
@@ -16,22 +14,26 @@ from numpy.typing import NDArray
 from samebits.arithmetic import panels
 from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.config import PrecisionName, convert
+from samebits.data.chat import Messages
 from samebits.data.chunks import fingerprint_of
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
+from samebits.graph.nodes import padded_size
 from samebits.inference import ranks as local
 from samebits.inference.detokenizer import Detokenizer
+from samebits.inference.prompts import Prompt, encode, has_text, listed, require_known
+from samebits.inference.runner import Path, Runner, runner_for
 from samebits.inference.sampling import Sampling, choose
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
 from samebits.system import shared
 
 DEFAULT_TOKENS = 100
 MAX_POSITIONS = 1 << 20
+_CACHE_POSITIONS = 256
 _SLOTS = 32  # prompts that one replica decodes together
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
 
-Prompt = str | Sequence[int]
 _NewTokens = list[tuple[int, int, str]]  # prompts' numbers, each with its new token and text
 
 
@@ -74,8 +76,8 @@ class _Request(NamedTuple):
 
 
 def generate(
-    source: str | os.PathLike[str],
-    prompts: str | Sequence[Prompt],
+    source: Path | Runner,
+    prompts: str | Messages | Sequence[Prompt],
     *,
     max_tokens: int | None = None,
     temperature: float = 0.0,
@@ -84,7 +86,7 @@ def generate(
     seed: int = 0,
     stop: str | Sequence[int | str] | None = None,
     step: int | None = None,
-    tokenizer: str | os.PathLike[str] | None = None,
+    tokenizer: Path | None = None,
     precision: PrecisionName | None = None,
     ranks: int | None = None,
     tp: int | None = None,
@@ -94,26 +96,25 @@ def generate(
 ) -> list[Completion]:
     """A completion for each prompt, from a run or from a Hugging Face name or folder.
 
-    A prompt is text or a list of tokens. `max_tokens` is by default 100, or as many as the model
-    has positions for. `stop` lists strings and tokens that end a completion; a list with no string
-    takes the place of the tokenizer's end tokens. `on_token` gets a prompt's number, its new token
-    and the text that this adds.
+    A prompt is text, a list of tokens, or a list of messages for the tokenizer's chat template.
+    `max_tokens` is by default 100, or as many as the model has positions for. `stop` lists strings
+    and tokens that end a completion; a list with no string takes the place of the tokenizer's end
+    tokens. `on_token` gets a prompt's number, its new token and the text that this adds.
     """
     options = {"temperature": temperature, "top_k": top_k, "top_p": top_p, "seed": seed}
     sampling = convert(options, Sampling)
-    prompts = [prompts] if isinstance(prompts, str) else list(prompts)
-    trained = local.open_model(source, step)
-    graph = trained.graph_for(trained.graph.fields, precision)
+    given, layout = listed(prompts), {"ranks": ranks, "tp": tp, "threads": threads}
+    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
+    graph = runner.trained.graph
     vocab = vocabulary(graph)
     stop_tokens, strings = _stops(stop, vocab)
-    needs_text = tokenizer is not None or strings or any(isinstance(x, str) for x in prompts)
-    coder = trained.load_tokenizer(tokenizer) if needs_text else trained.known_tokenizer()
+    coder = runner.tokenizer if strings or any(map(has_text, given)) else runner.known_tokenizer
     if coder and (stop is None or strings):
         stop_tokens |= coder.stops
     limit = position_limit(graph) or MAX_POSITIONS
-    tasks = _tasks([_encode(prompt, coder) for prompt in prompts], vocab, max_tokens, limit)
+    tasks = _tasks(encode(given, coder), vocab, max_tokens, limit)
 
-    shape = local.arrange(graph, ranks, tp, threads, -(-len(tasks) // _WORTH_A_REPLICA))
+    shape = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
     by_replica = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
     slots = min(_SLOTS, len(by_replica[0]))
     _check_memory(graph, shape.replicas * slots * _capacity(tasks))
@@ -128,7 +129,7 @@ def generate(
             for each in new_tokens:
                 on_token(*each)
 
-    parts = local.run(graph, trained.weights, shape, partial(_work, request), on_message)
+    parts = runner.run(graph, shape, partial(_work, request), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
     return [done[task.number] for task in tasks]
 
@@ -136,9 +137,13 @@ def generate(
 def _work(request: _Request, member: local.Member) -> dict[int, Completion]:
     """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
     waiting = deque(request.tasks[member.replica])
-    decoder = Decoder(
-        request.graph, member.group, member.weights, request.slots, _capacity(waiting)
-    )
+    # Rounded up, so that a loaded model's next request may fit the same decoder.
+    graph, capacity = request.graph, padded_size(_capacity(waiting), _CACHE_POSITIONS)
+    size = request.slots, min(capacity, position_limit(graph) or capacity)
+    make = partial(Decoder, graph, member.group, member.weights, *size)
+    decoder = member.programs.get(("generate", *size), make)
+    for slot in range(request.slots):
+        decoder.reset(slot)
     running: dict[int, _Sequence] = {}
     done: dict[int, Completion] = {}
     while waiting or running:
@@ -193,22 +198,6 @@ def _stops(
     return tokens, tuple(item for item in items if isinstance(item, str))
 
 
-def _encode(prompt: Prompt, coder: Tokenizer | None) -> tuple[int, ...]:
-    if isinstance(prompt, str) and coder:
-        try:
-            prompt.encode()
-        except UnicodeEncodeError:
-            raise Refused(f"The prompt {prompt[:40]!r} is not valid Unicode text.") from None
-        (body,) = coder.encode([prompt], [False])
-        tokens = (*coder.opening(body), *body.tolist())
-        # A model that saw only documents with an end token between them starts one after it.
-        return tokens or (() if coder.end is None else (coder.end,))
-    try:
-        return tuple(map(operator.index, prompt))  # type: ignore[arg-type]
-    except TypeError:
-        raise Refused(f"A prompt is text or a list of tokens, not {prompt!r:.60}.") from None
-
-
 def _tasks(
     prompts: Sequence[tuple[int, ...]], vocab: int, max_tokens: int | None, limit: int
 ) -> list[_Task]:
@@ -219,11 +208,7 @@ def _tasks(
     for number, prompt in enumerate(prompts):
         if not prompt:
             raise Refused(f"Prompt {number + 1} is empty. The model needs a token to start from.")
-        if outside := [token for token in prompt if not 0 <= token < vocab]:
-            raise Refused(
-                f"Prompt {number + 1} has the token {outside[0]}, outside the model's vocabulary "
-                f"of {vocab}. Check the tokenizer."
-            )
+        require_known(prompt, vocab, f"Prompt {number + 1}")
         # Random numbers go by the prompt and not by its place. Its repeats get other ones.
         stream = fingerprint_of("sample", seen[prompt], *prompt)
         tasks.append(_Task(number, prompt, stream, _length(len(prompt), max_tokens, limit)))

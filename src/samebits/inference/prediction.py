@@ -1,7 +1,6 @@
 """What a trained model predicts for each row of a dataset."""
 
 import math
-import os
 from functools import partial
 
 import numpy as np
@@ -11,12 +10,13 @@ from samebits import data as datasets
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.inference import ranks as local
+from samebits.inference.runner import Path, Runner, runner_for
 from samebits.runtime.program import Predictor
 from samebits.system import shared
 
 
 def predict(
-    source: str | os.PathLike[str],
+    source: Path | Runner,
     data: datasets.Source,
     *,
     step: int | None = None,
@@ -28,10 +28,11 @@ def predict(
 
     `source` is a run, or a Hugging Face name or folder. `data` needs no targets.
     """
-    trained, dataset = local.open_model(source, step), datasets.as_dataset(data)
+    runner = runner_for(source, step=step, ranks=ranks, tp=tp, threads=threads)
+    trained, dataset = runner.trained, datasets.as_dataset(data)
     graph = trained.graph
     if trained.table and (inputs := dataset.fields.get("inputs")) and len(inputs.shape) == 1:
-        graph = trained.graph_for(datasets.token_fields(inputs.shape[0]), None)
+        graph = runner.graph_for(datasets.token_fields(inputs.shape[0]))
     if graph.output is None:
         raise Refused(f"{trained.name} predicts nothing: no nn.output(x) leads to its loss.")
     for node in map(graph.nodes.__getitem__, needed_nodes(graph.nodes, [graph.output])):
@@ -44,11 +45,11 @@ def predict(
     shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
     dataset.seal()
     leaves = math.ceil(len(dataset) / graph.leaf_rows)
-    shape = local.arrange(graph, ranks, tp, threads, leaves)
+    shape = runner.arrange(graph, leaves)
     rows = graph.leaf_rows * local.micro_batch(graph, leaves, shape)
     by_replica = np.array_split(np.arange(0, len(dataset), rows), shape.replicas)
     work = partial(_work, graph, dataset, rows, [starts.tolist() for starts in by_replica])
-    parts = local.run(graph, trained.weights, shape, work, lambda _: None)
+    parts = runner.run(graph, shape, work)
     return np.concatenate([output for part in parts for output in part])
 
 
@@ -59,7 +60,8 @@ def _work(
     by_replica: list[list[int]],
     member: local.Member,
 ) -> list[NDArray[np.float32]]:
-    predictor, outputs = Predictor(graph, rows, member.group, member.weights), []
+    make = partial(Predictor, graph, rows, member.group, member.weights)
+    predictor, outputs = member.programs.get(("predict", id(graph), rows), make), []
     for first in by_replica[member.replica]:
         # The last micro-batch is filled out with copies of the last row.
         indices = np.minimum(np.arange(first, first + rows), len(dataset) - 1)

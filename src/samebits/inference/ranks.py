@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
@@ -24,6 +24,7 @@ _Weights = dict[str, NDArray[Any]]
 _LOAD_ELEMENTS = 1 << 20  # so that a part's temporary arrays are reused, and stay in cache
 _LOAD_THREADS = 4
 _MICRO_BATCH_TARGETS = 512
+_PROGRAMS = 4  # each holds its activations, or its cached keys and values
 
 
 class Ranks(NamedTuple):
@@ -34,6 +35,20 @@ class Ranks(NamedTuple):
     threads: int
 
 
+class Programs:
+    """The last few programs that a rank made. Making one takes longer than a short request."""
+
+    def __init__(self) -> None:
+        self._made: dict[Hashable, Any] = {}
+
+    def get(self, key: Hashable, make: Callable[[], Result]) -> Result:
+        found: Result | None = self._made.pop(key, None)
+        if len(self._made) == _PROGRAMS:
+            del self._made[next(iter(self._made))]
+        self._made[key] = program = make() if found is None else found
+        return program
+
+
 class Member(NamedTuple):
     """What one rank works with. `tell` sends a message to the caller's `on_message`."""
 
@@ -41,6 +56,7 @@ class Member(NamedTuple):
     group: Group
     weights: Mapping[str, NDArray[Any]]
     tell: Callable[[Any], None]
+    programs: Programs
 
 
 def open_model(source: str | os.PathLike[str], step: int | None) -> Trained:
@@ -89,7 +105,7 @@ def run(
 
     def prepare(host: int) -> tuple[_Weights, list[GroupMemory]]:
         groups = [GroupMemory(ranks.tp) for _ in range(ranks.replicas)]
-        return _load(graph, source, min(count * ranks.threads, _LOAD_THREADS)), groups
+        return load(graph, source, count * ranks.threads), groups
 
     def be_rank(
         host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], mesh: RankMesh
@@ -99,13 +115,14 @@ def run(
         selftest.check()
         replica, index = divmod(rank, ranks.tp)
         group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else Alone()
-        return work(Member(replica, group, weights, mesh.tell if index == 0 else lambda _: None))
+        tell = mesh.tell if index == 0 else lambda _: None
+        return work(Member(replica, group, weights, tell, Programs()))
 
     results = run_ranks([count], prepare, be_rank, threads=ranks.threads, on_message=on_message)
     return results[:: ranks.tp]
 
 
-def _load(graph: Graph, source: Rows, threads: int) -> _Weights:
+def load(graph: Graph, source: Rows, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
     shared.require_memory(copy_bytes(graph), "Loading the model")
     weights, parts = lay_out(graph, Arena.private(copy_bytes(graph)).memory), []
@@ -113,10 +130,10 @@ def _load(graph: Graph, source: Rows, threads: int) -> _Weights:
         most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
         parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]
 
-    def load(part: tuple[str, int, int]) -> None:
+    def read(part: tuple[str, int, int]) -> None:
         name, start, stop = part
         kernels.convert(weights[name][start:stop].reshape(-1), source.read(*part).reshape(-1))
 
-    with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(load, parts))
+    with ThreadPoolExecutor(min(threads, _LOAD_THREADS)) as pool:
+        list(pool.map(read, parts))
     return weights

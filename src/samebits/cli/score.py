@@ -1,0 +1,65 @@
+"""samebits score"""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from samebits.cli import model_options, options
+from samebits.cli.bar import progress
+from samebits.data.documents import Passage, passages
+from samebits.errors import Refused
+from samebits.inference import score
+from samebits.text import printable
+
+
+@click.command()
+@click.argument("model")
+@click.argument("files", nargs=-1, required=True, type=click.Path(dir_okay=False, path_type=Path))
+@click.option("--field", help="The field with the text or the messages. [default: text]")
+@click.option("--prompt-field", help="A field that goes before it, and is not scored.")
+@model_options.step
+@model_options.tokenizer
+@model_options.precision
+@model_options.ranks
+@options.tp
+@options.threads
+@model_options.as_json
+def command(
+    model: str,
+    files: tuple[Path, ...],
+    field: str | None,
+    prompt_field: str | None,
+    as_json: bool,
+    **keys: Any,
+) -> None:
+    """Print the log-likelihood of each document in FILES, which are read as by `prepare`.
+
+    MODEL is a run, or a Hugging Face name or folder.
+    """
+    documents = [each for path in files for each in _documents(path, field, prompt_field)]
+    if not documents:
+        raise Refused(f"There is no text to score in {', '.join(map(str, files))}.")
+    items = [(each.prompt, each.text) if each.prompt else each.text for each in documents]
+    with progress("Scoring") as on_progress:
+        results = score(model, items, on_progress=on_progress, **keys)
+    for document, result in zip(documents, results, strict=True):
+        if as_json:
+            click.echo(msgspec.json.encode({"where": document.where} | msgspec.to_builtins(result)))
+        else:
+            click.echo(f"{result.log_likelihood:.6f}\t{result.tokens}\t{printable(document.where)}")
+
+
+def _documents(path: Path, field: str | None, prompt_field: str | None) -> Iterator[Passage]:
+    """A long text file is read in parts, which are joined again."""
+    parts = []
+    for passage in passages([path], field, prompt_field):
+        if isinstance(passage, Refused):
+            raise passage
+        parts.append(passage.text)
+        if passage.last:
+            text = parts[0] if len(parts) == 1 else "".join(map(str, parts))
+            yield Passage(text, passage.prompt, where=passage.where or str(path))
+            parts = []

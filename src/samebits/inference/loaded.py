@@ -1,0 +1,33 @@
+"""A model that stays loaded between calls."""
+
+from typing import Self
+
+from samebits.config import PrecisionName
+from samebits.inference import generation, prediction, scoring
+from samebits.inference.runner import Path, Resident
+
+
+class LoadedModel(Resident):
+    """Its methods are the functions of the same names, and give the same bits."""
+
+    generate = generation.generate
+    score = scoring.score
+    predict = prediction.predict
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def load(
+    source: Path,
+    *,
+    step: int | None = None,
+    tokenizer: Path | None = None,
+    precision: PrecisionName | None = None,
+    threads: int | None = None,
+) -> LoadedModel:
+    """Loads a run, or a Hugging Face name or folder, into this process. It may use all cores."""
+    return LoadedModel(source, step, tokenizer, precision, threads)

@@ -1,0 +1,69 @@
+"""Turns what a user gives a language model into tokens: text, a chat, or tokens."""
+
+import operator
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, cast
+
+from samebits.data.chat import Messages
+from samebits.data.tokenizer import Tokenizer
+from samebits.errors import Refused
+
+Prompt = str | Messages | Sequence[int]
+
+
+def is_chat(item: object) -> bool:
+    return isinstance(item, list | tuple) and bool(item) and isinstance(item[0], Mapping)
+
+
+def has_text(item: object) -> bool:
+    return isinstance(item, str) or is_chat(item)
+
+
+def listed(items: Any) -> list[Any]:
+    """One text or one chat stands for a list of one."""
+    if isinstance(items, Mapping) or not isinstance(items, Iterable):
+        raise Refused(f"Give text, a list of messages, or a list of those, not {items!r:.60}.")
+    return [items] if has_text(items) else list(items)
+
+
+def encode(prompts: Sequence[Prompt], coder: Tokenizer | None) -> list[tuple[int, ...]]:
+    """A chat ends where the assistant's next turn begins."""
+    template = coder.chat_template() if coder and any(map(is_chat, prompts)) else None
+    encoded = []
+    for prompt in prompts:
+        if coder and template and is_chat(prompt):
+            text = template.render(cast(Messages, prompt), prompt=True)
+            encoded.append(tuple(coder.encode([valid(text)], [False])[0].tolist()))
+        elif coder and isinstance(prompt, str):
+            (body,) = coder.encode([valid(prompt)], [False])
+            tokens = (*coder.opening(body), *body.tolist())
+            # A model that saw only documents with an end token between them starts one after it.
+            encoded.append(tokens or (() if coder.end is None else (coder.end,)))
+        else:
+            encoded.append(as_tokens(prompt))
+    return encoded
+
+
+def valid(text: str) -> str:
+    try:
+        text.encode()
+    except UnicodeEncodeError:
+        raise Refused(f"The prompt {text[:40]!r} is not valid Unicode text.") from None
+    return text
+
+
+def as_tokens(prompt: Any) -> tuple[int, ...]:
+    try:
+        return tuple(map(operator.index, prompt))
+    except TypeError:
+        raise Refused(
+            f"A prompt is text or a list of tokens, or of messages, not {prompt!r:.60}."
+        ) from None
+
+
+def require_known(tokens: Iterable[int], vocab: int, name: str) -> None:
+    if outside := [token for token in tokens if not 0 <= token < vocab]:
+        raise Refused(
+            f"{name} has the token {outside[0]}, outside the model's vocabulary of {vocab}. "
+            "Check the tokenizer."
+        )

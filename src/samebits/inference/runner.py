@@ -1,0 +1,128 @@
+"""Where a model computes: on ranks that one call starts, or in this process, where it stays."""
+
+import dataclasses
+import os
+from collections.abc import Callable, Mapping
+from functools import cached_property
+from typing import Any
+
+from msgspec.structs import replace
+
+from samebits.arithmetic import selftest
+from samebits.arithmetic.machine import using_threads
+from samebits.config import PrecisionName
+from samebits.data.tokenizer import Tokenizer
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import Field
+from samebits.inference import ranks as local
+from samebits.inference.ranks import Result
+from samebits.inference.trained import Trained
+from samebits.tensor_parallel.group import Alone
+
+Path = str | os.PathLike[str]
+
+
+class Runner:
+    """Loads the weights and starts ranks for each piece of work."""
+
+    def __init__(
+        self,
+        source: Path,
+        step: int | None = None,
+        tokenizer: Path | None = None,
+        precision: PrecisionName | None = None,
+        ranks: int | None = None,
+        tp: int | None = None,
+        threads: int | None = None,
+    ) -> None:
+        self.trained = trained = local.open_model(source, step)
+        if precision not in (None, trained.train.precision):
+            graph = trained.graph_for(trained.graph.fields, precision)
+            train = replace(trained.train, precision=graph.precision)
+            self.trained = dataclasses.replace(trained, train=train, graph=graph)
+        self._chosen, self._layout = tokenizer, (ranks, tp, threads)
+        self._graphs: dict[object, Graph] = {}
+
+    @cached_property
+    def tokenizer(self) -> Tokenizer:
+        return self.trained.load_tokenizer(self._chosen)
+
+    @cached_property
+    def known_tokenizer(self) -> Tokenizer | None:
+        """For work that can do without one."""
+        return self.tokenizer if self._chosen else self.trained.known_tokenizer()
+
+    def graph_for(self, fields: Mapping[str, Field]) -> Graph:
+        if (key := tuple(fields.items())) not in self._graphs:
+            self._graphs[key] = self.trained.graph_for(fields, None)
+        return self._graphs[key]
+
+    def arrange(self, graph: Graph, tasks: int) -> local.Ranks:
+        return local.arrange(graph, *self._layout, tasks)
+
+    def run(
+        self,
+        graph: Graph,
+        shape: local.Ranks,
+        work: Callable[[local.Member], Result],
+        on_message: Callable[[Any], None] = lambda _: None,
+    ) -> list[Result]:
+        """What `work` returns for each replica."""
+        return local.run(graph, self.trained.weights, shape, work, on_message)
+
+
+class Resident(Runner):
+    """Holds the weights, and the programs that it last used, in this process."""
+
+    def __init__(
+        self,
+        source: Path,
+        step: int | None,
+        tokenizer: Path | None,
+        precision: PrecisionName | None,
+        threads: int | None,
+    ) -> None:
+        super().__init__(source, step, tokenizer, precision)
+        self._shape = local.arrange(self.trained.graph, 1, 1, threads, 1)
+        weights = local.load(self.trained.graph, self.trained.weights, self._shape.threads)
+        self._held: tuple[Mapping[str, Any], local.Programs] | None = weights, local.Programs()
+        self._busy = False
+
+    def arrange(self, graph: Graph, tasks: int) -> local.Ranks:
+        return self._shape
+
+    def run(
+        self,
+        graph: Graph,
+        shape: local.Ranks,
+        work: Callable[[local.Member], Result],
+        on_message: Callable[[Any], None] = lambda _: None,
+    ) -> list[Result]:
+        with using_threads(shape.threads):  # Calls from other threads wait here.
+            if self._held is None:
+                raise Refused(f"{self.trained.name} was closed. Load it again.")
+            if self._busy:
+                raise Refused("A loaded model can't be called from its own callback.")
+            selftest.check()
+            weights, programs = self._held
+            self._busy = True
+            try:
+                return [work(local.Member(0, Alone(), weights, on_message, programs))]
+            finally:
+                self._busy = False
+
+    def close(self) -> None:
+        """Frees the weights."""
+        self._held = None
+
+
+def runner_for(source: Path | Runner, **options: Any) -> Runner:
+    if not isinstance(source, Runner):
+        return Runner(source, **options)
+    if given := [name for name, value in options.items() if value is not None]:
+        raise Refused(
+            f"A loaded model can't take {given[0]} for one call. It runs in this process, with the "
+            "step, tokenizer, precision and threads that `load` was given."
+        )
+    return source

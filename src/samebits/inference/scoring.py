@@ -1,0 +1,205 @@
+"""The log-likelihood of each text, answer or row. Only one micro-batch's logits exist at a time."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from samebits import data as datasets
+from samebits.arithmetic.floats import Array
+from samebits.config import PrecisionName
+from samebits.data.chat import Chat, ChatTemplate
+from samebits.data.tokenizer import Tokenizer
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.inference import prompts
+from samebits.inference import ranks as local
+from samebits.inference.runner import Path, Runner, runner_for
+from samebits.runtime.decoding import position_limit
+from samebits.runtime.scoring import Scorer
+from samebits.system import shared
+
+_LEAST_PADDED = 16
+
+
+class Likelihood(msgspec.Struct, frozen=True):
+    """The natural logarithm of the probability of `tokens` targets together."""
+
+    log_likelihood: float
+    tokens: int
+
+
+class _Row(NamedTuple):
+    tokens: Sequence[int]
+    targets: Array  # for each token, whether it is scored
+
+
+class _Batch(NamedTuple):
+    """`indices` are rows of `data`, and `numbers` their places in the result."""
+
+    graph: Graph
+    data: datasets.Dataset
+    indices: Array
+    numbers: Sequence[int]
+
+
+def score(
+    source: Path | Runner,
+    items: Any,
+    *,
+    step: int | None = None,
+    tokenizer: Path | None = None,
+    precision: PrecisionName | None = None,
+    ranks: int | None = None,
+    tp: int | None = None,
+    threads: int | None = None,
+    on_progress: Callable[[int, int], None] = lambda done, total: None,
+) -> list[Likelihood]:
+    """A log-likelihood for each item, from a run or from a Hugging Face name or folder.
+
+    An item is text or a list of tokens; a (prompt, answer) pair of those, whose answer is scored;
+    or a chat, whose assistant's turns are. `items` may also be a dataset, or a dict of arrays.
+    """
+    layout = {"ranks": ranks, "tp": tp, "threads": threads}
+    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
+    rows: list[_Row] = []
+    groups: list[tuple[datasets.Dataset, Sequence[int]]]
+    if isinstance(items, datasets.Dataset | Mapping):
+        dataset = datasets.as_dataset(items)
+        groups = [(dataset, range(len(dataset)))]
+    elif rows := _rows(runner, prompts.listed(items)):
+        groups = _by_length(runner, rows)
+    else:
+        return []
+    total, graph = sum(len(numbers) for _, numbers in groups), runner.trained.graph
+    shape = runner.arrange(graph, math.ceil(total / graph.leaf_rows))
+    batches = [batch for group in groups for batch in _batches(runner, *group, total, shape)]
+    done = 0
+
+    def on_message(count: int) -> None:
+        nonlocal done
+        on_progress(done := done + count, total)
+
+    parts = runner.run(graph, shape, partial(_work, _divided(batches, shape.replicas)), on_message)
+    found = {number: each for part in parts for number, each in part.items()}
+    for number, row in enumerate(rows):
+        if found[number].tokens != row.targets[1:].sum():
+            raise Refused(
+                f"The loss of {runner.trained.name} doesn't follow the batch's mask, so it would "
+                "score prompts and padding too. Score a dataset of whole rows."
+            )
+    return [found[number] for number in range(total)]
+
+
+def _rows(runner: Runner, items: Sequence[Any]) -> list[_Row]:
+    chats = any(isinstance(item, Chat) or prompts.is_chat(item) for item in items)
+    template = runner.tokenizer.chat_template() if chats else None
+    rows, vocab = [], runner.trained.vocab
+    for number, item in enumerate(items, 1):
+        try:
+            rows.append(row := _row(runner, template, item))
+        except Refused as error:
+            raise Refused(f"Item {number} can't be scored. {error}") from None
+        prompts.require_known(row.tokens, vocab, f"Item {number}")
+    return rows
+
+
+def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
+    if template and (isinstance(item, Chat) or prompts.is_chat(item)):
+        text, turns = template.turns(*item) if isinstance(item, Chat) else template.turns(item)
+        if not turns:
+            raise Refused('It has no message with the role "assistant".')
+        return _located(runner.tokenizer, text, turns)
+    pair = isinstance(item, tuple | list) and len(item) == 2 and hasattr(item[0], "__len__")
+    prompt, answer = item if pair else ("" if isinstance(item, str) else (), item)
+    if not (isinstance(prompt, str) and isinstance(answer, str)):
+        if prompts.has_text(prompt) or prompts.has_text(answer):
+            raise Refused("A prompt and its answer are both text, or both lists of tokens.")
+        tokens = prompts.as_tokens(prompt) + prompts.as_tokens(answer)
+        return _Row(tokens, np.arange(len(tokens)) >= len(prompt))
+    coder, text = runner.tokenizer, prompt + answer
+    body, targets = _located(coder, text, [(len(prompt), len(text))])
+    start = coder.opening(np.array(body))
+    if not coder.start and coder.end is not None and targets[:1].any():
+        start = (coder.end,)  # as between documents, so that the first token has a probability
+    return _Row((*start, *body), np.pad(targets, (len(start), 0)))
+
+
+def _located(coder: Tokenizer, text: str, spans: Sequence[tuple[int, int]]) -> _Row:
+    """A token that reaches into one of these ranges of characters is scored."""
+    ((tokens, places),) = coder.located([prompts.valid(text)])
+    starts, ends = np.array(spans).T
+    return _Row(tokens.tolist(), ((places[:, :1] < ends) & (places[:, 1:] > starts)).any(1))
+
+
+def _by_length(runner: Runner, rows: Sequence[_Row]) -> list[tuple[datasets.Dataset, list[int]]]:
+    """A row's padded length follows from its own alone, so other rows can't change its bits."""
+    trained = runner.trained
+    limit = position_limit(trained.graph) if trained.table else trained.seq
+    numbers = defaultdict(list)
+    for number, row in enumerate(rows):
+        length = max(len(row.tokens) - 1, 1)
+        if limit and length > limit:
+            raise Refused(
+                f"Item {number + 1} has {len(row.tokens):,} tokens, and {trained.name} can score "
+                f"{limit + 1:,} at most. Shorten it."
+            )
+        unit = max(_LEAST_PADDED, 1 << length.bit_length() >> 3)  # pads by a quarter at most
+        padded = -(-length // unit) * unit if trained.table else trained.seq
+        numbers[min(padded, limit or padded)].append(number)
+    groups: list[tuple[datasets.Dataset, list[int]]] = []
+    for seq, own in sorted(numbers.items()):
+        tokens, mask = np.zeros((len(own), seq + 1), np.int32), np.zeros((len(own), seq + 1), bool)
+        for place, row in enumerate(map(rows.__getitem__, own)):
+            tokens[place, : len(row.tokens)], mask[place, : len(row.tokens)] = row
+        fields = {"inputs": tokens[:, :-1], "targets": tokens[:, 1:], "mask": mask[:, 1:]}
+        if not trained.table and "documents" in trained.graph.fields:
+            fields["documents"] = np.zeros((len(own), seq), np.int32)
+        groups.append((datasets.as_dataset(fields), own))
+    return groups
+
+
+def _batches(
+    runner: Runner, data: datasets.Dataset, numbers: Sequence[int], total: int, shape: local.Ranks
+) -> list[_Batch]:
+    data.seal()
+    graph = runner.graph_for(data.fields)
+    leaves = min(len(data), math.ceil(total / shape.replicas)) * shape.replicas // graph.leaf_rows
+    rows = graph.leaf_rows * local.micro_batch(graph, leaves, shape)
+    if graph.output is not None:
+        logits = 4 * graph.types[graph.output].size // graph.batch * rows
+        copies = min(shape.replicas, len(data))
+        shared.require_memory(logits * copies, "Scoring rows of this length")
+    # Equal micro-batches share a program. Copies of the last row fill out the last of them.
+    rows = graph.leaf_rows * math.ceil(len(data) / math.ceil(len(data) / rows) / graph.leaf_rows)
+    return [
+        _Batch(
+            graph, data, np.arange(at, at + rows).clip(max=len(data) - 1), numbers[at : at + rows]
+        )
+        for at in range(0, len(data), rows)
+    ]
+
+
+def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
+    """Neighbours have one length, so each replica makes few programs. All get about equal work."""
+    costs = np.array([batch.graph.flops * len(batch.indices) for batch in batches], np.float64)
+    owners = (costs.cumsum() - costs / 2) * replicas // max(costs.sum(), 1)
+    return [[batches[i] for i in np.flatnonzero(owners == own)] for own in range(replicas)]
+
+
+def _work(by_replica: Sequence[Sequence[_Batch]], member: local.Member) -> dict[int, Likelihood]:
+    found = {}
+    for graph, data, indices, numbers in by_replica[member.replica]:
+        make = partial(Scorer, graph, len(indices), member.group, member.weights, entropy=True)
+        scorer = member.programs.get(("score", id(graph), len(indices)), make)
+        _, *entropy = scorer.run(data.read(indices))
+        if not entropy:
+            raise Refused("The model's loss has no cross-entropy, so it gives no likelihood.")
+        for number, loss, count in zip(numbers, *entropy[0], strict=False):
+            found[number] = Likelihood(0.0 - float(loss), int(count))
+        member.tell(len(numbers))
+    return found
