@@ -1,6 +1,6 @@
 """Computes a run's steps again, in any layout, and compares each with the log."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from os import PathLike
 from typing import Any, NamedTuple
@@ -14,9 +14,10 @@ from samebits import job as jobs
 from samebits.arithmetic import kernels, selftest
 from samebits.audit.inputs import Inputs, Kind, Mismatch, compare_specs
 from samebits.audit.status import Run
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged, Diverged, Refused
 from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.optim.optimizer import Floats
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
@@ -24,6 +25,7 @@ from samebits.store import Parent, Record, RunLog, open_store, read_manifest
 from samebits.store.log import committed
 from samebits.store.reading import was_retired
 from samebits.system import machine, processes
+from samebits.text import printable
 from samebits.training.local import Start, run_steps
 from samebits.training.loop import StepPart, take_steps
 
@@ -37,6 +39,10 @@ class Difference(Struct, frozen=True):
     kind: Kind
     step: int | None
     detail: str
+
+    def error(self) -> Diverged:
+        where = "" if self.step is None else f" at step {self.step}"
+        return Diverged(printable(f"The {self.kind} differs{where}. {self.detail}"))
 
 
 class Replay(Struct, frozen=True):
@@ -52,7 +58,7 @@ class Replay(Struct, frozen=True):
         return self.difference is None
 
 
-class _Stretch(NamedTuple):
+class Stretch(NamedTuple):
     """The part of a replay that lies in one run of a line of forks."""
 
     log: RunLog
@@ -86,7 +92,7 @@ def replay(
     With `plain`, this process computes the steps with the plain interpreter, which shares no
     lowering with the run.
     """
-    wishes, overrides = _split_layout(overrides, tp=tp, threads=threads)
+    wishes, overrides = split_layout(overrides, tp=tp, threads=threads)
     compute: _Compute
     if plain:
         if (ranks or 1) > 1 or (wishes.tp or 1) > 1:
@@ -98,20 +104,13 @@ def replay(
     else:
         ranks = processes.default_ranks(wishes.tp, wishes.threads) if ranks is None else ranks
         processes.require_ranks(ranks)
-        compute = partial(_on_ranks, ranks, wishes)
+        compute = partial(on_ranks, ranks, wishes)
     log = RunLog.open(run)
     first = log.state.first_step + 1 if first is None else first
     last = log.state.step if last is None else last
     if not 1 <= first <= last <= log.state.step:
         raise Refused(f"Can't replay steps {first} to {last}: the run is at step {log.state.step}.")
-    if job is not None and data is not None:
-        raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
     stretches = list(_stretches(log, list(log.history()), first, last, parents))
-    given = None if job is None else jobs.resolve(job, overrides, log.sources)[0]
-    if given is not None:
-        inputs = Inputs(given.data, given.weights)
-    else:
-        inputs = Inputs(None if data is None else datasets.as_dataset(data), None, overrides)
     equal = 0
 
     def matched(record: StepRecord) -> None:
@@ -121,17 +120,32 @@ def replay(
             on_step(record)
 
     try:
-        if given is not None:
-            stored = Spec.decode(log.spec())
-            compare_specs(stored, given.resuming(stored, log.sources).spec)
+        inputs = brought_inputs(log, job, data, overrides)
         for stretch in stretches:
-            _recompute(stretch, inputs, stretch.log is not log, compute, matched)
+            if stretch.last not in stretch.steps:
+                raise Refused(
+                    f"The record of step {stretch.last} was lost. Replay up to a later step."
+                )
+            recompute(stretch, inputs, stretch.log is not log, compute, matched)
     except Mismatch as found:
         return Replay(first, last, equal, Difference(found.kind, found.step, found.detail))
     return Replay(first, last, equal, None)
 
 
-def _split_layout(
+def brought_inputs(
+    log: RunLog, job: jobs.Job | str | PathLike[str] | None, data: Any, overrides: config.Overrides
+) -> Inputs:
+    """What the caller brought. Raises `Mismatch` if that is a job with another spec."""
+    if job is None:
+        return Inputs(None if data is None else datasets.as_dataset(data), None, overrides)
+    if data is not None:
+        raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
+    given, stored = jobs.resolve(job, overrides, log.sources)[0], Spec.decode(log.spec())
+    compare_specs(stored, given.resuming(stored, log.sources).spec)
+    return Inputs(given.data, given.weights)
+
+
+def split_layout(
     overrides: config.Overrides, **options: int | None
 ) -> tuple[config.LayoutWishes, config.Overrides]:
     """The layout that `overrides` and `options` ask for, and the other overrides."""
@@ -154,14 +168,14 @@ def _dotted(tables: config.Table) -> config.Table:
 
 def _stretches(
     log: RunLog, records: list[Record], first: int, last: int, parents: Sequence[Run]
-) -> Iterator[_Stretch]:
+) -> Iterator[Stretch]:
     start, origin = log.state.start, log.state.origin
     if start and start.parent and origin and first <= origin.step:
         parent, history = _open_parent(start.parent, origin.digest, parents)
         yield from _stretches(parent, history, first, min(last, origin.step), parents[1:])
     if last > log.state.first_step:
         steps = {record.step: record for record in committed(records)}
-        yield _Stretch(log, steps, max(first, log.state.first_step + 1), last)
+        yield Stretch(log, steps, max(first, log.state.first_step + 1), last)
 
 
 def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:
@@ -188,13 +202,14 @@ def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[Run
     return log, history
 
 
-def _recompute(
-    stretch: _Stretch,
+def recompute(
+    stretch: Stretch,
     inputs: Inputs,
     ancestor: bool,
     compute: _Compute,
     matched: Callable[[StepRecord], None],
 ) -> None:
+    """Computes from the last checkpoint before the stretch to its end. Raises `Mismatch`."""
     log, steps, first, last = stretch
     state = log.state
     # The user may have deleted a voided checkpoint, which is no damage.
@@ -214,11 +229,9 @@ def _recompute(
     def compare(found: StepRecord) -> None:
         # A step whose entry was lost has nothing to be compared with, but the next one covers it.
         if logged := steps.get(found.step):
-            _compare(logged, found)
+            compare_steps(logged, found)
             matched(found)
 
-    if last not in steps:
-        raise Refused(f"The record of step {last} was lost. Replay up to a later step.")
     try:
         start = (log.store.url, read_manifest(log.store, checkpoint)) if checkpoint else None
         compute(job, last, start, compare)
@@ -226,19 +239,20 @@ def _recompute(
         if not (checkpoint and was_retired(log.store, checkpoint)):
             raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None
         # The run is live. No step was computed, so begin again from a checkpoint that it still has.
-        _recompute(stretch._replace(log=RunLog(log.store)), inputs, ancestor, compute, matched)
+        recompute(stretch._replace(log=RunLog(log.store)), inputs, ancestor, compute, matched)
 
 
-def _on_ranks(
+def on_ranks(
     ranks: int,
     wishes: config.LayoutWishes,
     job: jobs.Job,
     last: int,
     start: Start,
     on_step: Callable[[StepRecord], None],
+    masters: Mapping[str, Floats] | None = None,
 ) -> None:
     host = HostShape(ranks, machine.core_count(), machine.available_memory())
-    run_steps(job, choose_layout(job.spec, [host], wishes), last, start, on_step)
+    run_steps(job, choose_layout(job.spec, [host], wishes), last, start, on_step, masters)
 
 
 def _plainly(
@@ -262,7 +276,7 @@ def _digest(steps: dict[int, StepRecord], step: int) -> str | None:
     return steps[step].digest if step in steps else None
 
 
-def _compare(logged: StepRecord, found: StepRecord) -> None:
+def compare_steps(logged: StepRecord, found: StepRecord) -> None:
     """Data and model are known to be the run's by now, so only the computed state can differ."""
     for field, stage in (
         ("tokens", "the batch"),
