@@ -3,7 +3,7 @@
 import os
 import tempfile
 from collections.abc import Callable
-from functools import cache, partial
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -20,8 +20,8 @@ from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
+from samebits.inference.runner import Runner, runner_for
 from samebits.inference.trained import Trained
-from samebits.runtime.scoring import Scorer
 from samebits.state import held_out, metrics
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
@@ -42,7 +42,7 @@ class Score(msgspec.Struct, frozen=True):
 
 
 def evaluate(
-    source: str | os.PathLike[str],
+    source: str | os.PathLike[str] | Runner,
     data: datasets.Source | Paths | None = None,
     *,
     seq: int | None = None,
@@ -65,7 +65,9 @@ def evaluate(
     """
     if rows is not None and rows < 1:
         raise Refused(f"rows must be at least 1, not {rows}.")
-    trained = local.open_model(source, step)
+    layout = {"ranks": ranks, "tp": tp, "threads": threads}
+    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
+    trained = runner.trained
     with tempfile.TemporaryDirectory(prefix="samebits-") as scratch:
         if data is None:
             dataset, name = _own_data(trained, seq)
@@ -75,7 +77,7 @@ def evaluate(
             paths = list(map(str, files))
             name = ", ".join(file.name for file in files[:3]) + ", ..." * (len(paths) > 3)
             if field is not None or all(map(is_text, files)):
-                coder, out = trained.load_tokenizer(tokenizer), Path(scratch, "text.npy")
+                coder, out = runner.tokenizer, Path(scratch, "text.npy")
                 done = prepare(paths, out, tokenizer=coder, field=field)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
                 mask = done.mask or mask
@@ -84,10 +86,10 @@ def evaluate(
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
         dataset.seal()
-        graph = trained.graph_for(dataset.fields, precision)
+        graph = runner.graph_for(dataset.fields)
         rows = len(dataset) if rows is None else min(rows, len(dataset))
-        shape = local.arrange(graph, ranks, tp, threads, -(-rows // graph.leaf_rows))
-        loss, *entropy = _totals(trained, graph, dataset, rows, shape, on_progress)
+        shape = runner.arrange(graph, -(-rows // graph.leaf_rows))
+        loss, *entropy = _totals(runner, graph, dataset, rows, shape, on_progress)
     if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")
     perplexity = float(elementary.exp(entropy[0].mean)) if entropy else None
@@ -95,7 +97,7 @@ def evaluate(
 
 
 def _totals(
-    trained: Trained,
+    runner: Runner,
     graph: Graph,
     dataset: datasets.Dataset,
     rows: int,
@@ -113,14 +115,14 @@ def _totals(
     spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
     by_replica = [spans[i :: shape.replicas] for i in range(shape.replicas)]
     work = partial(_work, graph, dataset, by_replica)
-    parts = chain.from_iterable(local.run(graph, trained.weights, shape, work, on_message))
+    parts = chain.from_iterable(runner.run(graph, shape, work, on_message))
     return [metrics.add(totals) for totals in zip(*parts, strict=True)]
 
 
 def _work(
     graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], member: local.Member
 ) -> list[list[metrics.Total]]:
-    scorer_for = cache(lambda rows: Scorer(graph, rows, member.group, member.weights, entropy=True))
+    scorer_for = partial(member.scorer, graph)
     parts = []
     for span in by_replica[member.replica]:
         parts.append(held_out.score(scorer_for, dataset, span, graph.leaf_rows))

@@ -3,7 +3,7 @@
 from typing import Self
 
 from samebits.config import PrecisionName
-from samebits.inference import generation, prediction, scoring
+from samebits.inference import evaluation, generation, prediction, scoring
 from samebits.inference.runner import Path, Resident
 
 
@@ -12,6 +12,7 @@ class LoadedModel(Resident):
 
     generate = generation.generate
     score = scoring.score
+    evaluate = evaluation.evaluate
     predict = prediction.predict
 
     def __enter__(self) -> Self:

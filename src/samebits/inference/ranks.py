@@ -4,6 +4,7 @@ import math
 import os
 from collections.abc import Callable, Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from numpy.typing import NDArray
@@ -13,6 +14,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.trained import Rows, Trained
 from samebits.runtime.program import Arena
+from samebits.runtime.scoring import Scorer
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import machine, processes, shared
 from samebits.tensor_parallel.group import Alone, Group
@@ -57,6 +59,11 @@ class Member(NamedTuple):
     weights: Mapping[str, NDArray[Any]]
     tell: Callable[[Any], None]
     programs: Programs
+
+    def scorer(self, graph: Graph, rows: int) -> Scorer:
+        """The runner keeps its graphs, so no other takes this one's identity."""
+        make = partial(Scorer, graph, rows, self.group, self.weights, entropy=True)
+        return self.programs.get(("score", id(graph), rows), make)
 
 
 def open_model(source: str | os.PathLike[str], step: int | None) -> Trained:

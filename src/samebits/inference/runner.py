@@ -17,7 +17,6 @@ from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
 from samebits.inference import ranks as local
 from samebits.inference.ranks import Result
-from samebits.inference.trained import Trained
 from samebits.tensor_parallel.group import Alone
 
 Path = str | os.PathLike[str]

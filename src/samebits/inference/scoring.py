@@ -20,7 +20,6 @@ from samebits.inference import prompts
 from samebits.inference import ranks as local
 from samebits.inference.runner import Path, Runner, runner_for
 from samebits.runtime.decoding import position_limit
-from samebits.runtime.scoring import Scorer
 from samebits.system import shared
 
 _LEAST_PADDED = 16
@@ -194,9 +193,7 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
 def _work(by_replica: Sequence[Sequence[_Batch]], member: local.Member) -> dict[int, Likelihood]:
     found = {}
     for graph, data, indices, numbers in by_replica[member.replica]:
-        make = partial(Scorer, graph, len(indices), member.group, member.weights, entropy=True)
-        scorer = member.programs.get(("score", id(graph), len(indices)), make)
-        _, *entropy = scorer.run(data.read(indices))
+        _, *entropy = member.scorer(graph, len(indices)).run(data.read(indices))
         if not entropy:
             raise Refused("The model's loss has no cross-entropy, so it gives no likelihood.")
         for number, loss, count in zip(numbers, *entropy[0], strict=False):

@@ -1,0 +1,76 @@
+import json
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import nn, score
+from tests import jobs, needs
+from tests.inference.runs import SEQ, classifier_run, points
+
+CHAT = [{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "the cat"}]
+
+
+def test_likelihoods_are_those_of_transformers(published):
+    torch, transformers = needs.module("torch"), needs.module("transformers")
+    model = transformers.AutoModelForCausalLM.from_pretrained(published, dtype=torch.float32)
+    rows = [np.random.default_rng(n).integers(0, 409, n).tolist() for n in (2, 17, 18, 100)]
+    whole = score(published, rows, ranks=2)
+    answers = score(published, [(row[:-1], row[-1:]) for row in rows], ranks=1)
+    for row, found, answer in zip(rows, whole, answers, strict=True):
+        logits = model(torch.tensor([row])).logits[0, :-1].detach().double()
+        each = logits.log_softmax(-1)[range(len(row) - 1), row[1:]]
+        assert (found.tokens, answer.tokens) == (len(row) - 1, 1)
+        assert found.log_likelihood == pytest.approx(each.sum().item(), rel=1e-5)
+        assert answer.log_likelihood == pytest.approx(each[-1].item(), rel=1e-5)
+
+
+def test_an_item_gets_the_same_bits_in_any_company_and_layout(run):
+    items = ["The word", ("The ", "word"), "a longer text than that", "", "é"]
+    alone = [score(run, [item], ranks=1)[0] for item in items[:2]]
+    crowd = score(run, items * 3, ranks=4, tp=2)
+    assert crowd[:2] == alone and crowd[:5] == crowd[10:]
+    assert [each.tokens for each in crowd[:5]] == [7, 4, 22, 0, 1]
+    assert score(run, [(list(b"The "), list(b"word"))], ranks=1) == alone[1:]
+
+
+def test_a_datasets_rows_add_up_to_its_loss(tmp_path):
+    run, data = classifier_run(tmp_path), points(21, 1)
+    rows = score(run, data, ranks=2, tp=1)
+    assert len(rows) == 21
+    mean = np.float32(-sum(row.log_likelihood for row in rows) / 21)
+    assert mean == np.float32(samebits.evaluate(run, data, ranks=1).loss)
+
+
+def test_the_command_scores_each_line(run, tmp_path):
+    path = tmp_path / "pairs.jsonl"
+    path.write_bytes(b'\xef\xbb\xbf{"q": "The ", "a": "word"}\r\n\r\n{"q": "A", "a": " b"}\r\n')
+    done = jobs.samebits("score", run, path, "--prompt-field", "q", "--field", "a", "--json")
+    lines = [json.loads(line) for line in done.stdout.splitlines()]
+    expected = score(run, [("The ", "word"), ("A", " b")], ranks=1)
+    assert [x["log_likelihood"] for x in lines] == [x.log_likelihood for x in expected]
+    assert "3" in lines[1]["where"].replace(str(path), "")
+
+
+class Unmasked(nn.Module):
+    def __init__(self):
+        self.embed, self.head = nn.Embedding(16, 8), nn.Linear(8, 16)
+
+    def forward(self, batch):
+        return nn.cross_entropy(self.head(self.embed(batch["inputs"])), batch["targets"])
+
+
+def test_bad_items_are_refused(tmp_path):
+    data = samebits.data.Zipf(seq=SEQ, vocab=16)
+    job = samebits.Job(Unmasked(), data, samebits.Train(steps=1, batch=2))
+    samebits.train_reference(job, tmp_path)
+    for item, message in [
+        ([1, 2, 3], "doesn't follow the batch's mask"),
+        ([1, 16], "Item 1 has the token 16"),
+        ([1] * (SEQ + 2), f"can score {SEQ + 1} at most"),
+        (("a", [1]), "both text"),
+        (3.5, "Item 1 can't be scored"),
+        (CHAT, "doesn't name its tokenizer"),
+    ]:
+        with pytest.raises(samebits.Refused, match=message):
+            score(tmp_path, [item], ranks=1)
