@@ -136,7 +136,7 @@ class Dissection:
     @cached_property
     def outputs(self) -> dict[str, int]:
         """Each module's output: the last node that it, or a module in it, adds towards the loss."""
-        outputs = {}
+        outputs: dict[str, int] = {}
         for index in needed_nodes(self.graph.nodes, [self.graph.loss]):
             node, kind = self.graph.nodes[index], self.graph.types[index]
             if node.layer and kind.batch and kind.dtype == "float32" and node.op != "input":

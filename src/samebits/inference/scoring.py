@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from itertools import compress
 from typing import Any, NamedTuple
 
 import msgspec
@@ -66,7 +67,7 @@ def score(
     layout = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
     rows: list[_Row] = []
-    groups: list[tuple[datasets.Dataset, Sequence[int]]]
+    groups: Sequence[tuple[datasets.Dataset, Sequence[int]]]
     if isinstance(items, datasets.Dataset | Mapping):
         dataset = datasets.as_dataset(items)
         groups = [(dataset, range(len(dataset)))]
@@ -187,7 +188,7 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
     """Neighbours have one length, so each replica makes few programs. All get about equal work."""
     costs = np.array([batch.graph.flops * len(batch.indices) for batch in batches], np.float64)
     owners = (costs.cumsum() - costs / 2) * replicas // max(costs.sum(), 1)
-    return [[batches[i] for i in np.flatnonzero(owners == own)] for own in range(replicas)]
+    return [list(compress(batches, owners == own)) for own in range(replicas)]
 
 
 def _work(by_replica: Sequence[Sequence[_Batch]], member: local.Member) -> dict[int, Likelihood]:
