@@ -14,6 +14,7 @@ from samebits.audit.branch import rewind as rewind
 from samebits.audit.branch import skip_damaged as skip_damaged
 from samebits.audit.diff import diff as diff
 from samebits.audit.inputs import stored_job as stored_job
+from samebits.audit.inspect import inspect as inspect
 from samebits.audit.replay import replay as replay
 from samebits.audit.report import report as report
 from samebits.audit.status import committed_steps as committed_steps
@@ -38,7 +39,9 @@ from samebits.errors import SamebitsError as SamebitsError
 from samebits.errors import Unavailable as Unavailable
 from samebits.inference import evaluate as evaluate
 from samebits.inference import generate as generate
+from samebits.inference import load as load
 from samebits.inference import predict as predict
+from samebits.inference import score as score
 from samebits.inference.exporting import export as export
 from samebits.inference.naming import state_dict as state_dict
 from samebits.inference.provenance import verify_export as verify_export

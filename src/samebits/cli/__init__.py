@@ -18,8 +18,8 @@ from samebits.system.signals import fatal_by_default
 COMMANDS = (
     *("init", "prepare", "plan", "train", "join", "reference"),
     *("status", "log", "trace", "rewind", "prune", "fork"),
-    *("eval", "generate", "export"),
-    *("verify", "replay", "diff", "report"),
+    *("eval", "score", "generate", "export"),
+    *("verify", "replay", "inspect", "diff", "report"),
 )
 
 
