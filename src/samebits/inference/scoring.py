@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import compress
+from os.path import commonprefix
 from typing import Any, NamedTuple
 
 import msgspec
@@ -121,12 +122,13 @@ def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
             raise Refused("A prompt and its answer are both text, or both lists of tokens.")
         tokens = prompts.as_tokens(prompt) + prompts.as_tokens(answer)
         return _Row(tokens, np.arange(len(tokens)) >= len(prompt))
-    coder, text = runner.tokenizer, prompt + answer
-    body, targets = _located(coder, text, [(len(prompt), len(text))])
-    start = coder.opening(np.array(body))
-    if not coder.start and coder.end is not None and targets[:1].any():
+    coder = runner.tokenizer
+    head, body = coder.encode([prompts.valid(prompt), prompts.valid(prompt + answer)], [False] * 2)
+    # As in `prepare`, a token that reaches into the answer is the answer's.
+    start, given = coder.opening(body), len(commonprefix([head.tolist(), body.tolist()]))
+    if not coder.start and coder.end is not None and not given:
         start = (coder.end,)  # as between documents, so that the first token has a probability
-    return _Row((*start, *body), np.pad(targets, (len(start), 0)))
+    return _Row((*start, *body.tolist()), np.arange(-len(start), len(body)) >= given)
 
 
 def _located(coder: Tokenizer, text: str, spans: Sequence[tuple[int, int]]) -> _Row:
