@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import compress
-from os.path import commonprefix
 from typing import Any, NamedTuple
 
 import msgspec
@@ -125,7 +124,8 @@ def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
     coder = runner.tokenizer
     head, body = coder.encode([prompts.valid(prompt), prompts.valid(prompt + answer)], [False] * 2)
     # As in `prepare`, a token that reaches into the answer is the answer's.
-    start, given = coder.opening(body), len(commonprefix([head.tolist(), body.tolist()]))
+    same = np.append(head[: len(body)] == body[: len(head)], False)
+    start, given = coder.opening(body), int(same.argmin())
     if not coder.start and coder.end is not None and not given:
         start = (coder.end,)  # as between documents, so that the first token has a probability
     return _Row((*start, *body.tolist()), np.arange(-len(start), len(body)) >= given)
