@@ -77,7 +77,7 @@ def score(
         return []
     total, graph = sum(len(numbers) for _, numbers in groups), runner.trained.graph
     shape = runner.arrange(graph, math.ceil(total / graph.leaf_rows))
-    batches = [batch for group in groups for batch in _batches(runner, *group, total, shape)]
+    batches = [each for data, own in groups for each in _batches(runner, data, own, total, shape)]
     done = 0
 
     def on_message(count: int) -> None:
