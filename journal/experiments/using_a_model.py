@@ -1,13 +1,14 @@
 """Times scoring and chat on SmolLM2-135M in fp32: loaded, in one call, and in transformers.
 
-    taskset -c 0-3 python journal/experiments/using_a_model.py SIDE
+    taskset -c 0 python journal/experiments/using_a_model.py SIDE
 
-SIDE is loaded, call or transformers. It prints the first and the best of three times of each task.
+SIDE is loaded, call or transformers. It prints the first and the best of three times of each task,
+in CPU seconds, which other work on the machine changes less than it does the clock.
 """
 
+import os
 import pydoc_data.topics
 import sys
-import time
 
 NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"
 TEXT = " ".join("".join(pydoc_data.topics.topics.values()).split())
@@ -61,9 +62,9 @@ def theirs():
 
 
 def timed(work, *arguments):
-    began = time.perf_counter()
+    began = sum(os.times()[:4])
     result = work(*arguments)
-    return time.perf_counter() - began, result
+    return sum(os.times()[:4]) - began, result
 
 
 if __name__ == "__main__":
@@ -75,4 +76,4 @@ if __name__ == "__main__":
     tasks = {name: (score, pairs) for name, pairs in SCORED.items()} | {"chat": (chat,)}
     for name, task in tasks.items():
         times, results = zip(*(timed(*task) for _ in range(3)), strict=True)
-        print(f"  {name:12} first {times[0]:.3f} s, best {min(times):.3f} s: {results[0]!r:.40}")
+        print(f"  {name:12} first {times[0]:.2f} s, best {min(times):.2f} s: {results[0]!r:.40}")
