@@ -33,8 +33,8 @@ def run(folder, *command):
 @pytest.mark.parametrize("page", [p for p in PAGES if blocks(p, "python")], ids=lambda p: p.name)
 def test_a_pages_python_runs(tmp_path, page):
     script = "\n".join(blocks(page, "python"))
-    if "HuggingFaceTB" in script:
-        folders.downloaded(folders.SMOL)
+    for name in sorted(set(re.findall(r"HuggingFaceTB/[\w-]+", script))):
+        folders.downloaded(name)
     if "import torch" in script:
         needs.module("torch")
     (tmp_path / "page.py").write_text(script)

@@ -5,6 +5,7 @@ import operator
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import reduce
 from os import PathLike
 from typing import Any
 
@@ -175,7 +176,10 @@ class _Survey:
             self._values[index] = self._values[index].joined(Statistics.of(leaf.values[index]))
             if (gradient := leaf.gradients.get(index)) is not None:
                 self._gradients[index] = self._gradients[index].joined(Statistics.of(gradient))
-        gradients = (x.reshape(-1) for x in self._parts.by_parameter(by_use).values())
+        terms = defaultdict(list)  # Only a parameter with several uses needs a new array.
+        for use, value in zip(self._parts.graph.uses, by_use, strict=True):
+            terms[use.parameter].append(value.reshape(-1))
+        gradients = (reduce(np.add, each) for each in terms.values())
         norm = math.sqrt(sum(float(np.einsum("i,i", x, x)) for x in gradients))
         self._rows += [(float(x), int(n), norm) for x, n in zip(*leaf.by_row(), strict=True)]
         self._on_progress(len(self._rows), self._parts.rows)

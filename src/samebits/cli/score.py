@@ -61,5 +61,5 @@ def _documents(path: Path, field: str | None, prompt_field: str | None) -> Itera
         parts.append(passage.text)
         if passage.last:
             text = parts[0] if len(parts) == 1 else "".join(map(str, parts))
-            yield Passage(text, passage.prompt, where=passage.where or str(path))
+            yield Passage(text, passage.prompt, where=passage.where.rstrip(",") or str(path))
             parts = []

@@ -80,7 +80,8 @@ def decide(
         if spec.train.non_finite == "stop" and step not in spec.train.skip:
             raise NonFinite(
                 f"The {'loss' if loss is None else 'gradient'} of step {step} is not finite, so "
-                f"no weight was updated. {_FIRST_STEP if step == 1 else _LATER_STEP}"
+                f"no weight was updated. {_FIRST_STEP if step == 1 else _LATER_STEP} "
+                "`samebits inspect` names the first value that is not finite."
             )
         return Decision(step, loss, None if norm is None else _single(norm), applies=False)
     scale = clipping.factor(norm, spec.optimizer.clip) / targets
