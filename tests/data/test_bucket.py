@@ -1,6 +1,7 @@
 import pickle
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -11,7 +12,10 @@ from samebits import Job, Refused, Tokens, Train
 from samebits.arithmetic.tree import Span
 from samebits.cli import replay
 from samebits.data import bucket, chunks
+from samebits.data import memo as memos
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.store import open_store
+from samebits.store.memo import StoreMemo
 from tests import needs
 from tests.store.servers import BUCKET, minio  # noqa: F401
 
@@ -71,11 +75,12 @@ def test_a_bucket_gives_the_rows_and_fingerprint_of_a_disk(tmp_path, upload):
 
 
 def test_a_later_start_fetches_only_its_rows_chunks_and_a_step_ahead(tmp_path, upload, fetched):
-    class Memo(dict):
-        put = dict.__setitem__
-
     np.save(tmp_path / "t.npy", TOKENS)
-    url, memo, model = upload(), Memo(), Llama(LlamaConfig(16, 1, 2, 32, 256))
+    url, memo, model = (
+        upload(),
+        StoreMemo(open_store(tmp_path / "run")),
+        Llama(LlamaConfig(16, 1, 2, 32, 256)),
+    )
     Tokens(f"{url}/t.npy", seq=16, vocab=256).seal(memo)
     fetched.clear()
     job = Job(model, Tokens(f"{url}/t.npy", seq=16, vocab=256), Train(2, 8))
@@ -87,6 +92,70 @@ def test_a_later_start_fetches_only_its_rows_chunks_and_a_step_ahead(tmp_path, u
     assert fetched == [(chunks.CHUNK, False)] * 8
     job.batch(2, Span(2, 6))
     assert len(fetched) == 8
+
+
+@pytest.fixture
+def corpus(tmp_path, upload, monkeypatch):
+    """Opens a corpus of 23 parts, which is in the bucket and in `tmp_path`."""
+    monkeypatch.setattr(chunks, "_PIECE", 2 * chunks.CHUNK)
+    monkeypatch.setattr(chunks, "_LEAST_PART", 4)
+    for name, part in zip("ab", np.split(TOKENS, [1_000_001]), strict=True):
+        np.save(tmp_path / name, part)
+    url = upload()
+    return lambda root=url, vocab=256: Tokens(f"{root}/*.npy", seq=16, vocab=vocab)
+
+
+@pytest.mark.parametrize("in_bucket", [False, True])
+def test_hosts_that_start_together_divide_the_hashing(
+    tmp_path,
+    corpus,
+    fetched,
+    minio,
+    monkeypatch,
+    in_bucket,  # noqa: F811
+):
+    monkeypatch.setattr(memos, "_PATIENCE", 1e6)
+    store = open_store(minio.use(monkeypatch) if in_bucket else tmp_path / "run")
+    hosts, gate = [corpus() for _ in range(4)], threading.Barrier(4)
+
+    def start(data):
+        gate.wait()
+        return data.seal(StoreMemo(store))
+
+    fetched.clear()
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(start, hosts)) == {corpus(tmp_path).seal()}
+    # A host may claim one part just as another clears the claims away.
+    assert TOKENS.nbytes <= sum(size for size, _ in fetched) < 1.2 * TOKENS.nbytes
+    assert len(store.list("hashes")) == 1
+    assert hosts[0].read(np.array([70_000]))["inputs"][0, 0] == TOKENS[70_000 * 16]
+
+
+def test_hashing_goes_on_from_where_a_lost_host_left_it(tmp_path, corpus, fetched, monkeypatch):
+    monkeypatch.setattr(memos, "_PATIENCE", 0)
+    memo, load = StoreMemo(open_store(tmp_path / "run")), chunks._load
+
+    def lost(extent, start, size):
+        if start == 40 * chunks._PIECE:
+            raise SystemExit
+        return load(extent, start, size)
+
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(chunks, "_load", lost)
+        corpus().seal(memo)
+    next((tmp_path / "run/hashes").glob("*/3")).write_bytes(bytes(144))
+    fetched.clear()
+    assert corpus().seal(memo) == corpus(tmp_path).seal()
+    assert sum(size for size, _ in fetched) < 0.4 * TOKENS.nbytes
+
+
+def test_nothing_is_kept_of_a_refused_corpus(tmp_path, corpus, upload):
+    np.save(tmp_path / "b", np.append(TOKENS[1_000_002:], np.uint32(256)))
+    upload()
+    store = open_store(tmp_path / "run")
+    with pytest.raises(Refused, match=r"b\.npy.*256"):
+        corpus().seal(StoreMemo(store))
+    assert store.list("hashes") == []
 
 
 def test_a_changed_cut_or_deleted_object_is_refused(tmp_path, upload):

@@ -8,12 +8,14 @@ import mmap
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
-from typing import Any, BinaryIO, NamedTuple, Protocol
+from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 from blake3 import blake3
 
 from samebits.data.bucket import REQUESTS, File, ReadAhead, Remote, opened, size_of
+from samebits.data.memo import Memo as Memo
+from samebits.data.memo import keep, recall, work_together
 from samebits.errors import Refused
 
 CHUNK = 1 << 16
@@ -21,19 +23,14 @@ HASH = 16
 ALWAYS_READ = 256 << 20  # up to here, hashing everything costs less than 0.1 s
 ALWAYS_FETCHED = 8 << 20  # the same, for files in a bucket
 _PIECE = 64 * CHUNK  # what one thread hashes at a time
+_LEAST_PART = 16  # pieces that a host claims at a time
+_MOST_PARTS = 256  # each costs every host three requests
 _SAMPLE = 4096
 _MOST_MAPS = 64  # each map holds a file descriptor
 _THREADS = 4  # enough to keep a disk busy; more only queue for the interpreter lock
 
 Inspect = Callable[[int, int, memoryview], None]
-
-
-class Memo(Protocol):
-    """Somewhere to keep chunk hashes between starts: the run's store."""
-
-    def get(self, key: str) -> bytes | None: ...
-
-    def put(self, key: str, value: bytes) -> None: ...
+_Piece = tuple[int, int, int]  # an extent, an offset and a size
 
 
 class _MemoPart:
@@ -48,11 +45,15 @@ class _MemoPart:
     def get(self, key: str) -> bytes | None:
         return self._memo.get(self._key(key))
 
-    def put(self, key: str, value: bytes) -> None:
-        self._memo.put(self._key(key), value)
+    def put(self, key: str, value: bytes) -> bool:
+        return self._memo.put(self._key(key), value)
+
+    def drop(self, key: str) -> None:
+        self._memo.drop(self._key(key))
 
     def _key(self, key: str) -> str:
-        return fingerprint_of(key, self._name)[: len(key)]
+        stem, dot, rest = key.partition(".")
+        return fingerprint_of(stem, self._name)[: len(stem)] + dot + rest
 
 
 def memo_for(memo: Memo | None, name: str) -> Memo | None:
@@ -152,27 +153,35 @@ class CheckedFiles:
         # The key holds no path or time, so a copy of the data on another host finds the hashes.
         with ThreadPoolExecutor(self._threads) as pool:
             key = blake3(b"".join(pool.map(_sample, self.extents))).hexdigest(16)
-        kept = memo.get(key) or b""
-        hashes = kept[HASH:]
-        if len(hashes) != self._first_chunk[-1] * HASH or kept[:HASH] != _hash(hashes):
-            hashes = self._hash_all(inspect)
-            memo.put(key, _hash(hashes) + hashes)
-        return hashes
+        if hashes := recall(memo, key, self._first_chunk[-1] * HASH):
+            return hashes
+        # Hosts may each have a copy of files on a disk, and no fingerprint may mix two copies.
+        if not all(isinstance(extent.path, Remote) for extent in self.extents):
+            return keep(memo, key, self._hash_all(inspect))
+        pieces = self._pieces()
+        each = max(_LEAST_PART, -(-len(pieces) // _MOST_PARTS))
+        parts = [pieces[first : first + each] for first in range(0, len(pieces), each)]
+        sizes = [sum(-(-size // CHUNK) * HASH for *_, size in part) for part in parts]
+        return work_together(memo, key, sizes, lambda at: self._hash_pieces(parts[at], inspect))
+
+    def _pieces(self) -> list[_Piece]:
+        return [
+            (index, start, min(_PIECE, extent.size - start))
+            for index, extent in enumerate(self.extents)
+            for start in range(0, extent.size, _PIECE)
+        ]
 
     def _hash_all(self, inspect: Inspect | None) -> bytes:
-        def hash_piece(piece: tuple[int, int]) -> bytes:
-            index, start = piece
-            extent = self.extents[index]
-            data = memoryview(_load(extent, start, min(_PIECE, extent.size - start)))
+        return self._hash_pieces(self._pieces(), inspect)
+
+    def _hash_pieces(self, pieces: Sequence[_Piece], inspect: Inspect | None) -> bytes:
+        def hash_piece(piece: _Piece) -> bytes:
+            index, start, size = piece
+            data = memoryview(_load(self.extents[index], start, size))
             if inspect:
                 inspect(index, start, data)
             return b"".join(_hash_chunks(data))
 
-        pieces = [
-            (index, start)
-            for index, extent in enumerate(self.extents)
-            for start in range(0, extent.size, _PIECE)
-        ]
         with ThreadPoolExecutor(self._threads) as pool:
             return b"".join(pool.map(hash_piece, pieces))
 

@@ -15,6 +15,9 @@ class StoreMemo:
     def get(self, key: str) -> bytes | None:
         return self._store.read(f"hashes/{key}", _MAX_BYTES)
 
-    def put(self, key: str, value: bytes) -> None:
+    def put(self, key: str, value: bytes) -> bool:
+        return self._read_only or self._store.create(f"hashes/{key}", [value])
+
+    def drop(self, key: str) -> None:
         if not self._read_only:
-            self._store.create(f"hashes/{key}", [value])
+            self._store.delete(f"hashes/{key}")

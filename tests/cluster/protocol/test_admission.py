@@ -53,6 +53,22 @@ def refusal_of(world, host):
     return host.result.text
 
 
+def greetings(host):
+    return [news for news in host.shown if isinstance(news, m.Notice) and "admitted" in news.text]
+
+
+@seeds
+def test_a_joiner_alone_is_told_that_it_is_admitted_before_its_generation_starts(seed):
+    world = training(3, seed)
+    world.excuses.add(Refused)
+    old, joiner, refused = [*world.hosts], Host(world), Host(world, terms=DIFFERENCES["layout.tp"])
+    assert world.run(4 * TIMEOUT, lambda: greetings(joiner))
+    assert not any(isinstance(news, m.GenerationPlan) for news in joiner.shown)
+    refusal_of(world, refused)
+    assert world.run(4 * TIMEOUT, lambda: len(last_hosts(world)) == 4)
+    assert [len(greetings(host)) for host in (*old, refused, joiner)] == [0, 0, 0, 0, 1]
+
+
 @seeds
 @differences
 def test_a_joiner_that_differs_is_refused_alone(seed, field):
