@@ -13,11 +13,12 @@ from samebits.arithmetic.tree import Span
 from samebits.cli import replay
 from samebits.data import bucket, chunks
 from samebits.data import memo as memos
+from samebits.errors import Unavailable
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.store import open_store
 from samebits.store.memo import StoreMemo
 from tests import needs
-from tests.store.servers import BUCKET, minio  # noqa: F401
+from tests.store.servers import BUCKET, Minio, minio  # noqa: F401
 
 TOKENS = np.random.default_rng(0).integers(256, size=3_000_000).astype("<u4")
 
@@ -110,9 +111,9 @@ def test_hosts_that_start_together_divide_the_hashing(
     tmp_path,
     corpus,
     fetched,
-    minio,
+    minio,  # noqa: F811
     monkeypatch,
-    in_bucket,  # noqa: F811
+    in_bucket,
 ):
     monkeypatch.setattr(memos, "_PATIENCE", 1e6)
     store = open_store(minio.use(monkeypatch) if in_bucket else tmp_path / "run")
@@ -170,6 +171,45 @@ def test_a_changed_cut_or_deleted_object_is_refused(tmp_path, upload):
     upload.client.delete("t.bin")
     with pytest.raises(Refused, match=r"Can't read s3://.*t\.bin"):
         data.read(np.array([2000]))
+
+
+def test_an_outage_in_mid_run_costs_only_time(tmp_path, monkeypatch):
+    """The server comes back once a rank has asked in vain, with all of its client's retries."""
+    server = Minio(tmp_path).start()
+    try:
+        server.use(monkeypatch)
+        np.save(tmp_path / "t.npy", TOKENS)
+        client = needs.module("obstore.store").S3Store(BUCKET, client_options={"allow_http": True})
+        client.put("t.npy", (tmp_path / "t.npy").read_bytes())
+        model = Llama(LlamaConfig(16, 1, 2, 32, 256))
+        job = Job(model, Tokens(f"s3://{BUCKET}/t.npy", seq=8, vocab=256), Train(6, 4))
+        samebits.train_reference(job, tmp_path / "calm")
+        pauses = []
+
+        def pause(seconds):
+            pauses.append(seconds)
+            if len(pauses) == 2:
+                server.start()
+
+        monkeypatch.setattr(bucket, "sleep", pause)
+        batch = Job.batch
+
+        def cut_off(job, step, leaves):
+            if step == 3 and not pauses and server.process.poll() is None:
+                server.stop()
+            return batch(job, step, leaves)
+
+        monkeypatch.setattr(Job, "batch", cut_off)
+        job = Job(model, Tokens(f"s3://{BUCKET}/t.npy", seq=8, vocab=256), Train(6, 4))
+        samebits.train_reference(job, tmp_path / "run")
+        assert len(pauses) >= 2
+        calm, run = (samebits.committed_steps(tmp_path / name) for name in ("calm", "run"))
+        assert [r.digest for r in run] == [r.digest for r in calm]
+    finally:
+        server.stop()
+    monkeypatch.setattr(bucket, "_OUTAGE", 0)
+    with pytest.raises(Unavailable, match=r"Can't read s3://runs/t\.npy"):
+        job.data.read(np.array([200_000]))
 
 
 def test_a_wrong_name_or_key_is_refused(upload, monkeypatch):

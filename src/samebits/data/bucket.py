@@ -12,6 +12,7 @@ from datetime import timedelta
 from fnmatch import fnmatchcase
 from glob import has_magic
 from pathlib import Path, PurePosixPath
+from time import monotonic, sleep
 from typing import Any, BinaryIO
 
 from samebits import userfiles
@@ -19,9 +20,14 @@ from samebits.errors import Refused, Rejected, Unavailable
 
 SCHEME = "s3://"
 REQUESTS = 16  # that a process has under way at a time
-_PATIENCE = 30  # seconds, for an answer and for all the retries of a request
+_PATIENCE = 30  # seconds, for an answer
+_OUTAGE = 120  # seconds that a needed range is asked for. A host that is cut off holds all up.
 _MOST_AHEAD = 1024  # ranges that wait to be read
 _MOST_KEPT = 16  # ranges that were read, and that the next rows of a held-out set are in
+
+
+class _Denied(Refused):
+    """The keys, the region or the name are not accepted."""
 
 
 class _Bucket:
@@ -43,14 +49,14 @@ class _Bucket:
             from samebits.transport import s3
         except ModuleNotFoundError:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
-        retries: Any = {"max_retries": 20, "retry_timeout": timedelta(seconds=_PATIENCE)}
+        retries: Any = {"max_retries": 3, "retry_timeout": timedelta(seconds=_PATIENCE)}
         try:
             with s3.translated(self.url):
                 with self._lock:
                     self._client = self._client or s3.connect(self.url, _PATIENCE, retries)
                 yield self._client
         except OSError as error:
-            kind = Refused if isinstance(error, Rejected) else Unavailable
+            kind = _Denied if isinstance(error, Rejected) else Unavailable
             raise kind(f"Can't read {self.url}/{key}: {error}.") from None
 
     def listed(self, folder: str) -> tuple[dict[str, int], list[str]]:
@@ -112,6 +118,17 @@ class Remote:
                 if "416 Range Not Satisfiable" not in str(error):  # It ends before them.
                     raise
         return b""
+
+    def read_patiently(self, start: int, stop: int) -> bytes:
+        """`read`, of a file that has been read before, so that a failure or a denial may pass."""
+        deadline = monotonic() + _OUTAGE
+        while True:
+            try:
+                return self.read(start, stop)
+            except (Unavailable, _Denied) as error:
+                if monotonic() >= deadline:
+                    raise Unavailable(f"{error} It was tried for {_OUTAGE} s.") from None
+            sleep(1)
 
     @property
     def _key(self) -> str:
@@ -211,7 +228,8 @@ class ReadAhead:
             started = self._ahead.pop(wanted, None)
             # A request that failed a step ago may work now.
             worked = started is not None and started.exception() is None
-            self._kept[wanted] = started.result() if started and worked else Remote.read(*wanted)
+            found = started.result() if started and worked else Remote.read_patiently(*wanted)
+            self._kept[wanted] = found
             if len(self._kept) > _MOST_KEPT:
                 self._kept.popitem(last=False)
         return self._kept[wanted]

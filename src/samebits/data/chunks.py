@@ -216,7 +216,7 @@ def _whole(extent: Extent, fetched: bytes, size: int) -> bytes:
 def _load(extent: Extent, start: int, size: int) -> bytes:
     if isinstance(extent.path, Remote):
         start += extent.offset
-        return _whole(extent, extent.path.read(start, start + size), size)
+        return _whole(extent, extent.path.read_patiently(start, start + size), size)
     with opened(extent.path) as file:
         _check_length(extent, file)
         file.seek(extent.offset + start)
