@@ -16,12 +16,11 @@ from samebits.api.training import (
     OnStep,
     job_for,
     listener,
-    require_counts,
     resolve_for,
 )
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
-from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome
+from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome, require_counts
 from samebits.config import Checkpoints, Overrides
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job

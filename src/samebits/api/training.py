@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits.cluster.events import Event, Notice
-from samebits.cluster.host.launch import Outcome, run_hosts
+from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.config import Overrides, Settings
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged
 from samebits.job import Job, resolve
 from samebits.models import Weights
 from samebits.spec import Spec
@@ -63,13 +63,11 @@ def train(
     named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
-    if ranks < hosts:
-        raise Refused(f"{hosts} hosts need at least {hosts} ranks in all, not {ranks}.")
     return run_hosts(
         job,
         settings,
         fspath(run),
-        [ranks // hosts + (host < ranks % hosts) for host in range(hosts)],
+        spread(ranks, hosts),
         until=until,
         named=named,
         on_event=listener(on_step, on_event),
@@ -124,12 +122,6 @@ def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Even
             on_step(event)
 
     return deliver
-
-
-def require_counts(**counts: int | None) -> None:
-    for name, count in counts.items():
-        if count is not None and (not isinstance(count, int) or count < 1):
-            raise Refused(f"{name} must be an int from 1 up, not {count!r}.")
 
 
 def resolve_for(

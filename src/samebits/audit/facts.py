@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits import text
+from samebits.audit.receipts import Audits, Replay, check
 from samebits.audit.status import Period, Run, describe_layout, period_of
 from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
@@ -58,9 +59,12 @@ class Report(Struct, frozen=True):
     generations: tuple[Period, ...]
     events: tuple[Event, ...]
     steps: tuple[StepRecord, ...]
+    audits: Audits
 
 
-def gather(run: Run, head: str | None = None) -> Report:
+def gather(
+    run: Run, head: str | None = None, receipts: Sequence[tuple[str, Replay]] = ()
+) -> Report:
     store = open_store(run)
     found = survey(store)
     records = [record for record in found if isinstance(record, Record)]
@@ -88,6 +92,7 @@ def gather(run: Run, head: str | None = None) -> Report:
         generations=tuple(filter(None, map(period_of, records))),
         events=tuple(_events(records)),
         steps=tuple(committed(records)),
+        audits=check(receipts, records, start.spec, state.first_step),
     )
 
 

@@ -4,7 +4,7 @@ import runpy
 import sys
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from os import PathLike
 from pathlib import Path
@@ -41,6 +41,7 @@ class Inputs:
     data: datasets.Dataset | None = None
     weights: models.Weights | None = None
     overrides: config.Overrides = ()
+    _data: dict[str, datasets.Dataset] = field(default_factory=dict, init=False)  # by run
 
     def __post_init__(self) -> None:
         for section, table in config.override({}, self.overrides).items():
@@ -53,9 +54,11 @@ class Inputs:
                 )
 
     def job(self, log: RunLog, spec: Spec, from_start: bool, ancestor: bool) -> Job:
-        """A job that computes `spec`. Every byte of its data is hashed anew."""
+        """A job that computes `spec`. Every byte of its data is hashed anew, once a run."""
         build = partial(_training_set, vocab_of(spec))
-        data = self._find(log, "data", self.data, build, spec.data if ancestor else None)
+        if (data := self._data.get(log.store.url)) is None:
+            data = self._find(log, "data", self.data, build, spec.data if ancestor else None)
+            self._data[log.store.url] = data
         if (found := data.seal()) != spec.data:
             raise Mismatch("data", f"Its fingerprint is {found}, and the run's is {spec.data}.")
         if not from_start or spec.weights is None:

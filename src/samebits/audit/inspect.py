@@ -20,7 +20,9 @@ from samebits.arithmetic.machine import using_threads
 from samebits.audit import replay
 from samebits.audit.dissection import BadValue, Dissection, Found, Statistics
 from samebits.audit.inputs import Mismatch
+from samebits.audit.receipts import Difference
 from samebits.audit.status import Run
+from samebits.audit.stretches import Stretch
 from samebits.data import tokenizer_of
 from samebits.data.tokenizer import Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
@@ -234,7 +236,7 @@ def inspect(
 
     try:
         inputs = replay.brought_inputs(log, job, data, overrides)
-        stretch = replay.Stretch(log, logged, step, step - 1)
+        stretch = Stretch(log, logged, step, step - 1)
         replay.recompute(stretch, inputs, False, compute, on_step)
         selftest.check()
         cores = ranks * (wishes.threads or max(1, machine.core_count() // ranks))
@@ -245,7 +247,7 @@ def inspect(
             replay.compare_steps(record, ours)
             seen.logged = True
     except Mismatch as error:
-        raise replay.Difference(error.kind, error.step, error.detail).error() from None
+        raise Difference(error.kind, error.step, error.detail).error() from None
     return seen
 
 

@@ -13,6 +13,7 @@ import msgspec
 from samebits import text
 from samebits.audit import charts
 from samebits.audit.facts import Event, Report
+from samebits.audit.receipts import Checked, in_words
 from samebits.state.record import tokens_a_second
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"
@@ -45,6 +46,7 @@ def render(facts: Report) -> str:
             _tag("p", f"{facts.url} · written {text.moment(facts.written)}", kind="quiet"),
         ),
         _verdict(facts),
+        _audits(facts),
         _figures(facts),
         _curves(facts),
         _metrics(facts),
@@ -65,7 +67,7 @@ def _verdict(facts: Report) -> _Html:
     checked = (
         f"{text.count(found.entries, 'log entry', 'log entries')} and every byte of "
         f"{text.count(len(found.checkpoints), 'checkpoint')} match their hashes. "
-        "No step was recomputed: samebits replay does that."
+        "That recomputes no step: samebits replay does."
     )
     command = shlex.join(["samebits", "verify", facts.url, "--head", found.head])
     keep = _tag("p", "Keep the log's head hash. With it, any later edit or cut can be detected:")
@@ -79,6 +81,65 @@ def _verdict(facts: Report) -> _Html:
         _tag("ul", *(_tag("li", line) for line in found.problems + found.notes)),
         *((keep, _tag("pre", command)) if found.ok else ()),
         kind="verdict good" if found.ok else "verdict bad",
+    )
+
+
+def _audits(facts: Report) -> _Html:
+    audits = facts.audits
+    done = sum(span.last - span.first + 1 for span in audits.recomputed)
+    title = f"{done:,} of {text.count(len(facts.steps), 'step')} recomputed"
+    mood = "partial" if audits.not_recomputed or not done else "good"
+    if any(each.disputes for each in audits.receipts):
+        title, mood = f"A replay differs. {title}", "bad"
+    if audits.receipts:
+        heads = ("Receipt", "Result", "Steps that matched", "Processors", "Head")
+        table = _table(map(_receipt_row, audits.receipts), heads, "receipts")
+        note = "A receipt is not signed: it is as good as the word of whoever gave it to you."
+    else:
+        table, note = _Html(), "No receipt was given. samebits replay --json prints one."
+    return _tag(
+        "section",
+        _tag("h2", title),
+        _coverage(facts),
+        _tag("p", f"Steps that no receipt covers: {in_words(audits.not_recomputed)}."),
+        table,
+        _tag("p", note, kind="quiet"),
+        kind=f"verdict {mood}",
+    )
+
+
+def _coverage(facts: Report) -> _Html:
+    """A bar of the run's steps, filled where they were recomputed."""
+    if not facts.audits.recomputed:
+        return _Html()
+    first, width = facts.steps[0].step, facts.steps[-1].step - facts.steps[0].step + 1
+    parts = (
+        f'<i style="left:{(span.first - first) / width:.3%};'
+        f'width:{(span.last - span.first + 1) / width:.3%}"></i>'
+        for span in facts.audits.recomputed
+    )
+    return _tag("div", *map(_Html, parts), kind="coverage")
+
+
+def _receipt_row(checked: Checked) -> Sequence[object]:
+    receipt, found = checked.receipt, checked.receipt.difference
+    if checked.foreign:
+        kind, result, detail = "fault", "not of this history", checked.foreign
+    elif found:
+        kind, result = ("fault", "differs") if checked.disputes else ("rewind", "since rewound")
+        detail = str(found.error())
+    else:
+        kind, result, detail = "good", "equal", ""
+    steps = in_words(receipt.steps)
+    if receipt.seed is not None:
+        steps += f"\n{receipt.sample} of {receipt.stretches} stretches, by the seed {receipt.seed}"
+    tool = f"samebits {receipt.samebits}" + ", plain interpreter" * receipt.plain
+    return (
+        f"{checked.name}\n{text.moment(receipt.time)}",
+        _tag("div", _tag("span", result, kind=f"badge {kind}"), _tag("p", detail, kind="quiet")),
+        steps,
+        "\n".join((*receipt.processors, tool)),
+        _tag("code", receipt.head[:16]),
     )
 
 

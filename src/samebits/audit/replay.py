@@ -1,70 +1,48 @@
 """Computes a run's steps again, in any layout, and compares each with the log."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import time
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from os import PathLike
-from typing import Any, NamedTuple
+from typing import Any
 
-from msgspec import Struct
 from msgspec.structs import replace
 
+import samebits
 from samebits import config
 from samebits import data as datasets
 from samebits import job as jobs
 from samebits.arithmetic import kernels, selftest
-from samebits.audit.inputs import Inputs, Kind, Mismatch, compare_specs
+from samebits.audit.inputs import Inputs, Mismatch, compare_specs
+from samebits.audit.receipts import Difference, Replay, spans
+from samebits.audit.scratch import Hosts, Request, agree_on_head
 from samebits.audit.status import Run
-from samebits.errors import Damaged, Diverged, Refused
+from samebits.audit.stretches import (
+    Stretch,
+    forget_passing_checkpoints,
+    go_back,
+    sample_of,
+    stretches_of,
+)
+from samebits.cluster.events import Notice, Started
+from samebits.cluster.host.launch import require_counts, spread
+from samebits.errors import Damaged, Refused
 from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
 from samebits.optim.optimizer import Floats
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
-from samebits.store import Parent, Record, RunLog, open_store, read_manifest
-from samebits.store.log import committed
+from samebits.store import RunLog, open_store, read_manifest
 from samebits.store.reading import was_retired
 from samebits.system import machine, processes
 from samebits.text import printable
 from samebits.training.local import Start, run_steps
 from samebits.training.loop import StepPart, take_steps
+from samebits.transport.addresses import LOOPBACK
 
 # Computes a job's steps up to the given one, from a start, and reports each.
 _Compute = Callable[[jobs.Job, int, Start, Callable[[StepRecord], None]], None]
-
-
-class Difference(Struct, frozen=True):
-    """What differs, and the first step that shows it, unless it was found before any step."""
-
-    kind: Kind
-    step: int | None
-    detail: str
-
-    def error(self) -> Diverged:
-        where = "" if self.step is None else f" at step {self.step}"
-        return Diverged(printable(f"The {self.kind} differs{where}. {self.detail}"))
-
-
-class Replay(Struct, frozen=True):
-    """`equal` counts the steps that matched, those between a checkpoint and `first` included."""
-
-    first: int
-    last: int
-    equal: int
-    difference: Difference | None
-
-    @property
-    def ok(self) -> bool:
-        return self.difference is None
-
-
-class Stretch(NamedTuple):
-    """The part of a replay that lies in one run of a line of forks."""
-
-    log: RunLog
-    steps: dict[int, StepRecord]
-    first: int
-    last: int
 
 
 def replay(
@@ -72,15 +50,22 @@ def replay(
     first: int | None = None,
     last: int | None = None,
     *,
+    sample: int | None = None,
+    seed: str | int | None = None,
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
+    hosts: int = 1,
+    scratch: Run | None = None,
+    min_hosts: int | None = None,
+    address: str | None = None,
     plain: bool = False,
     job: jobs.Job | str | PathLike[str] | None = None,
     data: Any = None,
     overrides: config.Overrides = (),
     parents: Sequence[Run] = (),
     on_step: Callable[[StepRecord], None] | None = None,
+    on_event: Callable[[Started | Notice], None] | None = None,
 ) -> Replay:
     """Recomputes steps `first` to `last`, by default all of the run's own, up to any difference.
 
@@ -91,34 +76,57 @@ def replay(
     nearest first. `on_step` gets each step that matched. `overrides` may set `layout.*` too.
     With `plain`, this process computes the steps with the plain interpreter, which shares no
     lowering with the run.
+
+    `sample` is how many stretches between kept checkpoints to draw, by `seed`. `hosts` spreads the
+    ranks over agents on this machine, as in `train`. Machines that make the same call with one
+    `scratch` store work together, with `min_hosts` and `address` as in `join`.
     """
+    seed = None if seed is None else printable(str(seed))
+    _require_choices(sample, seed, hosts, scratch, min_hosts, address)
     wishes, overrides = split_layout(overrides, tp=tp, threads=threads)
+    shared, cluster = None if scratch is None else open_store(scratch), None
     compute: _Compute
     if plain:
-        if (ranks or 1) > 1 or (wishes.tp or 1) > 1:
+        if max(ranks or 1, wishes.tp or 1, hosts) > 1 or shared:
             raise Refused(
-                "A plain replay runs in one process, so leave out --ranks and --tp. It can use "
-                "--threads."
+                "A plain replay runs in one process, so leave out --ranks and --tp, --hosts and "
+                "--scratch. It can use --threads."
             )
         compute = partial(_plainly, wishes)
     else:
-        ranks = processes.default_ranks(wishes.tp, wishes.threads) if ranks is None else ranks
+        if ranks is None:
+            ranks = processes.default_ranks(wishes.tp, wishes.threads, hosts)
         processes.require_ranks(ranks)
         compute = partial(on_ranks, ranks, wishes)
+        if shared or hosts > 1:
+            settings, overrides = _split_settings(overrides, wishes, min_hosts)
+            where = address if shared else LOOPBACK
+            cluster = Hosts(spread(ranks, hosts), settings, shared, where, on_event)
+            compute = cluster.compute
     log = RunLog.open(run)
-    first = log.state.first_step + 1 if first is None else first
-    last = log.state.step if last is None else last
-    if not 1 <= first <= last <= log.state.step:
-        raise Refused(f"Can't replay steps {first} to {last}: the run is at step {log.state.step}.")
-    stretches = list(_stretches(log, list(log.history()), first, last, parents))
-    equal = 0
+    records, spec = list(log.history()), log.state.start.spec if log.state.start else ""
+    if shared:
+        _range(log, first, last)  # A mistake must not take up the scratch store.
+        parent = log.state.start and log.state.start.parent
+        runs = [open_store(each).url for each in (run, *parents, *([parent.url] if parent else []))]
+        request = Request(log.head, spec, first, last, sample, seed)
+        records = go_back(log, records, agree_on_head(shared, request, runs))
+    first, last = _range(log, first, last)
+    stretches, among = list(stretches_of(log, records, first, last, parents)), None
+    if shared or sample:
+        for stretch in stretches:
+            forget_passing_checkpoints(stretch.log)
+    if sample and seed:
+        pieces = [piece for stretch in stretches for piece in stretch.between_checkpoints()]
+        stretches, among = sample_of(pieces, sample, seed), len(pieces)
+    equal: dict[int, StepRecord] = {}
 
     def matched(record: StepRecord) -> None:
-        nonlocal equal
-        equal += 1
+        equal[record.step] = record
         if on_step:
             on_step(record)
 
+    difference = None
     try:
         inputs = brought_inputs(log, job, data, overrides)
         for stretch in stretches:
@@ -128,8 +136,66 @@ def replay(
                 )
             recompute(stretch, inputs, stretch.log is not log, compute, matched)
     except Mismatch as found:
-        return Replay(first, last, equal, Difference(found.kind, found.step, found.detail))
-    return Replay(first, last, equal, None)
+        difference = Difference(found.kind, found.step, found.detail)
+    return Replay(
+        run=log.store.url,
+        head=log.head,
+        spec=spec,
+        first=first,
+        last=last,
+        result="differs" if difference else "equal",
+        equal=len(equal),
+        steps=spans(equal.values()),
+        difference=difference,
+        sample=len(stretches) if sample else None,
+        stretches=among,
+        seed=seed,
+        processors=tuple(sorted(cluster.processors)) if cluster else (machine.processor(),),
+        plain=plain,
+        samebits=samebits.__version__,
+        time=int(time.time()),
+    )
+
+
+def _require_choices(
+    sample: int | None,
+    seed: str | None,
+    hosts: int,
+    scratch: Run | None,
+    min_hosts: int | None,
+    address: str | None,
+) -> None:
+    require_counts(sample=sample, hosts=hosts, min_hosts=min_hosts)
+    if (sample is None) != (seed is None) or seed == "":
+        raise Refused(
+            "--sample and --seed go together. Choose a seed that the run's owner couldn't guess."
+        )
+    if scratch is None and (min_hosts or address):
+        raise Refused("--min-hosts and --address are for hosts that meet in a --scratch store.")
+    if scratch is not None and hosts > 1:
+        raise Refused("With --scratch each machine is one host, so leave out --hosts.")
+
+
+def _range(log: RunLog, first: int | None, last: int | None) -> tuple[int, int]:
+    first = log.state.first_step + 1 if first is None else first
+    last = log.state.step if last is None else last
+    if not 1 <= first <= last <= log.state.step:
+        raise Refused(f"Can't replay steps {first} to {last}: the run is at step {log.state.step}.")
+    return first, last
+
+
+def _split_settings(
+    overrides: config.Overrides, wishes: config.LayoutWishes, min_hosts: int | None
+) -> tuple[config.Settings, config.Overrides]:
+    """The settings of the scratch runs, and the other overrides."""
+    tables = config.override({}, overrides)
+    own: config.Table = {
+        name: tables.pop(name) for name in ("cluster", "checkpoint") if name in tables
+    }
+    defaults = {"checkpoint": {"keep": 2, "keep_every": 0}, "eval": {"norms_every": 0}}
+    given = _dotted(own) | ({"cluster.min_hosts": min_hosts} if min_hosts else {})
+    settings = config.convert(config.override(defaults, given), config.Settings)
+    return replace(settings, layout=wishes), _dotted(tables)
 
 
 def brought_inputs(
@@ -166,42 +232,6 @@ def _dotted(tables: config.Table) -> config.Table:
     return flat
 
 
-def _stretches(
-    log: RunLog, records: list[Record], first: int, last: int, parents: Sequence[Run]
-) -> Iterator[Stretch]:
-    start, origin = log.state.start, log.state.origin
-    if start and start.parent and origin and first <= origin.step:
-        parent, history = _open_parent(start.parent, origin.digest, parents)
-        yield from _stretches(parent, history, first, min(last, origin.step), parents[1:])
-    if last > log.state.first_step:
-        steps = {record.step: record for record in committed(records)}
-        yield Stretch(log, steps, max(first, log.state.first_step + 1), last)
-
-
-def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:
-    """A fork's parent, and its history as it was then, whatever was rewound since."""
-    try:
-        log = RunLog.open(moved[0] if moved else parent.url)
-    except Refused:
-        raise Refused(
-            f"Steps up to {parent.step} are in the parent run, and there is none in "
-            f"{moved[0] if moved else parent.url}. Give its place with --parent."
-        ) from None
-    history = []
-    for record in log.history():
-        history.append(record)
-        if record.hash == parent.head:
-            break
-    else:
-        raise Refused(f"{log.store.url} is not the parent run, or its log has been changed.")
-    digests = {record.step: record.digest for record in committed(history)}
-    if log.state.origin:
-        digests[log.state.origin.step] = log.state.origin.digest
-    if digests.get(parent.step) != digest:
-        raise Damaged(f"The fork doesn't start from step {parent.step} of {log.store.url}.")
-    return log, history
-
-
 def recompute(
     stretch: Stretch,
     inputs: Inputs,
@@ -212,14 +242,7 @@ def recompute(
     """Computes from the last checkpoint before the stretch to its end. Raises `Mismatch`."""
     log, steps, first, last = stretch
     state = log.state
-    # The user may have deleted a voided checkpoint, which is no damage.
-    voided = [c for c in state.voided if log.store.size(f"{c.folder}/manifest.json") is not None]
-    usable = [
-        checkpoint
-        for checkpoint in (*voided, *state.checkpoints)
-        if checkpoint.step < first
-        and (checkpoint == state.origin or checkpoint.digest == _digest(steps, checkpoint.step))
-    ]
+    usable = [checkpoint for checkpoint in stretch.checkpoints() if checkpoint.step < first]
     checkpoint = max(reversed(usable), key=lambda c: c.step, default=None)
     if checkpoint is None and state.origin:
         raise Damaged(f"The fork in {log.store.url} has no checkpoint left before step {first}.")
@@ -270,10 +293,6 @@ def _plainly(
     steps = range(reference.steps + 1, last + 1)
     for part in take_steps(job, steps, lambda _: StepPart(reference.step()), reference.evaluate):
         on_step(part.record)
-
-
-def _digest(steps: dict[int, StepRecord], step: int) -> str | None:
-    return steps[step].digest if step in steps else None
 
 
 def compare_steps(logged: StepRecord, found: StepRecord) -> None:

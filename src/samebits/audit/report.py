@@ -1,15 +1,18 @@
 """A run's report: one HTML page, and the same facts as JSON."""
 
 import re
-from os import PathLike
+from collections.abc import Sequence
+from os import PathLike, fspath
 from pathlib import Path
 
 import msgspec
 
 from samebits.audit.facts import Report, gather
 from samebits.audit.page import render
+from samebits.audit.receipts import Replay, read_receipt
 from samebits.audit.status import Run
 from samebits.errors import Refused
+from samebits.text import printable
 from samebits.userfiles import expanded, opened, written
 
 _PAGE_MARK = re.compile(rb"<!doctype html>\n<html .*? \xc2\xb7 samebits</title>", re.DOTALL)
@@ -21,11 +24,13 @@ def report(
     out: str | PathLike[str] | None = None,
     *,
     head: str | None = None,
+    receipts: Sequence[Replay | str | PathLike[str]] = (),
     overwrite: bool = False,
 ) -> Report:
     """Verifies a run and returns its facts. The page goes to `out`, and the JSON beside it.
 
-    They replace an earlier report, but any other file only with `overwrite`.
+    They replace an earlier report, but any other file only with `overwrite`. `receipts` are
+    results of `replay`, or files that `replay --json` printed.
     """
     page = None if out is None else expanded(out)
     if page and page.suffix not in (".html", ".htm"):
@@ -33,7 +38,15 @@ def report(
     if page and not overwrite:
         _require_replaceable(page, _PAGE_MARK)
         _require_replaceable(page.with_suffix(".json"), _JSON_MARK)
-    facts = gather(run, head)
+    if isinstance(receipts, str | PathLike | Replay):
+        raise Refused("`receipts` is a list. Put a single one in brackets.")
+    named = [
+        (f"receipt {number}", each)
+        if isinstance(each, Replay)
+        else (printable(fspath(each)), read_receipt(each))
+        for number, each in enumerate(receipts, 1)
+    ]
+    facts = gather(run, head, named)
     if page:
         with written(page) as html, written(page.with_suffix(".json")) as json:
             html.write(render(facts).encode())

@@ -1,19 +1,26 @@
 """samebits replay"""
 
 import json
+import sys
 from collections.abc import Callable
+from contextlib import redirect_stdout
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 
 from samebits.audit.inputs import from_script
+from samebits.audit.receipts import in_words
 from samebits.audit.replay import replay
 from samebits.cli import options
+from samebits.cluster.events import Notice, Started
 from samebits.data.bucket import SCHEME
 from samebits.state.record import StepRecord
-from samebits.text import count
+from samebits.text import count, printable
 
+_NOT_THE_JOB = ("layout.", "cluster.", "checkpoint.")
 _FILE = click.Path(dir_okay=False, path_type=Path)
 
 
@@ -38,7 +45,7 @@ def brought(
     data: tuple[str, ...], config: Path | None, script: Path | None, overrides: tuple[str, ...]
 ) -> dict[str, Any]:
     """Those options as arguments of `replay`."""
-    if script and (config or data or not all(key.startswith("layout.") for key in overrides)):
+    if script and (config or data or not all(key.startswith(_NOT_THE_JOB) for key in overrides)):
         raise click.UsageError(
             "--script brings the job, so leave out --config and --data, and --set only layout.*."
         )
@@ -55,10 +62,21 @@ def brought(
     "--from", "first", type=options.COUNT, metavar="STEP", help="[default: the run's first]"
 )
 @click.option("--to", "last", type=options.COUNT, metavar="STEP", help="[default: its last]")
+@click.option(
+    "--sample", type=options.COUNT, metavar="N", help="Check only N stretches between checkpoints."
+)
+@click.option("--seed", metavar="TEXT", help="What draws the sample. Choose it yourself.")
 @click.option("--ranks", type=options.COUNT, help="Processes to use. [default: one a core]")
 @options.tp
 @options.threads
+@click.option("--hosts", type=options.COUNT, default=1, help="Agents to start here, on TCP.")
+@click.option(
+    "--scratch", metavar="STORE", help="Your own store, where hosts that run this line meet."
+)
+@click.option("--min-hosts", type=options.COUNT, help="Compute only while this many hosts are up.")
+@click.option("--address", metavar="HOST[:PORT]", help="Where other hosts can reach this one.")
 @options.plain
+@click.option("--json", "as_json", is_flag=True, help="Print a receipt, which `report` can show.")
 @input_options
 @click.option(
     "--parent", "parents", multiple=True, metavar="STORE", help="Where a fork's parent is now."
@@ -69,15 +87,31 @@ def command(
     config: Path | None,
     script: Path | None,
     overrides: tuple[str, ...],
+    as_json: bool,
     **rest: Any,
 ) -> None:
     """Compute steps of RUN again, and compare each digest with its log."""
-    result = replay(run, on_step=_show, **brought(data, config, script, overrides), **rest)
+    say = partial(click.echo, err=as_json)
+
+    def on_step(record: StepRecord) -> None:
+        say(f"step {record.step}  {record.digest[:16]}  equal")
+
+    def on_event(event: Started | Notice) -> None:
+        say(printable(event.text if isinstance(event, Notice) else _began(event)))
+
+    with redirect_stdout(sys.stderr if as_json else sys.stdout):  # A script may print.
+        inputs = brought(data, config, script, overrides)
+        result = replay(run, on_step=on_step, on_event=on_event, **inputs, **rest)
+    if as_json:
+        click.echo(msgspec.json.format(msgspec.json.encode(result)))
     if result.difference:
         raise result.difference.error()
-    done = count(result.equal, "step")
-    click.echo(f"ok: steps {result.first} to {result.last} are equal ({done} recomputed)")
+    steps, done = f"{result.first} to {result.last}", f"{count(result.equal, 'step')} recomputed"
+    if result.stretches:
+        steps = in_words(result.steps)
+        done += f", in {result.sample} of {count(result.stretches, 'stretch', 'stretches')}"
+    say(f"ok: steps {steps} are equal ({done})")
 
 
-def _show(record: StepRecord) -> None:
-    click.echo(f"step {record.step}  {record.digest[:16]}  equal")
+def _began(event: Started) -> str:
+    return f"Computing steps {event.step + 1} to {event.until} ({event.cause}): {event.layout}"

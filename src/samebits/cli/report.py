@@ -4,14 +4,16 @@ from pathlib import Path
 
 import click
 
+from samebits.audit.receipts import in_words
 from samebits.audit.report import report
 from samebits.cli import options
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Diverged, Refused
 from samebits.text import printable
 
 
 @click.command()
 @click.argument("run")
+@click.argument("receipts", nargs=-1, type=click.Path(dir_okay=False, path_type=Path))
 @click.option(
     "--out",
     "-o",
@@ -22,9 +24,22 @@ from samebits.text import printable
 )
 @click.option("--overwrite", is_flag=True, help="Replace files that are not earlier reports.")
 @options.head
-def command(run: str, out: Path, overwrite: bool, head: str | None) -> None:
-    """Verify RUN, and write one self-contained HTML page and the same facts as JSON."""
-    facts = report(run, out, head=head, overwrite=overwrite)
+def command(
+    run: str, receipts: tuple[Path, ...], out: Path, overwrite: bool, head: str | None
+) -> None:
+    """Verify RUN, and write one self-contained HTML page and the same facts as JSON.
+
+    RECEIPTS are files that `replay --json` printed.
+    """
+    facts = report(run, out, head=head, receipts=receipts, overwrite=overwrite)
     click.echo(f"Wrote {out} and {out.with_suffix('.json')}.\nhead {facts.verification.head}")
+    if receipts:
+        click.echo(f"Steps that no receipt covers: {in_words(facts.audits.not_recomputed)}")
     if problems := facts.verification.problems:
         raise Damaged(printable(f"The run is damaged, as the report shows. {problems[0]}"))
+    for each in facts.audits.receipts:
+        if each.disputes and each.receipt.difference:
+            raise Diverged(f"{each.name} disputes the run. {each.receipt.difference.error()}")
+    for each in facts.audits.receipts:
+        if each.foreign:
+            raise Refused(f"{each.name} doesn't belong to this run's history. {each.foreign}")

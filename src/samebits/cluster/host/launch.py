@@ -17,7 +17,7 @@ from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.store import open_store
+from samebits.store import Store, open_store
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Callback, Loop
@@ -25,7 +25,7 @@ from samebits.system.processes import Child, Guard, Pipe
 from samebits.system.signals import stop_signals_blocked
 from samebits.transport.addresses import LOOPBACK, resolve
 
-__all__ = ["Interrupted", "Outcome", "run_hosts"]
+__all__ = ["Interrupted", "Outcome", "require_counts", "run_hosts", "spread"]
 
 STRAGGLER_SECONDS = 3.0
 ECHO_SECONDS = 0.3  # one Ctrl-C can arrive twice: from the terminal, and passed on by a parent
@@ -39,10 +39,23 @@ class Interrupted(KeyboardInterrupt):
         self.outcome = outcome
 
 
+def require_counts(**counts: int | None) -> None:
+    for name, count in counts.items():
+        if count is not None and (not isinstance(count, int) or count < 1):
+            raise Refused(f"{name} must be an int from 1 up, not {count!r}.")
+
+
+def spread(ranks: int, hosts: int) -> list[int]:
+    """Each host's ranks, as evenly as they go."""
+    if ranks < hosts:
+        raise Refused(f"{hosts} hosts need at least {hosts} ranks in all, not {ranks}.")
+    return [ranks // hosts + (host < ranks % hosts) for host in range(hosts)]
+
+
 def run_hosts(
     job: Job,
     settings: Settings,
-    store_url: str | Path,
+    store: Store | str | Path,
     ranks_per_host: Sequence[int],
     *,
     until: int | None = None,
@@ -64,7 +77,7 @@ def run_hosts(
     launch = Launch(
         job,
         settings,
-        open_store(store_url),
+        store if isinstance(store, Store) else open_store(store),
         tuple(ranks_per_host),
         until,
         resolve(address),

@@ -1,0 +1,148 @@
+"""A replay's receipt, and what a set of receipts says about a run's history."""
+
+from collections.abc import Iterable, Sequence
+from os import PathLike
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from samebits.audit.inputs import Kind
+from samebits.errors import Diverged, Refused
+from samebits.state.record import StepRecord
+from samebits.store import Record
+from samebits.store.entries import Hash, Number
+from samebits.store.log import committed
+from samebits.text import printable
+from samebits.userfiles import expanded, read_text
+
+MOST_MIB = 16
+
+
+class Difference(Struct, frozen=True):
+    """What differs, and the first step that shows it, unless it was found before any step."""
+
+    kind: Kind
+    step: int | None
+    detail: str
+
+    def error(self) -> Diverged:
+        where = "" if self.step is None else f" at step {self.step}"
+        return Diverged(printable(f"The {self.kind} differs{where}. {self.detail}"))
+
+
+class Span(Struct, frozen=True):
+    """Consecutive steps, and the digest of the last."""
+
+    first: Number
+    last: Number
+    digest: str
+
+
+class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
+    """What a replay of steps `first` to `last` found in the run's log as it was at `head`.
+
+    `steps` matched, and `equal` counts them, those between a checkpoint and `first` included.
+    With a `seed`, they are a `sample` of the range's `stretches`. `time` is a Unix time.
+    """
+
+    run: str
+    head: Hash
+    spec: Hash
+    first: Number
+    last: Number
+    result: Literal["equal", "differs"]
+    equal: Number
+    steps: tuple[Span, ...]
+    difference: Difference | None
+    sample: Number | None
+    stretches: Number | None
+    seed: str | None
+    processors: tuple[str, ...]
+    plain: bool
+    samebits: str
+    time: Number
+
+    def __post_init__(self) -> None:
+        if self.ok != (self.result == "equal") or self.time >= 2**37:
+            raise ValueError("its result or its time is impossible")
+
+    @property
+    def ok(self) -> bool:
+        return self.difference is None
+
+
+class Checked(Struct, frozen=True):
+    """A receipt against a run's log. If it is `foreign`, that says why, and it counts for nothing.
+
+    It `disputes` the run if it found a difference, in a step that no rewind has changed since.
+    """
+
+    name: str
+    receipt: Replay
+    foreign: str | None
+    disputes: bool
+
+
+class Audits(Struct, frozen=True):
+    """The run's present steps that a receipt vouches for, and the others."""
+
+    receipts: tuple[Checked, ...]
+    recomputed: tuple[Span, ...]
+    not_recomputed: tuple[Span, ...]
+
+
+def spans(records: Iterable[StepRecord]) -> tuple[Span, ...]:
+    found: list[Span] = []
+    for record in sorted(records, key=lambda record: record.step):
+        joins = found and found[-1].last >= record.step - 1
+        found.append(Span(found.pop().first if joins else record.step, record.step, record.digest))
+    return tuple(found)
+
+
+def in_words(steps: Sequence[Span], most: int = 40) -> str:
+    words = [str(s.first) if s.first == s.last else f"{s.first} to {s.last}" for s in steps[:most]]
+    more = f", and {len(steps) - most:,} more ranges" * (len(steps) > most)
+    return ", ".join(words) + more or "none"
+
+
+def read_receipt(path: str | PathLike[str]) -> Replay:
+    try:
+        return msgspec.json.decode(read_text(expanded(path), MOST_MIB), type=Replay)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise Refused(
+            printable(f"{path} is not a receipt: {error}. `samebits replay RUN --json` prints one.")
+        ) from None
+
+
+def check(
+    receipts: Iterable[tuple[str, Replay]], records: Sequence[Record], spec: str, origin: int
+) -> Audits:
+    """Ties named receipts to a log. Steps up to `origin` are those of a fork's parent."""
+    slots = {record.hash: slot for slot, record in enumerate(records)}
+    now = {record.step: record for record in committed(records)}
+    checked, vouched = [], set[int]()
+    for name, receipt in receipts:
+        slot = slots.get(receipt.head)
+        then = {} if slot is None else {r.step: r for r in committed(records[: slot + 1])}
+        # A step that was rewound and trained again counts only if it came out the same.
+        same = {step for step, r in then.items() if step in now and now[step].digest == r.digest}
+        own = [span for span in receipt.steps if span.last > origin]
+        foreign = None
+        if receipt.spec != spec:
+            foreign = "It is of a run with another spec."
+        elif slot is None:
+            foreign = "Its head is not in this log: it is of another run, or the log was changed."
+        elif any(s.last not in then or then[s.last].digest != s.digest for s in own):
+            foreign = "Its digests are not the ones that this log had at its head."
+        else:
+            for span in own:
+                vouched |= same.intersection(range(span.first, span.last + 1))
+        found = receipt.difference
+        disputes = found is not None and (found.step not in then or found.step in same)
+        checked.append(Checked(name, receipt, foreign, disputes and not foreign))
+    return Audits(
+        tuple(checked),
+        spans(now[step] for step in vouched),
+        spans(now[step] for step in now.keys() - vouched),
+    )

@@ -1,0 +1,167 @@
+"""A replay on many hosts. Each stretch is an ordinary run in a scratch store of the auditor's.
+
+So the hosts meet, save and recover as they do in training. The audited run is only read.
+"""
+
+import os
+import tempfile
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec import Struct
+
+from samebits import config
+from samebits.cluster.events import Event, Notice, Started
+from samebits.cluster.host.launch import run_hosts
+from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
+from samebits.job import Job
+from samebits.state.record import StepRecord
+from samebits.store import Checkpoint, Generation, Manifest, RunLog, Store, open_store
+from samebits.store.borrowing import BorrowingStore
+from samebits.store.checkpoints import manifest_name
+from samebits.store.hashed import decode_hashed
+from samebits.store.records import entry_name
+from samebits.training.local import Start
+
+_REQUEST = "replay.json"
+
+
+class Request(Struct, frozen=True):
+    """What a replay was asked for, and the run's head when its first host began."""
+
+    head: str
+    spec: str
+    first: int | None
+    last: int | None
+    sample: int | None
+    seed: str | None
+
+
+def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> str:
+    """The head at which every host reads the run, which may be growing. `runs` stay untouched."""
+    for run in runs:
+        if _resolved(scratch.url).startswith(_resolved(run)):
+            raise Refused(f"A replay never writes to the run. Choose a --scratch outside {run}.")
+    if scratch.size(entry_name(0)) is not None:
+        raise Refused(f"{scratch.url} holds a run. Choose an empty place for --scratch.")
+    try:
+        first = msgspec.json.decode(
+            scratch.claim(_REQUEST, msgspec.json.encode(ours)), type=Request
+        )
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise Refused(f"{scratch.path(_REQUEST)} isn't a replay's. Use a new --scratch.") from None
+    for name in ("spec", "first", "last", "sample", "seed"):
+        if (theirs := getattr(first, name)) != getattr(ours, name):
+            raise Refused(
+                f"{scratch.url} is in use for another replay, with {name}={theirs} and not "
+                f"{getattr(ours, name)}. Give every host the same line, or use a new --scratch."
+            )
+    return first.head
+
+
+def _resolved(url: str) -> str:
+    return (url if "://" in url else os.path.realpath(url)) + "/"
+
+
+@dataclass
+class Hosts:
+    """This machine's agents. Without a `scratch` they are alone, and use a temporary folder."""
+
+    ranks: list[int]
+    settings: config.Settings
+    scratch: Store | None
+    address: str | None
+    on_event: Callable[[Started | Notice], None] | None
+    processors: set[str] = field(default_factory=set)
+
+    def compute(
+        self, job: Job, last: int, start: Start, on_step: Callable[[StepRecord], None]
+    ) -> None:
+        """Reports each step once and in order, whichever hosts computed it."""
+        if self.scratch is None:
+            with tempfile.TemporaryDirectory(prefix="samebits-replay-") as folder:
+                self._compute_in(folder, job, last, start, on_step)
+        else:
+            # A fork and its parent have no step in common, so the steps name a stretch.
+            name = f"steps-{start[1].step + 1 if start else 1}-to-{last}"
+            self._compute_in(self.scratch.path(name), job, last, start, on_step)
+
+    def _compute_in(
+        self, url: str, job: Job, last: int, start: Start, on_step: Callable[[StepRecord], None]
+    ) -> None:
+        store, origin = open_store(url), None
+        if start:
+            origin = _checkpoint_of(*start)
+            store = BorrowingStore(store.url, start[0], origin.folder)
+        try:
+            if origin:
+                RunLog(store).start(job.spec.encode(), origin=origin)
+            self._train(store, job, origin.step if origin else 0, last, on_step)
+        except Damaged as error:
+            if start and origin and origin.folder in str(error):
+                where = open_store(start[0]).path(origin.folder)
+                raise Damaged(f"The checkpoint {where} is missing or damaged.") from None
+            raise SamebitsError(f"The replay's own files are damaged. Delete {url}.") from error
+        except Diverged as error:
+            raise Diverged(
+                "The replay's own hosts don't agree with each other, which says nothing about the "
+                f"run. They found, in their scratch run {url}: {error}"
+            ) from None
+
+    def _train(
+        self, store: Store, job: Job, done: int, last: int, on_step: Callable[[StepRecord], None]
+    ) -> None:
+        def report(record: StepRecord) -> None:
+            nonlocal done
+            on_step(record)
+            done = record.step
+
+        def catch_up() -> RunLog:
+            """Other hosts compute steps while this one is away."""
+            log = RunLog(store)
+            for record in log.steps_after(done).values():
+                report(record)
+            return log
+
+        def hear(event: Event) -> None:
+            if isinstance(event, StepRecord):
+                if event.step == done + 1:
+                    report(event)
+                elif event.step > done:
+                    catch_up()
+            elif isinstance(event, Started | Notice) and self.on_event:
+                self.on_event(event)
+
+        try:
+            saved = catch_up().state.latest
+            if saved is None or saved.step < last:
+                outcome = run_hosts(
+                    job,
+                    self.settings,
+                    store,
+                    self.ranks,
+                    until=last,
+                    address=self.address,
+                    joining=self.scratch is not None,
+                    on_event=hear,
+                )
+                if outcome.reason == "stopped":
+                    raise Unavailable(f"The replay was stopped at step {done}. Run it again.")
+                catch_up()
+        finally:
+            log = RunLog(store)
+            for record in log.records(log.state.elections):
+                if isinstance(record.entry, Generation):
+                    self.processors |= {host.machine for host in record.entry.hosts}
+        if done < last:
+            raise Unavailable(f"{store.url} has no record of step {done + 1}. Run it again.")
+
+
+def _checkpoint_of(url: str, manifest: Manifest) -> Checkpoint:
+    """The log's name for a manifest, which has the hash of its stored bytes."""
+    store = open_store(url)
+    unhashed = Checkpoint(manifest.step, manifest.generation, manifest.digest, "")
+    name = manifest_name(unhashed)
+    hash = decode_hashed(store.read(name), Manifest, f"The manifest {store.path(name)}")[1]
+    return msgspec.structs.replace(unhashed, manifest=hash)

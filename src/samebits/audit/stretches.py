@@ -1,0 +1,104 @@
+"""Which steps a replay computes, in which run, and from which checkpoints."""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from samebits.audit.status import Run
+from samebits.errors import Damaged, Refused
+from samebits.state.record import StepRecord
+from samebits.store import Checkpoint, Parent, Record, RunLog
+from samebits.store.log import committed, last_good_state
+from samebits.store.retention import kept_for_good
+
+
+class Stretch(NamedTuple):
+    """Consecutive steps of a replay, which lie in one run of a line of forks."""
+
+    log: RunLog
+    steps: dict[int, StepRecord]
+    first: int
+    last: int
+
+    def checkpoints(self) -> list[Checkpoint]:
+        """Those of the run's checkpoints that hold a state of this history."""
+        state, size = self.log.state, self.log.store.size
+        # The user may have deleted a voided checkpoint, which is no damage.
+        voided = [c for c in state.voided if size(f"{c.folder}/manifest.json") is not None]
+        return [
+            c
+            for c in (*voided, *state.checkpoints)
+            if c == state.origin or (c.step in self.steps and c.digest == self.steps[c.step].digest)
+        ]
+
+    def between_checkpoints(self) -> list["Stretch"]:
+        cuts = {c.step for c in self.checkpoints() if self.first <= c.step < self.last}
+        ends = pairwise([self.first - 1, *sorted(cuts), self.last])
+        return [self._replace(first=before + 1, last=last) for before, last in ends]
+
+
+def sample_of(stretches: Sequence[Stretch], count: int, seed: str) -> list[Stretch]:
+    """Those whose `SEED:LAST_STEP` has the lowest hash, so anyone can check the choice."""
+    drawn = sorted(stretches, key=lambda s: blake3(f"{seed}:{s.last}".encode()).digest())
+    return sorted(drawn[:count], key=lambda stretch: stretch.last)
+
+
+def go_back(log: RunLog, records: list[Record], head: str) -> list[Record]:
+    """Sets `log` to what it was at `head`, and returns its history up to there."""
+    hashes = [record.hash for record in records]
+    if head not in hashes:
+        raise Refused(
+            f"The replay in this scratch store began at head {head}, which is not in the log of "
+            f"{log.store.url}. It is of another run, or the log was changed. Use a new --scratch."
+        )
+    records = records[: hashes.index(head) + 1]
+    if head != log.head:
+        log.state, log.head = last_good_state(records), head
+    return records
+
+
+def forget_passing_checkpoints(log: RunLog) -> None:
+    """A run that is training soon deletes its latest checkpoints, so no plan can rest on them."""
+    if log.state.live:
+        lasting = kept_for_good(log.state)
+        kept = tuple(checkpoint for checkpoint in log.state.checkpoints if checkpoint in lasting)
+        log.state = replace(log.state, checkpoints=kept)
+
+
+def stretches_of(
+    log: RunLog, records: list[Record], first: int, last: int, parents: Sequence[Run]
+) -> Iterator[Stretch]:
+    start, origin = log.state.start, log.state.origin
+    if start and start.parent and origin and first <= origin.step:
+        parent, history = _open_parent(start.parent, origin.digest, parents)
+        yield from stretches_of(parent, history, first, min(last, origin.step), parents[1:])
+    if last > log.state.first_step:
+        steps = {record.step: record for record in committed(records)}
+        yield Stretch(log, steps, max(first, log.state.first_step + 1), last)
+
+
+def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:
+    """A fork's parent, and its history as it was then, whatever was rewound since."""
+    try:
+        log = RunLog.open(moved[0] if moved else parent.url)
+    except Refused:
+        raise Refused(
+            f"Steps up to {parent.step} are in the parent run, and there is none in "
+            f"{moved[0] if moved else parent.url}. Give its place with --parent."
+        ) from None
+    history = []
+    for record in log.history():
+        history.append(record)
+        if record.hash == parent.head:
+            break
+    else:
+        raise Refused(f"{log.store.url} is not the parent run, or its log has been changed.")
+    digests = {record.step: record.digest for record in committed(history)}
+    if log.state.origin:
+        digests[log.state.origin.step] = log.state.origin.digest
+    if digests.get(parent.step) != digest:
+        raise Damaged(f"The fork doesn't start from step {parent.step} of {log.store.url}.")
+    return log, history

@@ -1,0 +1,156 @@
+"""Replays that go through the cluster's protocol, in a scratch store."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+
+import samebits
+from samebits import Refused
+from samebits.store import RunLog, open_store
+from tests.audit.runs import command, contents, rewrite, with_step
+from tests.store.writer import flip
+
+ALONE = {"ranks": 1, "address": "127.0.0.1"}
+
+
+def untouched(folder):
+    """A folder's time changes with any file that comes or goes in it, however briefly."""
+    times = {path: path.stat().st_mtime_ns for path in (folder, *folder.rglob("*"))}
+    return contents(folder), times
+
+
+def covered(result):
+    return [(span.first, span.last) for span in result.steps]
+
+
+@pytest.mark.parametrize(
+    ("first", "last", "layout", "recomputed"),
+    [
+        (None, 3, {"ranks": 3, "hosts": 2}, range(1, 4)),
+        (6, 11, {"ranks": 4, "tp": 2, "hosts": 2}, range(5, 12)),
+    ],
+)
+def test_hosts_on_one_machine_replay_and_leave_nothing(
+    run, tmp_path, monkeypatch, first, last, layout, recomputed
+):
+    (temporary := tmp_path / "tmp").mkdir()
+    monkeypatch.setattr("tempfile.tempdir", str(temporary))
+    before, seen, events = untouched(run), [], []
+    result = samebits.replay(
+        run, first, last, on_step=seen.append, on_event=events.append, **layout
+    )
+    assert result.ok and [record.step for record in seen] == list(recomputed)
+    assert len(events[0].hosts) == 2 and result.processors
+    assert untouched(run) == before and not list(temporary.glob("samebits-replay-*"))
+
+
+def test_hosts_stop_at_a_forged_step_and_at_a_damaged_checkpoint(run):
+    rewrite(run, with_step(7, digest="0" * 64))
+    result = samebits.replay(run, 5, ranks=2, hosts=2)
+    assert (result.difference.step, covered(result)) == (7, [(5, 6)]) and result.processors
+    folder = run / RunLog.open(run).checkpoint(8).folder
+    flip(next(path for path in folder.iterdir() if path.name != "manifest.json"), -9)
+    before = untouched(run)
+    result = samebits.replay(run, 9, ranks=2, hosts=2)
+    assert f"{folder} is missing or damaged" in result.difference.detail and not result.equal
+    assert untouched(run) == before
+
+
+def test_a_lost_host_costs_only_time(tmp_path, config):
+    run, scratch = tmp_path / "run", tmp_path / "scratch"
+    # Too long for the ranks to end while the log waits for a host that has been killed.
+    keys = {"train.steps": 700, "checkpoint.every": 700}
+    samebits.train_reference(config, run, until=4, overrides=keys)
+    samebits.train_reference(config, run, overrides=keys)
+    before = untouched(run)
+    line = [sys.executable, "-m", "samebits", "replay", run, "--from", "5", "--json"]
+    line += ["--scratch", scratch, "--ranks", "1", "--address", "127.0.0.1", "--min-hosts", "2"]
+    hosts = []
+
+    def start():
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        hosts.append(subprocess.Popen(line, text=True, start_new_session=True, **pipes))
+        return hosts[-1]
+
+    try:
+        lost, stays = start(), start()
+        assert any(said.startswith("step 5 ") for said in lost.stderr)
+        os.killpg(lost.pid, signal.SIGKILL)
+        outputs = [host.communicate(timeout=300)[0] for host in (start(), stays)]
+    finally:
+        for host in hosts:
+            host.kill()
+            host.communicate()
+    assert [host.returncode for host in hosts] == [-signal.SIGKILL, 0, 0]
+    digest = samebits.committed_steps(run)[-1].digest
+    for receipt in map(json.loads, outputs):
+        assert receipt["steps"] == [{"first": 5, "last": 700, "digest": digest}]
+    assert RunLog.open(scratch / "steps-5-to-700").state.generation > 1
+    assert untouched(run) == before
+
+
+def test_a_late_host_reads_the_run_as_the_first_did_and_compares_for_itself(run, config, tmp_path):
+    how = {"scratch": tmp_path / "scratch", "sample": 2, "seed": "x", **ALONE}
+    first = samebits.replay(run, **how)
+    samebits.train_reference(config, run, until=16, overrides={"checkpoint.keep": 9})
+    seen, events = [], []
+    late = samebits.replay(run, on_step=seen.append, on_event=events.append, **how)
+    assert (late.head, late.last, late.steps) == (first.head, 12, first.steps)
+    assert late.processors == first.processors and len(seen) == 8 and not events
+    with pytest.raises(Refused, match="another replay, with seed=x and not y"):
+        samebits.replay(run, **how | {"seed": "y"})
+    rewrite(run, with_step(7, digest="0" * 64))
+    with pytest.raises(Refused, match="not in the log"):
+        samebits.replay(run, **how)
+
+
+def test_a_fork_and_its_parent_replay_on_hosts(run, config, tmp_path):
+    samebits.fork(run, config, tmp_path / "fork", step=8, overrides={"train.batch": 4})
+    samebits.train_reference(config, tmp_path / "fork", until=10, overrides={"train.batch": 4})
+    result = samebits.replay(tmp_path / "fork", 7, scratch=tmp_path / "scratch", **ALONE)
+    assert result.ok and covered(result) == [(5, 10)]
+    with pytest.raises(Refused, match="never writes to the run"):
+        samebits.replay(tmp_path / "fork", scratch=run / "scratch", **ALONE)
+
+
+def test_a_bucket_is_only_read(config, s3_url, minio):
+    samebits.train_reference(config, s3_url, until=12)
+    stored = minio.folder / "data" / s3_url.removeprefix("s3://")
+    before, scratch = untouched(stored), f"{s3_url}-scratch"
+    assert before[0]
+    assert samebits.replay(s3_url, 9, ranks=2, hosts=2).ok
+    assert samebits.replay(s3_url, 6, 8, scratch=scratch, **ALONE).ok
+    assert untouched(stored) == before
+    assert open_store(f"{scratch}/steps-5-to-8").list("checkpoints") == [
+        "step-000000008-gen-000001"
+    ]
+
+
+def test_a_scratch_store_is_never_a_run_or_inside_this_one(run, tmp_path):
+    (tmp_path / "link").symlink_to(run)
+    other = shutil.copytree(run, tmp_path / "other")
+    before = untouched(run), untouched(other)
+    for scratch in (run, run / "scratch", tmp_path / "link" / "x", other):
+        done = command("replay", run, "--scratch", scratch, "--address", "127.0.0.1")
+        assert done.returncode == 2 and "--scratch" in done.stderr
+    assert (untouched(run), untouched(other)) == before
+
+
+@pytest.mark.parametrize(
+    ("options", "words"),
+    [
+        ({"hosts": 3, "ranks": 2}, "at least 3 ranks"),
+        ({"hosts": 0}, "from 1 up"),
+        ({"hosts": 2, "plain": True}, "one process"),
+        ({"min_hosts": 2}, "--scratch"),
+        ({"hosts": 2, "overrides": ["cluster.timeot=3"]}, "timeot"),
+    ],
+)
+def test_options_that_make_no_sense_are_refused(run, options, words):
+    with pytest.raises(Refused, match=words):
+        samebits.replay(run, **options)
