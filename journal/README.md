@@ -96,6 +96,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The order of a mixture](mixtures.md)
 - [Token files in a bucket](data-in-a-bucket.md)
 - [Output that can't stop training](output-and-tensorboard.md)
+- [Inspecting a step, and a model that stays loaded](using-a-model.md)
 - [First use](first-use.md)
 - [Finding the design from the README: a model's reading](finding-the-design.md)
 
