@@ -1,0 +1,191 @@
+"""Takes seeded jobs through a run's whole life on real processes, against the plain interpreter.
+
+Run as `python -m tests.combinations.sweep FOLDER SEED... [--pytorch]`. It keeps what failed.
+"""
+
+import os
+import random
+import shutil
+import sys
+import traceback
+import warnings
+from pathlib import Path
+
+os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit `_search`
+os.environ["OMP_NUM_THREADS"] = "1"
+
+import numpy as np
+from msgspec.structs import replace
+
+import samebits
+from samebits import cli
+from samebits.cluster.events import Started
+from samebits.job import resolve
+from samebits.layout.balancing import LoadBalancer
+from samebits.layout.search import fastest
+from samebits.layout.timing import Speeds
+from tests.combinations.cases import STEPS, Case
+from tests.models import folders
+
+PROMPTS = [[5, 6, 7, 8, 9, 10, 11], [3], [9, 1, 4]]
+
+
+def _search(balancer):
+    """After every step, the stages for hosts of other speeds, as if some had slowed down."""
+    work, rng = balancer._work, random.Random(balancer._steps)
+    paces = tuple(rng.choice([1.0, 1.3, 2.0, 5.0]) for _ in work.layout.ranks)
+    balancer._adopt(fastest(work, balancer._room, Speeds(paces, 0.0))[0])
+    balancer._rest, balancer._age = 0, 1
+
+
+def bits(run):
+    return [replace(each, seconds=0.0, compute=()) for each in samebits.committed_steps(run)]
+
+
+def same(found, expected):
+    for a, b in zip(found, expected, strict=True):
+        assert a == b, f"\n{a}\n{b}"
+
+
+def command(*words):
+    try:
+        cli.main([*map(str, words)])
+    except SystemExit as error:
+        assert not error.code, words
+
+
+class Life:
+    def __init__(self, case):
+        self.case, self.at = case, case.folder
+        self.job, self.settings = case.job()
+        self.degrees = resolve(self.job)[0].graph.degrees
+        self.run, self.plain = self.at / "run", self.at / "plain"
+        self.source = {"job": self.job} if case.kind == "own" else {}
+
+    def train(self, job, run, until=None):
+        layout, events = self.case.layout(self.degrees, self.settings), []
+        print("train", until, layout, flush=True)
+        outcome = samebits.train(job, run, until=until, on_event=events.append, **layout)
+        if outcome.reason == "stopped":
+            sys.exit("Stopped by a signal.")
+        starts = [each for each in events if isinstance(each, Started)]
+        assert len(starts) == 1, starts  # A recovery would hide a crash.
+
+    def ranks(self):
+        print("ranks", ranks := self.case.ranks(self.degrees, 4))
+        return ranks
+
+    def resume(self):
+        samebits.train_reference(self.job, self.plain, plain=True, overrides=self.settings)
+        self.train(self.job, self.run, until=self.case.rng.randint(2, STEPS - 1))
+        self.train(self.job, self.run)
+        same(bits(self.run), bits(self.plain))
+
+    def rewind(self):
+        samebits.rewind(self.run, self.case.rng.randint(0, STEPS - 1))
+        self.train(self.job, self.run)
+        same(bits(self.run), bits(self.plain))
+
+    def fork(self):
+        job, step = self.case.job(self.case.forked())[0], self.case.pick(2, 4, 6)
+        fork, plain = self.at / "fork", self.at / "plain-fork"
+        samebits.fork(self.run, job, fork, step=step)
+        samebits.fork(self.plain, job, plain, step=step)
+        self.train(job, fork)
+        samebits.train_reference(job, plain, plain=True, overrides=self.settings)
+        same(bits(fork), bits(plain))
+        data = {"data": job.data} if self.source else {}
+        assert (found := samebits.replay(fork, step - 1, **data, **self.ranks())).ok, found
+        command("diff", fork, plain)
+
+    def audit(self):
+        assert (found := samebits.replay(self.run, 3, **self.source, **self.ranks())).ok, found
+        assert (found := samebits.verify(self.run)).ok, found
+        command("report", self.run, "--out", self.at / "report.html")
+        command("status", self.run)
+        command("log", self.run)
+        if not self.source:
+            command("plan", self.job, "--hosts", 3, "--ranks", 12)
+            command("replay", self.run, "--plain", "--from", STEPS)
+
+    def evaluate(self):
+        data = self.job.held_out if self.source else None
+        found = samebits.evaluate(self.run, data, **self.ranks())
+        assert found.loss == bits(self.plain)[-1].eval_loss, (found, bits(self.plain)[-1])
+
+    def generate(self, source=None, **options):
+        options = {"max_tokens": 6, "temperature": 1.0, "logits": True, "stop": []} | options
+        return samebits.generate(source or self.run, PROMPTS, **options)
+
+    def generation(self):
+        if not self.source:
+            pairs = zip(self.generate(**self.ranks()), self.generate(ranks=1), strict=True)
+            assert all(a.logits.tobytes() == b.logits.tobytes() for a, b in pairs)
+
+    def export(self):
+        lora = "lora.rank" in self.case.keys
+        choices = [{}, {"average": [4, 8]}, {"dtype": "bfloat16"}] + [{"adapter": True}] * lora
+        options = self.case.pick(*choices)
+        print("export", options)
+        outs = [self.at / "out", self.at / "plain-out"]
+        for run, out in zip((self.run, self.plain), outs, strict=True):
+            samebits.export(run, out, **options)
+        same(*([path.read_bytes() for path in sorted(out.glob("*.safetensors"))] for out in outs))
+        assert (found := samebits.verify_export(outs[0])).ok, found
+
+    def transformers(self):
+        """An export computes there what the run computes here."""
+        if self.source:
+            return
+        import torch
+
+        notes = samebits.export(self.run, self.at / "whole").notes
+        if not (self.at / "whole" / "config.json").exists():
+            assert notes
+            return
+        ours, model = self.generate(precision="fp32", ranks=1)[0], folders.loaded(self.at / "whole")
+        theirs = model(torch.tensor([ours.prompt + ours.tokens[:-1]])).logits[0, len(ours.prompt) - 1 :]
+        np.testing.assert_allclose(ours.logits, theirs.detach().numpy(), atol=2e-3)
+
+    def restart(self):
+        """A new run from this one's weights scores as this one does, until it changes them."""
+        if self.source or "lora.rank" in self.case.keys:
+            return
+        changed = {"model.weights": "run", "train.skip": [1, 2], "lora.rank": 2}
+        self.train(self.case.job(changed)[0], self.at / "next", until=4)
+        assert bits(self.at / "next")[1].eval_loss == bits(self.plain)[-1].eval_loss
+        assert (found := samebits.replay(self.at / "next", plain=True)).ok, found
+
+
+def check(seed, folder, pytorch):
+    folder.mkdir(parents=True)
+    life, failed = Life(Case(seed, folder, pytorch)), []
+    life.resume()
+    checks = [life.rewind, life.fork, life.audit, life.evaluate, life.generation, life.export]
+    for each in checks + [life.restart] + [life.transformers] * pytorch:
+        try:
+            each()
+        except Exception as error:
+            failed.append(error)
+    if failed:
+        raise ExceptionGroup(f"seed {seed}", failed)
+
+
+def main(folder, *words):
+    LoadBalancer._search = _search
+    warnings.simplefilter("ignore")
+    failed = 0
+    for seed in (int(word) for word in words if word != "--pytorch"):
+        try:
+            check(seed, Path(folder, str(seed)).absolute(), "--pytorch" in words)
+        except Exception:
+            failed += 1
+            print(f"Seed {seed} failed:\n{traceback.format_exc()}", file=sys.stderr, flush=True)
+        else:
+            shutil.rmtree(Path(folder, str(seed)))
+            print(f"Seed {seed} passed.", file=sys.stderr, flush=True)
+    return failed
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
