@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits import LoRA, Refused
+from samebits import LoRA, Refused, nn
 from samebits.inference.trained import Trained
 from tests import needs
 from tests.inference.runs import Classifier, points, training_logits
 from tests.models.folders import loaded, saved
+from tests.state import test_metrics
 
 PROMPT = [5, 400, 17, 3, 99, 250]
 
@@ -136,3 +137,18 @@ def test_a_resume_with_other_adapters_names_the_key(tmp_path):
     samebits.train_reference(path := config(tmp_path), tmp_path / "run", until=1)
     with pytest.raises(Refused, match=r"lora\.rank: 3 against 4"):
         samebits.train_reference(path, tmp_path / "run", overrides=["lora.rank=4"])
+
+
+def test_a_model_keeps_its_metrics_and_they_change_no_bit(tmp_path):
+    def steps(name, report, lora):
+        model, train = test_metrics.Model(report), samebits.Train(steps=3, batch=4)
+        samebits.train_reference(
+            samebits.Job(model, test_metrics.DATA, train, lora=lora), tmp_path / name
+        )
+        return list(samebits.committed_steps(tmp_path / name))
+
+    lora = LoRA(rank=2, dropout=0.3)
+    first = steps("loud", nn.metric, lora)[0]
+    assert first.metrics == steps("whole", nn.metric, None)[0].metrics  # B starts at zero
+    steps("silent", lambda *_: None, lora)
+    assert digests(tmp_path / "loud") == digests(tmp_path / "silent")

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from fnmatch import fnmatchcase
+from itertools import count
 
 from msgspec.structs import replace
 
@@ -83,6 +84,7 @@ def with_adapters(
         info.name: replace(info, trainable=info.name in full) for info in graph.parameters
     }
     moved: list[int] = []
+    streams = (f"lora.{number}" for number in count())  # not by node, which a metric would shift
     with tape.recording():
         for node, kind in zip(graph.nodes, graph.types, strict=True):
             node = replace(node, inputs=tuple(moved[i] for i in node.inputs))
@@ -92,7 +94,8 @@ def with_adapters(
                 kind = ops.infer(node, [tape.types[i] for i in node.inputs])
             index = tape.append(node, kind)
             if node.op in _LINEAR and tape.types[node.inputs[1]].parameter in weights:
-                index = (nn.Tensor(tape, index) + _adapter(tape, node, lora)).node(tape)
+                added = _adapter(tape, node, lora, next(streams))
+                index = (nn.Tensor(tape, index) + added).node(tape)
             moved.append(index)
     loss, declared = moved[graph.loss], tape.parameters.values()
     return replace(
@@ -105,10 +108,11 @@ def with_adapters(
         loss=loss,
         mask=moved[graph.mask],
         output=None if graph.output is None else moved[graph.output],
+        metrics=tuple(replace(each, node=moved[each.node]) for each in graph.metrics),
     )
 
 
-def _adapter(tape: Tape, layer: Node, lora: LoRA) -> nn.Tensor:
+def _adapter(tape: Tape, layer: Node, lora: LoRA, stream: str) -> nn.Tensor:
     """The factor on the layer's split side is split like the layer, and the other is whole."""
     weight, by_rows = tape.parameters[tape.types[layer.inputs[1]].parameter], layer.op != "linear"
     inputs, outputs = weight.real_shape if by_rows else weight.real_shape[::-1]
@@ -125,7 +129,7 @@ def _adapter(tape: Tape, layer: Node, lora: LoRA) -> nn.Tensor:
 
     x, (down, up) = nn.Tensor(tape, layer.inputs[0]), factors(weight.name)
     if lora.dropout:
-        x = record("dropout", x, floats=(lora.dropout,), name=f"lora.{len(tape.nodes)}")
+        x = record("dropout", x, floats=(lora.dropout,), name=stream)
     shape = (inputs, lora.rank) if by_rows else (lora.rank, inputs)
     x = record(layer.op, x, factor(down, shape, by_rows, 1 / math.sqrt(inputs)))
     x = x * (lora.alpha / lora.rank)
