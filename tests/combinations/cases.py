@@ -45,7 +45,7 @@ class Routed(nn.Module):
         logits = self.head(x)
         loss = nn.cross_entropy(logits, batch["targets"].clamp(0, 15), batch["mask"])
         nn.metric("gate", gates.amax(-1))
-        return loss + 0.01 * (gates * gates).mean()
+        return loss + nn.Loss(0.01 * (gates * gates).sum(-1), batch["mask"])
 
 
 class Case:
