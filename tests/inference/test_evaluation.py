@@ -110,3 +110,21 @@ def test_a_model_that_flattens_its_logits_is_scored_on_files(tmp_path):
     assert (score.tokens, score.perplexity) == (88, pytest.approx(math.exp(score.loss)))
     with pytest.raises(Refused, match="among the training files"):
         samebits.Job(model, tokens, samebits.Train(1, 2), held_out=tokens)
+
+
+@pytest.mark.parametrize("documents", ["true", "46"])
+def test_files_and_text_are_cut_into_documents_as_the_run_was(tmp_path, documents):
+    lines = [json.dumps({"text": f"{n} is {'very ' * (n % 3)}small."}) for n in range(30)]
+    for name, own in ("train", lines[:20]), ("web", lines[20:]):
+        (text := tmp_path / f"{name}.jsonl").write_text("\n".join(own))
+        samebits.prepare([text], tmp_path / f"{name}.npy", tokenizer="bytes", pack=True)
+    (path := tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", dim = 8, layers = 1, heads = 2, ffn = 8, vocab = 257}\n'
+        f'data = {{files = "train.npy", seq = 24, documents = {documents}, tokenizer = "bytes"}}\n'
+        'held_out = {tokens.files = "web.npy", text = {kind = "text", files = "web.jsonl"}}\n'
+        "train = {steps = 1, batch = 2}\n"
+    )
+    samebits.train_reference(path, run := tmp_path / "run")
+    (record,) = samebits.committed_steps(run)
+    scores = [evaluate(run, tmp_path / name, ranks=1).loss for name in ("web.npy", "web.jsonl")]
+    assert {*scores, record.metrics["eval/text/loss"]} == {record.metrics["eval/tokens/loss"]}

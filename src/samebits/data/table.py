@@ -15,7 +15,7 @@ from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.mixture import InTurns, Mixture
 from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
-from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
+from samebits.data.tokens import InMemoryTokens, Tokens, Zipf, end_token
 from samebits.errors import Refused, SamebitsError
 
 MAX_TEXT = 64 << 20
@@ -66,6 +66,7 @@ class TextTable(_Tokenized, frozen=True):
     field: str | None = None
     held_out: Whole | Patterns = 0
     tokenizer: str = BYTES
+    documents: bool | Whole = False
 
 
 class TokensTable(_Tokenized, frozen=True):
@@ -290,11 +291,19 @@ def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
     )
     if sum(path.stat().st_size for path in paths) > MAX_TEXT:
         raise too_large
-    parts, count = [np.empty(0, np.uint8)], 0
-    for piece in pieces(paths, load_tokenizer(*data.named(data.tokenizer)), data.field):
+    parts, count, starts = [np.empty(0, np.uint8)], 0, []
+    coder = load_tokenizer(*data.named(data.tokenizer))
+    for piece in pieces(paths, coder, data.field, apart=data.documents is True):
         if piece.chat:
             raise Refused(f"{name} holds chats. Run samebits prepare on it, for their loss mask.")
         parts.append(piece.tokens)
         if (count := count + len(piece.tokens)) > MAX_TEXT:
             raise too_large
-    return InMemoryTokens(np.concatenate(parts), name, seq=data.seq, vocab=vocab)
+        if piece.ends:
+            starts.append(count)
+    tokens, firsts = np.concatenate(parts), None
+    if (end := end_token(data.documents, vocab)) is not None:
+        firsts = np.append(False, tokens[:-1] == end)
+    elif data.documents:
+        firsts = np.isin(np.arange(count), starts)
+    return InMemoryTokens(tokens, name, seq=data.seq, vocab=vocab, firsts=firsts)

@@ -37,6 +37,15 @@ def token_fields(seq: int, documents: bool = False) -> dict[str, Field]:
     return fields | {"documents": tokens} if documents else fields
 
 
+def end_token(documents: bool | int, vocab: int) -> int | None:
+    """The token that ends a document, if `documents` names one."""
+    if isinstance(documents, bool):
+        return None
+    if not 0 <= documents < vocab:
+        raise Refused(f"documents is {documents}, outside the model's vocabulary of {vocab}.")
+    return documents
+
+
 class Tokens(Dataset):
     """Token files, on disk or at `s3://`: flat ones as one stream, or tables of `seq + 1` a row.
 
@@ -58,9 +67,7 @@ class Tokens(Dataset):
         documents: bool | int = False,
     ) -> None:
         self.fields = token_fields(seq, documents is not False)
-        self._end = None if isinstance(documents, bool) else documents
-        if self._end is not None and not 0 <= self._end < vocab:
-            raise Refused(f"documents is {documents}, outside the model's vocabulary of {vocab}.")
+        self._end = end_token(documents, vocab)
         self._seq = seq
         arrays = open_all(find_anywhere(files), dtype)
         self.paths = [array.extent.path for array in arrays]
@@ -103,11 +110,22 @@ class Tokens(Dataset):
 
 
 class InMemoryTokens(Dataset):
-    """A stream of tokens in memory. `name` is what messages call it."""
+    """A stream of tokens in memory. `name` is what messages call it.
 
-    def __init__(self, tokens: NDArray[Any], name: str, *, seq: int, vocab: int) -> None:
-        self.fields = token_fields(seq)
-        self._seq = seq
+    `firsts` marks the tokens that begin a document, if attention is to stay within each.
+    """
+
+    def __init__(
+        self,
+        tokens: NDArray[Any],
+        name: str,
+        *,
+        seq: int,
+        vocab: int,
+        firsts: NDArray[np.bool_] | None = None,
+    ) -> None:
+        self.fields = token_fields(seq, firsts is not None)
+        self._seq, self._firsts = seq, firsts
         self._rows = _count_rows(len(tokens), seq, seq, name)
         _check_range(tokens, vocab, "token", name, 0)
         self._tokens = tokens.astype(np.min_scalar_type(int(tokens.max())))
@@ -116,11 +134,14 @@ class InMemoryTokens(Dataset):
         return self._rows
 
     def read(self, indices: Indices) -> Batch:
-        return _shifted(self._tokens[indices[:, None] * self._seq + np.arange(self._seq + 1)])
+        places = indices[:, None] * self._seq + np.arange(self._seq + 1)
+        firsts = None if self._firsts is None else self._firsts[places[:, 1:]]
+        return _shifted(self._tokens[places], firsts=firsts)
 
     def seal(self, memo: Memo | None = None) -> str:
-        content = blake3(self._tokens.view(np.uint8).data).hexdigest()
-        return fingerprint_of("text", self._seq, self._tokens.dtype.str, content)
+        arrays = [each for each in (self._tokens, self._firsts) if each is not None]
+        contents = (blake3(each.view(np.uint8).data).hexdigest() for each in arrays)
+        return fingerprint_of("text", self._seq, self._tokens.dtype.str, *contents)
 
 
 class Zipf(Dataset):

@@ -15,7 +15,7 @@ from samebits.arithmetic import elementary
 from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.documents import is_text
-from samebits.data.formats import Paths, find_anywhere
+from samebits.data.formats import Paths, documents_beside, find_anywhere
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
@@ -78,10 +78,12 @@ def evaluate(
             name = ", ".join(file.name for file in files[:3]) + ", ..." * (len(paths) > 3)
             if field is not None or all(map(is_text, files)):
                 coder, out = runner.tokenizer, Path(scratch, "text.npy")
-                done = prepare(paths, out, tokenizer=coder, field=field)
+                pack = _own_documents(trained) is True
+                done = prepare(paths, out, tokenizer=coder, field=field, pack=pack)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
                 mask = done.mask or mask
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
+            options["documents"] = _documents(trained, paths)
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
@@ -153,6 +155,20 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
     if seq is not None:
         train, kept = datasets.from_table(table | {"seq": seq}, Path(), trained.vocab)
     return train if kept is None else kept, name
+
+
+def _own_documents(trained: Trained) -> bool | int:
+    """The run's `data.documents`, which a mixture may give for each source instead."""
+    table = trained.sources.get("data", {})
+    tables = (table, *table.get("sources", {}).values())
+    return next((own["documents"] for own in tables if "documents" in own), False)
+
+
+def _documents(trained: Trained, paths: list[str]) -> bool | int:
+    """Files are cut into documents as the run's own were, unless they have no boundaries."""
+    if (documents := _own_documents(trained)) is True:
+        return all(documents_beside(file).exists() for file in find_anywhere(paths))
+    return documents
 
 
 def _names_files(data: object) -> bool:
