@@ -77,7 +77,11 @@ class Case:
         else:
             heads = self.pick(2, 4, 6)
             keys = {"kind": "gpt2" if self.kind == "gpt2" else "llama", "vocab": self.vocab}
-            keys |= {"dim": heads * self.pick(6, 8, 34), "heads": heads, "tied": self.pick(0, 1) > 0}
+            keys |= {
+                "dim": heads * self.pick(6, 8, 34),
+                "heads": heads,
+                "tied": self.pick(0, 1) > 0,
+            }
             keys |= {"layers": self.pick(1, 2, 3), "ffn": heads * self.pick(7, 12, 35)}
             keys |= self.some({"dropout": 0.1})
         if self.kind == "gpt2":
@@ -123,7 +127,9 @@ class Case:
 
     def _batch(self):
         leaf, leaves = self.pick(1, 1, 2, 3), self.pick(1, 3, 4, 7, 10)
-        ramp = [[last, leaf * self.rng.randint(1, leaves)] for last in self.pick((), (3,), (1, 4, 6))]
+        ramp = [
+            [last, leaf * self.rng.randint(1, leaves)] for last in self.pick((), (3,), (1, 4, 6))
+        ]
         return {"train.leaf_rows": leaf, "train.batch": leaf * leaves, "train.ramp": ramp}
 
     def _precision(self):

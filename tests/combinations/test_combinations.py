@@ -1,0 +1,13 @@
+"""A few of the sweep's seeds. It is a program, since its ranks must inherit a patch."""
+
+import subprocess
+import sys
+
+import pytest
+
+
+@pytest.mark.parametrize("seed", [2100, 2200, 2300])
+def test_combined_features_keep_their_bits_through_a_runs_life(tmp_path, seed):
+    command = [sys.executable, "-m", "tests.combinations.sweep", str(tmp_path), str(seed)]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == 0 and f"Seed {seed} passed." in done.stderr, done.stdout + done.stderr
