@@ -16,6 +16,27 @@ from tests.audit.runs import command, contents, rewrite, with_step
 from tests.store.writer import flip
 
 ALONE = {"ranks": 1, "address": "127.0.0.1"}
+# The run's data, but step 9 can't have its rows until the file `gate` exists.
+GATED = """
+import os, time
+from samebits.arithmetic.tree import Span
+from samebits.data.dataset import Rows, sample_order
+from samebits.job import resolve
+
+whole = resolve({config!r}, (), dict)[0].data
+held = set(sample_order(len(whole), 0, Span(48, 54)))
+
+class Gated(Rows):
+    def seal(self, memo=None):
+        return whole.seal(memo)
+
+    def read(self, indices):
+        while held & set(indices) and not os.path.exists({gate!r}):
+            time.sleep(0.01)
+        return whole.read(indices)
+
+data = Gated(whole, Span(0, len(whole)))
+"""
 
 
 def untouched(folder):
@@ -61,15 +82,13 @@ def test_hosts_stop_at_a_forged_step_and_at_a_damaged_checkpoint(run):
     assert untouched(run) == before
 
 
-def test_a_lost_host_costs_only_time(tmp_path, config):
-    run, scratch = tmp_path / "run", tmp_path / "scratch"
-    # Too long for the ranks to end while the log waits for a host that has been killed.
-    keys = {"train.steps": 700, "checkpoint.every": 700}
-    samebits.train_reference(config, run, until=4, overrides=keys)
-    samebits.train_reference(config, run, overrides=keys)
+def test_a_lost_host_costs_only_time(run, config, tmp_path):
+    scratch, gate, script = tmp_path / "scratch", tmp_path / "gate", tmp_path / "gated.py"
+    script.write_text(GATED.format(config=str(config), gate=str(gate)))
     before = untouched(run)
-    line = [sys.executable, "-m", "samebits", "replay", run, "--from", "5", "--json"]
-    line += ["--scratch", scratch, "--ranks", "1", "--address", "127.0.0.1", "--min-hosts", "2"]
+    line = [sys.executable, "-m", "samebits", "replay", run, "--from", "5", "--script", script]
+    line += ["--scratch", scratch, "--address", "127.0.0.1", "--min-hosts", "2"]
+    line += ["--ranks", "1", "--tp", "2", "--json"]
     hosts = []
 
     def start():
@@ -81,6 +100,8 @@ def test_a_lost_host_costs_only_time(tmp_path, config):
         lost, stays = start(), start()
         assert any(said.startswith("step 5 ") for said in lost.stderr)
         os.killpg(lost.pid, signal.SIGKILL)
+        lost.wait()
+        gate.touch()
         outputs = [host.communicate(timeout=300)[0] for host in (start(), stays)]
     finally:
         for host in hosts:
@@ -89,8 +110,8 @@ def test_a_lost_host_costs_only_time(tmp_path, config):
     assert [host.returncode for host in hosts] == [-signal.SIGKILL, 0, 0]
     digest = samebits.committed_steps(run)[-1].digest
     for receipt in map(json.loads, outputs):
-        assert receipt["steps"] == [{"first": 5, "last": 700, "digest": digest}]
-    assert RunLog.open(scratch / "steps-5-to-700").state.generation > 1
+        assert receipt["steps"] == [{"first": 5, "last": 12, "digest": digest}]
+    assert RunLog.open(scratch / "steps-5-to-12").state.generation > 1
     assert untouched(run) == before
 
 
