@@ -10,6 +10,29 @@ ruled out and not built.
 Replay ignores the store's cache of chunk hashes. The cache saves a restart from reading 100 GB, but it would
 leave the data that no replayed step touches unchecked, and the verdict on the data would mean less.
 
+## On many hosts
+
+A replay used one machine, where the run had used 64, so reaching one step of a large job could take days. The auditor
+may only read the run, and the hosts' protocol keeps its lease, log and checkpoints in a store.
+
+| Option | Verdict |
+|---|---|
+| Each host replays other stretches by itself | Needs no protocol, and `--from` and `--to` allow it. But one stretch takes as long as before, and the state must fit one host. Not built. |
+| A small protocol for replays alone | A second election and a second recovery to get right. Not built. |
+| Fork each stretch into a scratch store, and `join` it | Copies a checkpoint through one host while the others wait. Not built. |
+| The same, but reads of that checkpoint go to the run | Chosen. The protocol is untouched, and no call that writes can reach the run's backend. |
+
+A fork doesn't point at its parent's checkpoint, because retention would delete it (below). A replay is short, and on a live
+run it starts only from checkpoints that are kept for good. Hosts that start at different times would still see different
+logs, and draw different samples, so the first records its head and the others read the log up to there.
+
+Three hosts of two ranks, started a second apart, replayed 3 of 11 stretches of a small run while it trained, and gave the same
+receipt. Each stretch has its own election, and with `--min-hosts 2` each began on two hosts and grew to three 3 to 12 steps later.
+No replay was timed, or run on more than one machine.
+
+A receipt names a head, which fixes every digest before it. The report compares each step's digest then and now, and doesn't
+void a receipt at a rewind: steps that were trained again with the same bits have been recomputed all the same.
+
 ## Forks
 
 | Option | Cost | Verdict |
