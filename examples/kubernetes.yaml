@@ -1,6 +1,8 @@
-# One samebits host in each pod. UNTRIED: this has not been run on a real Kubernetes cluster.
+# One samebits host in each pod, for Kubernetes 1.29 or later.
+# UNTRIED: this has never run on a cluster. It fits the published schema, which you can check:
+#   pip install kubernetes-validate && kubernetes-validate --strict examples/kubernetes.yaml
 #
-# It expects an image with `samebits[s3]` and the data, and these three objects:
+# It expects the image of examples/Dockerfile, token files in a bucket, and these three objects:
 #   kubectl create configmap samebits-job --from-file=job.toml
 #   kubectl create secret generic samebits-peers --from-literal=secret="$(openssl rand -hex 32)"
 #   kubectl create secret generic samebits-s3 --from-literal=AWS_ACCESS_KEY_ID=... \
@@ -14,27 +16,46 @@ metadata:
 spec:
   parallelism: 8
   completions: 8
-  backoffLimit: 1000
+  # The wait for a new pod doubles with each lost one, even a preempted one, up to ten minutes.
+  # These two count each host's losses apart, so that one host's don't delay the others.
+  completionMode: Indexed
+  backoffLimitPerIndex: 100
+  # Give up once fewer than --min-hosts are left.
+  maxFailedIndexes: 3
   podFailurePolicy:
     rules:
       # A preempted or evicted pod is replaced, and doesn't count as a failure.
       - action: Ignore
         onPodConditions:
           - type: DisruptionTarget
-      # These would repeat. Any other code, such as 75, gets a new pod.
-      - action: FailJob
+            status: "True"
+      # These would repeat, so this host is given up and the others go on. FailJob would delete
+      # them. Any other code, such as 75, gets a new pod.
+      - action: FailIndex
         onExitCodes:
           containerName: host
           operator: In
           values: [1, 2, 3, 4, 5]
   template:
+    metadata:
+      labels:
+        app: samebits
     spec:
       restartPolicy: Never
       # Time for two steps and two saves.
-      terminationGracePeriodSeconds: 120
+      terminationGracePeriodSeconds: 600
+      # Keep the hosts in one zone: clouds charge for traffic between zones.
+      affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels:
+                  app: samebits
       containers:
         - name: host
-          image: registry.example.com/samebits:latest
+          # Pin the version: hosts of two releases refuse each other.
+          image: registry.example.com/samebits:0.1.0
           command: [samebits, join, /job/job.toml]
           args:
             - --run=s3://my-bucket/runs/first

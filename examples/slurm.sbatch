@@ -1,7 +1,7 @@
 #!/bin/bash
-# One samebits host on each node. UNTRIED: this has not been run under a real Slurm.
+# One samebits host on each node. Arguments after the first two go to `samebits join`.
 #
-#   sbatch examples/slurm.sbatch job.toml /shared/runs/first
+#   sbatch examples/slurm.sbatch job.toml /shared/runs/first --ranks 16
 #
 #SBATCH --job-name=samebits
 #SBATCH --nodes=8
@@ -13,20 +13,40 @@
 #SBATCH --open-mode=append
 # A node that fails doesn't end the job: the others go on without it.
 #SBATCH --no-kill
-# SIGTERM two minutes before the time limit, so that the last step is saved.
-#SBATCH --signal=TERM@120
+# SIGTERM to the hosts ten minutes before the time limit. Allow for two steps and two saves.
+#SBATCH --signal=TERM@600
 
 config=${1:?Give a config file}
 store=${2:?Give a directory that every node mounts, or s3://bucket/prefix}
 
+# The task on each node. srun never restarts a task, so this restarts its host.
+# It ends with 0 if the run is finished, 75 to be run again, or 2 for a failure that would repeat.
+host() {
+    local stopping=0 code
+    trap 'stopping=1' TERM
+    until ((stopping)); do
+        samebits join "$@"
+        code=$?
+        ((code == 0)) && return 0
+        echo "The host on $SLURMD_NODENAME ended with code $code."
+        ((code == 75 || code > 128)) || return 2
+        ((stopping)) || sleep 10
+    done
+    return 75
+}
+
+# This shell gets SIGTERM only when Slurm ends the job. It stays, so that the hosts can save.
+ended_by_slurm=0
+trap 'ended_by_slurm=1' TERM
+
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
-    samebits join "$config" --run "$store" --ranks 16 \
-    --min-hosts $((SLURM_JOB_NUM_NODES / 2 + 1))
+    bash -c "$(declare -f host); host \"\$@\"" host \
+    "$config" --run "$store" --min-hosts $((SLURM_JOB_NUM_NODES / 2 + 1)) "${@:3}"
 code=$?
 
-# 75 means "try again", and over 128 means that a host was killed. The same line then resumes,
-# or exits with 0 at once if the other hosts had finished. Any other failure would repeat.
-if ((code == 75 || code > 128)) && ((${SLURM_RESTART_COUNT:-0} < 100)); then
+# srun gives its tasks' highest code, or 1 after any out-of-memory kill. The requeued job resumes,
+# or ends with 0 at once if the run was finished.
+if ((code != 0 && code != 2 && !ended_by_slurm && ${SLURM_RESTART_COUNT:-0} < 1000)); then
     scontrol requeue "$SLURM_JOB_ID"
 fi
 exit "$code"
