@@ -88,7 +88,7 @@ def report(store, drive):
 
 def main(fault, tries, kib=256):
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload(["obstore", "pytest", "samebits.store.s3"])
+    context.set_forkserver_preload(["obstore", "pytest", "samebits.store.bucket"])
     with tempfile.TemporaryDirectory() as folder, pytest.MonkeyPatch.context() as patch:
         minio = Minio(Path(folder)).start()
         try:

@@ -107,7 +107,7 @@ def power(context, folder, patch, tries):
 
 if __name__ == "__main__":
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload(["obstore", "pytest", "samebits.store.s3"])
+    context.set_forkserver_preload(["obstore", "pytest", "samebits.store.bucket"])
     with tempfile.TemporaryDirectory() as folder, pytest.MonkeyPatch.context() as patch:
         scene = {"log": log, "power": power}[sys.argv[1]]
         print(dict(Counter(scene(context, Path(folder), patch, int(sys.argv[2])))))

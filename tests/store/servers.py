@@ -12,6 +12,7 @@ from tests import needs
 
 BUCKET = "runs"
 USER, PASSWORD = "dummy-user", "dummy-password"
+AZURE_KEY = "ZHVtbXkh"  # "dummy!" in base 64
 
 
 def environment_for(port):
@@ -21,8 +22,24 @@ def environment_for(port):
         "AWS_ACCESS_KEY_ID": USER,
         "AWS_SECRET_ACCESS_KEY": PASSWORD,
         "AWS_REGION": "us-east-1",
+        # Nothing falls back on the user's profiles, or on a machine's role.
+        "AWS_PROFILE": "",
+        "AWS_DEFAULT_PROFILE": "",
+        "AWS_METADATA_ENDPOINT": f"http://127.0.0.1:{port}",
+        "AWS_EC2_METADATA_DISABLED": "true",
         "NO_PROXY": "127.0.0.1",
     }
+
+
+def use_azure(monkeypatch, port):
+    """Sends Azure clients, here and in children, to this port of our own, with a dummy key."""
+    for name in [name for name in os.environ if name.startswith("AZURE_")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", f"http://127.0.0.1:{port}/dummy")
+    monkeypatch.setenv("AZURE_MSI_ENDPOINT", f"http://127.0.0.1:{port}")
+    monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "dummy")
+    monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_KEY", AZURE_KEY)
+    monkeypatch.setenv("NO_PROXY", "127.0.0.1")
 
 
 class Minio:

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from samebits.data.formats import find_anywhere
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import Store, open_store, probe
 from samebits.store.directory import Directory
@@ -212,10 +213,24 @@ def test_a_file_in_place_of_the_directory_is_refused(tmp_path, inside):
     assert (tmp_path / "file").read_text() == "mine"
 
 
-@pytest.mark.parametrize("url", ["", "gs://bucket/run", "s3://", "s3:///run", Path("s3://a/b")])
+@pytest.mark.parametrize(
+    "url", ["", "ftp://bucket/run", "s3://", "s3:///run", Path("s3://a/b"), Path("az://a/b")]
+)
 def test_other_addresses_are_refused(url):
     with pytest.raises(Refused, match="a directory or s3://"):
         open_store(url)
+
+
+@pytest.mark.parametrize("url", ["gs://bucket/run", "gcs://bucket/run", Path("gs://bucket/run")])
+def test_google_cloud_storage_is_refused_by_name(url):
+    with pytest.raises(Refused, match=r"Google Cloud Storage .* is not supported"):
+        open_store(url)
+
+
+@pytest.mark.parametrize("url", ["gs://corpora/*.npy", "az://corpora/*.npy"])
+def test_data_in_another_cloud_is_refused_by_name(url):
+    with pytest.raises(Refused, match=rf"s3:// only. Copy {url[:5]}"):
+        find_anywhere(url)
 
 
 def test_a_path_that_no_log_could_hold_is_refused():

@@ -10,7 +10,7 @@ import pytest
 from samebits.errors import Refused, Unavailable
 from samebits.store import open_store
 from tests import needs
-from tests.store.servers import environment_for
+from tests.store.servers import environment_for, use_azure
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -65,6 +65,15 @@ def test_only_a_failed_condition_means_that_the_object_exists(server):
     assert not open_store("s3://runs/a").create("shard", [b"1"])
 
 
+def test_azure_says_that_an_object_exists_with_a_conflict_of_one_kind(server, monkeypatch):
+    use_azure(monkeypatch, server.server_port)
+    server.errors = [(409, "BlobAlreadyExists")]
+    assert not open_store("az://runs/a").create("shard", [b"1"])
+    server.errors = [(409, "OperationNotAllowedInCurrentState"), (503, "ServerBusy")]
+    assert open_store("az://runs/a").create("shard", [b"1"])
+    assert (server.errors, server.taken) == ([], 1)
+
+
 @pytest.mark.parametrize(
     ("error", "named"),
     [
@@ -96,7 +105,7 @@ def test_a_wrong_clock_is_named_and_worth_a_retry(server):
 
 
 def test_an_upload_may_outlast_the_wait_for_an_answer(server, monkeypatch):
-    monkeypatch.setattr("samebits.store.s3._SILENCE", 0.2)
+    monkeypatch.setattr("samebits.store.bucket._SILENCE", 0.2)
     server.pause = 0.04
     assert open_store("s3://runs/a", patience=0).create("shard", [bytes(1 << 20)])
     assert server.taken == 1

@@ -8,7 +8,7 @@ COUNT = click.IntRange(min=1)
 
 config = click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
 run = click.option(
-    "--run", required=True, metavar="STORE", help="The run's directory, or s3://bucket/prefix."
+    "--run", required=True, metavar="STORE", help="The run's directory, or an s3:// or az:// URL."
 )
 overrides = click.option(
     "--set", "overrides", multiple=True, metavar="KEY=VALUE", help="Override a config key."

@@ -66,6 +66,8 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
     buckets: dict[str, Any] = {}
     for pattern in _listed(patterns):
         remote = pattern.startswith(bucket.SCHEME)
+        if pattern.startswith(("gs://", "az://")):
+            raise Refused(f"Data is read from a disk or from s3:// only. Copy {pattern} to one.")
         paths = bucket.matching(pattern, buckets) if remote else _matching(pattern, base)
         if not paths:
             raise Refused(f"No file matches {pattern if remote else base / pattern}.")

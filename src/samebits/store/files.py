@@ -51,10 +51,10 @@ class Store:
     @cached_property
     def backend(self) -> Backend:
         """Opened at first use, so that a process can hold a store and still fork."""
-        if not self.url.startswith("s3://"):
+        if not self.url.startswith(("s3://", "az://")):
             return Directory(Path(self.url))
         try:
-            from samebits.store.s3 import Bucket
+            from samebits.store.bucket import Bucket
         except ModuleNotFoundError:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
         return Bucket(self.url)
@@ -169,15 +169,22 @@ class Store:
 
 
 def open_store(url: str | os.PathLike[str], patience: float = PATIENCE) -> Store:
-    """The store at a directory's path or at `s3://bucket/prefix`. This does no I/O."""
+    """The store at a directory's path, or at an `s3://` or `az://` address. This does no I/O."""
     text = os.fspath(url)
     if re.search(r"[\ud800-\udfff]", os.path.abspath(text)):
         raise Refused(f"The path of the store {text!r} is not UTF-8. Rename it.")
-    if re.match(r"s3://[^/]", text):
+    if re.match(r"(s3|az)://[^/]", text):
         return Store(text.rstrip("/"), patience)
+    if re.match(r"gc?s:/", text):
+        raise Refused(
+            f"Google Cloud Storage ({text}) is not supported as a store. Use a directory that "
+            "every host mounts, or a server that honours S3's If-None-Match, such as MinIO."
+        )
     # pathlib turns "s3://a" into "s3:/a", which must not become a local directory.
-    if not text or re.match(r"[A-Za-z][\w+.-]*://|s3:/", text):
-        raise Refused(f"A store is a directory or s3://bucket/prefix, not {text!r}.")
+    if not text or re.match(r"[A-Za-z][\w+.-]*://|(s3|az):/", text):
+        raise Refused(
+            f"A store is a directory or s3://bucket/prefix or az://container/prefix, not {text!r}."
+        )
     return Store(os.path.abspath(os.path.expanduser(text)), patience)
 
 

@@ -1,4 +1,4 @@
-"""S3 clients and their errors. Address and keys come from the usual AWS_* variables."""
+"""S3 clients and their errors. Address and keys come from the AWS_* variables or a profile."""
 
 import re
 from collections.abc import Iterator
@@ -10,9 +10,10 @@ from obstore import exceptions
 from obstore.store import S3Store
 
 from samebits.errors import Refused, Rejected
+from samebits.transport.aws import profile_settings
 
 if TYPE_CHECKING:
-    from obstore.store import RetryConfig
+    from obstore.store import ClientConfig, RetryConfig
 
 _REJECTIONS = {
     "<Code>(ExpiredToken|InvalidToken|InvalidTokenId|TokenRefreshRequired)<": (
@@ -26,9 +27,18 @@ _REJECTIONS = {
     # The answer to a HEAD has no body, so its 400 can't say that a token or region is the cause.
     r"403 Forbidden|401 Unauthorized|(?s:HEAD .*400 Bad Request)": (
         "It denied access: {}. Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, "
-        "AWS_REGION and AWS_ENDPOINT_URL"
+        "AWS_REGION and AWS_ENDPOINT_URL, or AWS_PROFILE"
     ),
 }
+
+
+def client_options(wait: float) -> "ClientConfig":
+    return {
+        "allow_http": True,  # It is used only if the user's own endpoint asks for it.
+        "connect_timeout": timedelta(seconds=5),
+        "read_timeout": timedelta(seconds=wait),
+        "timeout": timedelta(days=1),  # A download that is moving is never cut off.
+    }
 
 
 def connect(url: str, wait: float, retries: "RetryConfig") -> S3Store:
@@ -37,14 +47,9 @@ def connect(url: str, wait: float, retries: "RetryConfig") -> S3Store:
     return S3Store(
         bucket,
         prefix=prefix or None,
-        # Plain HTTP is used only if the user's own endpoint asks for it.
-        client_options={
-            "allow_http": True,
-            "connect_timeout": timedelta(seconds=5),
-            "read_timeout": timedelta(seconds=wait),
-            "timeout": timedelta(days=1),  # A download that is moving is never cut off.
-        },
+        client_options=client_options(wait),
         retry_config=retries,
+        **profile_settings(),
     )
 
 
@@ -61,6 +66,11 @@ def translated(url: str) -> Iterator[None]:
             raise Refused(f"The bucket of {url} doesn't exist. Create it first.") from None
         if "501 Not Implemented" in text:
             raise Refused(f"The store {url} lacks a needed feature: {problem}.") from None
+        if "/latest/api/token" in text:  # A machine's role is the last place that obstore tries.
+            raise OSError(
+                "There are no keys, and this machine gave no role. Set AWS_PROFILE, or "
+                "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            ) from None
         if "RequestTimeTooSkewed" in text:
             raise OSError(f"{problem}. Set this host's clock") from None
         for signs, advice in _REJECTIONS.items():

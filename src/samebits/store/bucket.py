@@ -1,4 +1,4 @@
-"""A store in an S3-compatible bucket. Address and keys come from the usual AWS_* variables."""
+"""A store in an S3-compatible bucket, or in a container of Azure Blob Storage."""
 
 import os
 import zlib
@@ -9,13 +9,12 @@ from typing import TYPE_CHECKING
 
 import obstore
 from obstore import exceptions
-from obstore.store import S3Store
 
-from samebits.transport.s3 import connect, translated
+from samebits.transport import azure, s3
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
-    from obstore.store import BackoffConfig
+    from obstore.store import BackoffConfig, ObjectStore, RetryConfig
 
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _SILENCE = 60.0  # seconds that a server may take to answer
@@ -38,9 +37,10 @@ class Bucket:
 
     def __init__(self, url: str) -> None:
         self._url = url
+        self._service = azure if url.startswith("az://") else s3
         self._process = os.getpid()
         self._client = self._connect(_SILENCE)
-        self._uploaders: dict[int, S3Store] = {}
+        self._uploaders: dict[int, ObjectStore] = {}
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         data = b"".join(parts)
@@ -49,7 +49,8 @@ class Bucket:
             try:
                 obstore.put(client, name, data, mode="create", use_multipart=False)
             except exceptions.AlreadyExistsError as error:
-                if "409 Conflict" in str(error):  # Only 412 says that the object exists.
+                # Only 412, or this code of Azure's, says that the object exists.
+                if "409 Conflict" in str(error) and "BlobAlreadyExists" not in str(error):
                     raise OSError("Another request for the same object was under way") from None
                 return False
         return True
@@ -116,7 +117,7 @@ class Bucket:
             with suppress(FileNotFoundError):
                 obstore.delete(self._client, name)
 
-    def _uploader(self, size: int) -> S3Store:
+    def _uploader(self, size: int) -> "ObjectStore":
         """The client's wait for an answer includes the upload, so it must grow with the size.
 
         Sizes are rounded up to a power of four, so that few clients are made.
@@ -128,10 +129,12 @@ class Bucket:
             self._uploaders[most] = self._connect(_SILENCE + most / _SLOWEST_UPLOAD)
         return self._uploaders[most]
 
-    def _connect(self, wait: float) -> S3Store:
+    def _connect(self, wait: float) -> "ObjectStore":
         with self._translated():
             # Only for a kept connection that the server has closed. `Store` waits out the rest.
-            return connect(self._url, wait, {"max_retries": 2, "backoff": _AT_ONCE})
+            retries: RetryConfig = {"max_retries": 2, "backoff": _AT_ONCE}
+            client: ObjectStore = self._service.connect(self._url, wait, retries)
+        return client
 
     def _head(self, name: str) -> "ObjectMeta | None":
         with self._translated(), suppress(FileNotFoundError):
@@ -141,6 +144,6 @@ class Bucket:
     @contextmanager
     def _translated(self) -> Iterator[None]:
         if os.getpid() != self._process:
-            raise RuntimeError("An S3 client would hang after a fork. Open the store after it.")
-        with translated(self._url):
+            raise RuntimeError("A bucket client would hang after a fork. Open the store after it.")
+        with self._service.translated(self._url):
             yield

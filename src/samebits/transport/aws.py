@@ -1,0 +1,80 @@
+"""AWS profiles, which obstore doesn't read. botocore resolves them, as it does for the AWS CLI."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from typing import TYPE_CHECKING, Any
+
+from samebits.errors import Refused, Rejected
+
+if TYPE_CHECKING:
+    from obstore.store import S3Credential
+
+_FILES = {"AWS_CONFIG_FILE": "~/.aws/config", "AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials"}
+# obstore asks again five minutes before this is up. botocore renews keys ten or more before theirs.
+_GOOD_FOR = timedelta(minutes=6)
+
+
+def profile_settings() -> dict[str, Any]:
+    """Arguments for `S3Store` from the profile in force, if any. The AWS_* variables come first."""
+    name = os.environ.get("AWS_PROFILE") or os.environ.get("AWS_DEFAULT_PROFILE")
+    files = [os.path.expanduser(os.environ.get(*item)) for item in _FILES.items()]
+    if not name and (_given("AWS_ACCESS_KEY_ID") or not any(map(os.path.isfile, files))):
+        return {}
+    name = name or "default"
+    try:
+        from botocore.session import Session
+    except ModuleNotFoundError:
+        raise Refused(f"The AWS profile {name!r} needs: pip install 'samebits[s3]'.") from None
+
+    with _explained(name):
+        session = Session()
+        profile = session.get_scoped_config()
+        if "mfa_serial" in profile and not _given("AWS_ACCESS_KEY_ID"):
+            raise Refused(
+                f"The AWS profile {name!r} asks for an MFA code, which nobody can type into a job. "
+                "Use a profile without mfa_serial."
+            )
+        services = session.full_config["services"].get(profile.get("services"), {})
+        # obstore looks for a container's or a machine's role itself, and retries.
+        for source in ("container-role", "iam-role"):
+            session.get_component("credential_provider").remove(source)
+        credentials = session.get_credentials()
+
+    def keys() -> "S3Credential":
+        with _explained(name):
+            now = credentials.get_frozen_credentials()
+        return {
+            "access_key_id": now.access_key,
+            "secret_access_key": now.secret_key,
+            "token": now.token,
+            "expires_at": datetime.now(UTC) + _GOOD_FOR,
+        }
+
+    settings: dict[str, Any] = {}
+    if credentials:
+        keys()  # Here a failure keeps its kind, which it would lose inside obstore.
+        settings["credential_provider"] = keys
+    if not _given("AWS_REGION", "AWS_DEFAULT_REGION"):
+        settings["region"] = profile.get("region")
+    if not _given("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"):
+        settings["endpoint"] = (profile | services.get("s3", {})).get("endpoint_url")
+    return {key: value for key, value in settings.items() if value}
+
+
+def _given(*variables: str) -> bool:
+    return any(map(os.environ.get, variables))
+
+
+@contextmanager
+def _explained(name: str) -> Iterator[None]:
+    from botocore import exceptions
+
+    try:
+        yield
+    except (exceptions.BotoCoreError, exceptions.ClientError, OSError, ValueError) as error:
+        away = isinstance(error, exceptions.ConnectionError | exceptions.HTTPClientError)
+        kind = OSError if away else Rejected
+        problem = str(error).strip().rstrip(".")
+        raise kind(f"The AWS profile {name!r} can't be used: {problem}") from None
