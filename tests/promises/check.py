@@ -9,7 +9,8 @@ from collections import Counter, defaultdict
 from functools import cache
 
 parse = cache(json.loads)
-BITS = ("digest", "loss", "grad_norm", "tokens", "skipped")
+BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
+MECHANISMS = ("handed", "held", "muon", "helping")
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 SCREEN = {
@@ -42,6 +43,7 @@ class History:
         self.said = [line | told(line["text"]) for line in self.of["line"]]
         self.reference = {row["step"]: row for row in self.last("reference")}
         self.entries = [row["entry"] | {"index": row["index"]} for row in self.last("entries")]
+        self.traces = [host for event in self.of["traces"] for host in event["hosts"]]
         self.damaged = {key(fault["checkpoint"]): fault for fault in self.faults("damage")}
 
     def calls(self, *names):
@@ -106,6 +108,12 @@ def every_step_equals_the_reference(history):
                 true = {"loss": f"{true['loss']:.4f}", "digest": true["digest"][:8]}
             if wrong := [n for n in BITS if n in row and row[n] != true.get(n)]:
                 yield f"{where} has another {wrong[0]} for step {row['step']}"
+            if "metrics" in row and of_training(row) != of_training(true):
+                yield f"{where} has other metrics for step {row['step']}"
+
+
+def of_training(row):
+    return {name: v for name, v in row.get("metrics", {}).items() if not name.startswith("eval/")}
 
 
 def only_what_is_committed_is_shown(history):
@@ -302,7 +310,16 @@ def gentle_changes_lose_no_step(history):
     """cluster.md: joins, signals, refused or slow hosts and short pauses or cuts redo nothing."""
     statuses = [(call, parse(call["lines"][0])) for call in history.calls("status")]
     for turn in history.of["round"]:
-        if turn["name"] in ("gentle", "slow", "interrupt", "cross", "jam", "strangers", "end"):
+        if turn["name"] in (
+            "gentle",
+            "slow",
+            "interrupt",
+            "cross",
+            "jam",
+            "strangers",
+            "end",
+            "hand over",
+        ):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
             after = [s for call, s in statuses if call["at"] < end][-1]["generations"]
@@ -360,11 +377,18 @@ def the_store_holds_what_the_log_says(history):
 def compute_times_are_the_hosts(history):
     """formats.md, layout.md: a step has a time for each host, above zero if it had leaves.
 
-    The log doesn't say who had leaves. But a replica works as a whole, and until shares can follow
-    the hosts' paces, after two steps, none has more than its even share, rounded up.
+    A trace says who had leaves. Without one, a replica still works as a whole. And until shares can
+    follow the hosts' paces, none has more than its even share, rounded up. That is in the first
+    step of hosts that are all new: others remember their paces.
     """
     generations = {entry["number"]: entry for entry in history.logged("generation")}
-    batch = tomllib.loads(history.job["config"])["train"]["batch"]
+    train = tomllib.loads(history.job["config"])["train"]
+    traces = {(row["generation"], row["step"], row["host"]): row for row in history.traces}
+    fresh, names = set(), set()
+    for number, generation in generations.items():
+        if names.isdisjoint(own := {host["name"] for host in generation["hosts"]}):
+            fresh.add(number)
+        names |= own
     for entry in history.logged("steps"):
         generation = generations[entry["generation"]]
         hosts, tp = generation["layout"]["ranks"], generation["layout"]["tp"]
@@ -372,10 +396,16 @@ def compute_times_are_the_hosts(history):
         replicas = [set(homes[first : first + tp]) for first in range(0, len(homes), tp)]
         began = (key(generation["checkpoint"]) or (0, 0))[1]
         for record in entry["records"]:
-            times = record["compute"]
+            step, times = record["step"], record["compute"]
+            batch = next((n for last, n in train.get("ramp", []) if step <= last), train["batch"])
             timed = {host for host, seconds in enumerate(times) if seconds}
             working = [replica for replica in replicas if replica <= timed]
-            share = math.ceil(batch / len(replicas)) if record["step"] <= began + 2 else batch
+            even = entry["generation"] in fresh and step == began + 1
+            share = math.ceil(batch / len(replicas)) if even else batch
+            for host, ranks in enumerate(hosts):
+                row = traces.get((entry["generation"], step, host))
+                if row and row["ranks"] == ranks and row["forward"] != (host in timed):
+                    yield f"step {step} has the compute times {times}, against host {host}'s trace"
             if (
                 len(times) != len(hosts)
                 or not all(0 <= seconds < math.inf for seconds in times)
@@ -435,6 +465,12 @@ def each_round_did_its_work(history):
             after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if after["generation"] not in {generation["number"] for generation, _ in crowded}:
                 yield f"the round at {began:.1f} s didn't end with ranks on {MANY} hosts or more"
+    if history.job["name"] == "uneven" and not cut_short_handovers(history):
+        yield "no generation ended while layers were being handed over"
+    if history.job["name"] == "recipes":
+        for mechanism in ("held", "muon"):
+            if not any(row[mechanism] for row in history.traces):
+                yield f"no trace shows a {mechanism!r} message"
     if history.job["name"] == "crowd":
         if not any(sum(map(bool, record["compute"])) >= MANY for _, record in crowded):
             yield f"no step was computed by {MANY} hosts or more"
@@ -459,6 +495,13 @@ def a_lost_shard_starts_a_generation(history, file, deadline):
         yield f"generation {number} didn't begin for the loss of {file}: {causes[number]}"
     elif number not in seen:
         yield f"generation {number} wasn't shown in the round that lost {file}"
+
+
+def cut_short_handovers(history):
+    """The generations whose last traced step had layers on other hosts."""
+    lasts = {row["generation"]: row["step"] for row in history.traces}
+    rows = [row for row in history.traces if row["step"] == lasts[row["generation"]]]
+    return {row["generation"] for row in rows if row["handed"]}
 
 
 def crowded_steps(history):
@@ -506,6 +549,12 @@ def summary(record):
         for f in history.of["fault"]
     )
     waits = [history.after(calm["at"], "recovered") - calm["at"] for calm in history.of["calm"]]
+    steps = {
+        name: len({(row["generation"], row["step"]) for row in history.traces if row[name]})
+        for name in MECHANISMS
+    }
+    ended = len(cut_short_handovers(history))
+    traces = f"\nTraced steps: {steps}. {ended} generations ended in a handover."
     return (
         f"Seed {history.job['seed']}, {history.job['store']}, {history.job['name']}: "
         f"{faults.total()} faults, {len(history.of['start'])} clients, "
@@ -513,4 +562,5 @@ def summary(record):
         f"{sum(line['event'] == 'Step' for line in history.said)} deliveries, "
         f"{len(history.of['call'])} calls. The longest calm took {max(waits, default=0):.1f} s.\n"
         + ", ".join(f"{name}: {count}" for name, count in sorted(faults.items()))
+        + traces * bool(history.traces)
     )

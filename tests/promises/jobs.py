@@ -8,7 +8,7 @@ steps = 1000000
 batch = {batch}
 seed = {seed}
 precision = "{precision}"
-
+{more}
 [schedule]
 warmup = 300
 """
@@ -54,6 +54,23 @@ data = {kind="zipf", seq=8}
 model = {kind="llama", dim=192, layers=6, heads=4, kv_heads=4, ffn=512, vocab=257}
 data = {kind="zipf", seq=4}
 """,
+    # Every recipe that sends or keeps something of its own. Its batch and mixture keep changing.
+    "recipes": """
+model = {kind="llama", dim=128, layers=2, heads=4, kv_heads=2, ffn=256, vocab=99, dropout=0.1}
+optimizer = {kind="muon", groups=[{match="embed.*", lr=0.01}]}
+eval = {every=7, batches=2, norms_every=5}
+[data]
+seq = 16
+held_out = 8
+sources.plain = {kind="tokens", files="more.npy", weight=[[1, 0.9], [30, 0.2], [200, 0.6]]}
+sources.masked = {kind="tokens", files="tokens.npy", mask="mask.npy", weight=[[9, 0.5]]}
+""",
+    # It has many cuts, few rows, and far more compute than traffic. So layers are handed over.
+    "uneven": """
+model = {kind="llama", dim=128, layers=8, heads=4, kv_heads=4, ffn=384, vocab=257, dropout=0.1}
+data = {kind="zipf", seq=512}
+eval = {norms_every=2}
+""",
 }
 # What the large jobs need of their hosts: whole TP groups, or much state for each rank.
 HOSTS = {
@@ -61,9 +78,28 @@ HOSTS = {
     "heavy": {"ranks": [1, 1, 2], "tp": [None, 1]},
     "crowd": {"ranks": [1, 1, 1, 2], "tp": [1, 2]},
     "bulky": {"ranks": [1, 1, 2], "tp": [1]},
+    "uneven": {"ranks": [1, 2, 2], "tp": [None, 1, 1, 2]},
 }
 BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24], "bulky": [4, 6]}
+BATCHES["uneven"] = [7, 8, 10]
 LINKS = {"bulky": "100mbit"}
+DISKS = {None: "256m", "recipes": "512m", "uneven": "2g"}
+# Only traces show which of the mechanisms that change no bit were at work.
+TRACES = {
+    "recipes": {"trace.starts": True},
+    "uneven": {"trace.starts": True, "trace.first": 1, "trace.last": 1000000},
+}
+RAMP = [[4, 1], [11, 5], [25, 2], *([25 + 15 * n, 3 + n % 4] for n in range(1, 30))]
+MUON = '[optimizer]\nkind = "muon"\n'
+# A precision and more of `[train]`, in place of the usual draw.
+RECIPES = {
+    "recipes": [("int8", f'gradients = "bf16"\nramp = {RAMP}\nskip = [3, 40]\n')],
+    "uneven": [
+        ("int8", 'gradients = "bf16"\n'),
+        ("bf16", f'gradients = "bf16"\nramp = [[20, 6], [45, 5]]\n{MUON}'),
+        ("fp32", ""),
+    ],
+}
 
 
 def write_job(folder, name, random):
@@ -72,10 +108,9 @@ def write_job(folder, name, random):
     np.save(folder / "tokens.npy", numbers.integers(99, size=(131, 17), dtype=np.uint16))
     lengths = numbers.integers(-3, 18, size=(131, 1))  # some rows have no target at all
     np.save(folder / "mask.npy", np.arange(17) < lengths)
-    common = COMMON.format(
-        batch=random.choice(BATCHES.get(name, [7, 12, 15])),
-        seed=random.randrange(1000),
-        precision=random.choice(["fp32", "bf16"]),
-    )
+    np.save(folder / "more.npy", numbers.integers(99, size=(57, 17), dtype=np.uint16))
+    batch, seed = random.choice(BATCHES.get(name, [7, 12, 15])), random.randrange(1000)
+    precision, more = random.choice(RECIPES.get(name, [("fp32", ""), ("bf16", "")]))
+    common = COMMON.format(batch=batch, seed=seed, precision=precision, more=more)
     (folder / "job.toml").write_text((JOBS | LARGE_JOBS)[name] + common)
     return folder / "job.toml"

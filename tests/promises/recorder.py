@@ -87,6 +87,14 @@ class Client:
                 own = session(self.pid)
                 kill(*(pid for pid in own if pids is None or pid in pids), number=number)
 
+    def throttle(self, pids, seconds, running):
+        """Lets those processes run for that fraction of each tenth of a second."""
+        for _ in range(int(seconds * 10)):
+            self.send(signal.SIGSTOP, pids)
+            time.sleep(0.1 * (1 - running))
+            self.send(signal.SIGCONT, pids)
+            time.sleep(0.1 * running)
+
     def _read(self):
         with self._process.stdout as lines:
             for line in lines:

@@ -19,9 +19,10 @@ from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE
 from tests.promises.check import told
-from tests.promises.jobs import HOSTS, JOBS, LINKS, write_job
+from tests.promises.jobs import DISKS, HOSTS, JOBS, LINKS, TRACES, write_job
 from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
 from tests.promises.stores import Bucket, Disk
+from tests.promises.traces import traced
 
 MACHINES, MOST_HOSTS, KEEP, KEEP_EVERY = 4, 4, 3, 100
 PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a whole host
@@ -53,11 +54,12 @@ class Storm(Recorder):
         job = large or list(JOBS)[seed % len(JOBS)]
         self.config = write_job(folder, job, self.random)
         # After a rewind a calm may have to redo that many steps, and on slow links each takes 1 s.
-        keep_every = KEEP_EVERY // 5 if large in LINKS else KEEP_EVERY
+        keep_every = KEEP_EVERY // 5 if large in (*LINKS, "uneven") else KEEP_EVERY
         self.settings = {"cluster.timeout": timeout, "checkpoint.keep_every": keep_every}
         self.settings |= self.random.choice(
             [{}, {"checkpoint.every": 3}, {"checkpoint.every": 20}, {"checkpoint.seconds": 0.2}]
         )
+        self.settings |= TRACES.get(large, {})
         self._shapes = HOSTS.get(large, {})
         self._undo, self._machines, self._over = [], {}, threading.Event()
         facts = {"config": self.config.read_text(), "keep": KEEP, "keep_every": keep_every}
@@ -83,6 +85,8 @@ class Storm(Recorder):
                         self._cross()
                     if self.large == "bulky":
                         self._jam()
+                    if self.large == "uneven":
+                        self._hand_over()
                 self._finish()
             self._over.set()
             self._mend()
@@ -103,7 +107,7 @@ class Storm(Recorder):
                 limit = f"tc qdisc add dev eth0 root tbf rate {rate} burst 128k latency 50ms"
                 for machine in range(MACHINES):
                     subprocess.run([*self.network.inside(machine), *limit.split()], check=True)
-            size = "8g" if self.large else "256m"
+            size = DISKS.get(self.large, "8g")
             self._server = Disk(self.folder, self.network, self.store, size)
         self.url = self._server.url
         stack.callback(self._over.set)
@@ -344,11 +348,7 @@ class Storm(Recorder):
         """One host runs a fifth of the time, so that its work moves to the others and back."""
         client, pids = self._victim("")
         self.note("fault", name="slow")
-        for _ in range(int(self.timeout * 20)):
-            client.send(SIGSTOP, pids)
-            time.sleep(0.08)
-            client.send(SIGCONT, pids)
-            time.sleep(0.02)
+        client.throttle(pids, 2 * self.timeout, running=0.2)
 
     def _interrupt(self):
         self._ended([self._strike(SIGINT, "launcher")])
@@ -491,6 +491,22 @@ class Storm(Recorder):
         self._strike(SIGKILL, self.random.choice(["sb-rank", ""]))
         self._calm()
 
+    def _hand_over(self):
+        """Slows a host until layers change hosts, or for five time-outs. Then strikes any host."""
+        self.note("round", name="hand over")
+        client, pids = self._victim("")
+        self.note("fault", name="slow")
+        for _ in range(int(5 * self.timeout / 2)):
+            client.throttle(pids, 2, running=0.6)
+            step = self._until(self._status, "a status").step
+            if any(host["handed"] for host in traced(self.url, first=step)):
+                break
+        self.note("round", name="strike in a handover")
+        number = self.random.choice([SIGKILL, SIGKILL, SIGSTOP, SIGTERM])
+        part = "launcher" if number == SIGTERM else self.random.choice(["sb-rank", ""])
+        self._strike(number, part, 1.5 * self.timeout if number == SIGSTOP else None)
+        self._calm()
+
     def _finish(self):
         self.note("round", name="end")
         hosts = self.running("host")
@@ -527,5 +543,7 @@ class Storm(Recorder):
             self._ask("log")
             self._ask("entries")
             self.call("replay", "replay", self.url, "--from", max(status.step - 30, 1), "--ranks=2")
+        if self.large in TRACES:
+            self.note("traces", hosts=traced(self.url))
         self._follow()
         self.call("reference", "log", "--json", self.folder / "reference")

@@ -1,0 +1,24 @@
+"""What a run's traces say that each host did, for the record."""
+
+from itertools import groupby
+
+from samebits.store import open_store
+from samebits.store.traces import read_traces
+
+# How the names of the messages begin that show a mechanism at work.
+MESSAGES = {"handed": "activation", "held": "blocks held", "muon": "direction"}
+
+
+def traced(url, first=0):
+    """A row for each host in each step. A fault may have left it with only some ranks' traces."""
+    traces, rows = read_traces(open_store(url), first, None), []
+    for place, ranks in groupby(traces, lambda t: (t.generation, t.step, t.host)):
+        recordings = [rank.recording for rank in ranks]
+        sent = {name for each in recordings for name in each.transfers.get("send", ())}
+        row = dict(zip(("generation", "step", "host"), place, strict=True))
+        row |= {key: any(n.startswith(name) for n in sent) for key, name in MESSAGES.items()}
+        row |= {
+            key: any(key in each.seconds for each in recordings) for key in ("forward", "helping")
+        }
+        rows.append(row | {"ranks": len(recordings)})
+    return rows
