@@ -76,7 +76,7 @@ def test_an_awkward_count_ships_few_extra_subtrees():
 
 
 def test_a_host_at_half_speed_gets_half_the_work():
-    assignment = paced(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0], most=4)
+    assignment = paced(layout_of([2, 2, 2]), 40, [1.0, 2.0, 1.0], most=3)
     assert [assignment.leaves_of(replica) for replica in range(6)] == [8, 8, 4, 4, 8, 8]
 
 

@@ -35,12 +35,15 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
         assert loose.after_loss.busiest_rows == loose.now.busiest_rows
 
 
-def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass():
-    fast = plan(batch=8, rates={"link_gbit": 1e12, "core_gflops": 1e-4, "jitter": 0}).now
+def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass(monkeypatch):
+    monkeypatch.setattr("samebits.layout.costs.CORE_SECONDS_A_BYTE", 0)
+    fast = plan(batch=8, rates={"link_gbit": 1e12, "jitter": 0}).now
     slow = plan(batch=8, rates={"link_gbit": 1e-3}).now
     flops = jobs.small_job().graph.flops
-    assert fast.step_seconds == pytest.approx(flops / 2 / 1e5, rel=1e-2)
-    assert slow.step_seconds == pytest.approx(slow.transfer_seconds, rel=1e-3)
+    assert fast.step_seconds == pytest.approx(flops / 2 / 60e9)
+    assert slow.step_seconds == pytest.approx(slow.transfer_seconds)
+    # The simulation takes all hosts to own equal parts, and `traffic` counts their blocks.
+    assert slow.transfer_seconds == pytest.approx(slow.traffic * 8 / 1e6, rel=5e-3)
 
 
 @pytest.mark.parametrize(

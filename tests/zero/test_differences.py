@@ -88,7 +88,7 @@ def test_no_bit_moves_and_differences_are_sent_only_where_they_are_shorter(ranks
     differences = weight_bytes(job, layout)
     assert longer == whole
     assert all(differences[key] <= size for key, size in whole.items())
-    assert sum(differences.values()) < 0.8 * sum(whole.values())
+    assert sum(differences.values()) < 0.4 * sum(whole.values())
 
 
 def test_a_wrong_difference_fails_the_owners_checksum():
