@@ -14,8 +14,8 @@ MECHANISMS = ("handed", "held", "muon", "helping")
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 SCREEN = {
-    "Step": r"step (?P<step>\d+)/\d+  loss (?P<loss>\S+) .* digest (?P<digest>\w+)  "
-    r"saved (?P<saved>\d+)",
+    "Step": r"step (?P<step>\d+)/\d+  (?:skipped by train.skip, at )?"
+    r"(?P<loss>loss \S+|no targets) .* digest (?P<digest>\w+)  saved (?P<saved>\d+)",
     "Started": r"Generation (?P<generation>\d+) from step (?P<step>\d+)\b.*",
     "Outcome": r"\w+ at step (?P<step>\d+)\. (?:Step (?P<saved>\d+)|Nothing) is saved.*",
 }
@@ -105,7 +105,8 @@ def every_step_equals_the_reference(history):
         if row:
             true = history.reference.get(row["step"], {})
             if true and isinstance(row.get("loss"), str):
-                true = {"loss": f"{true['loss']:.4f}", "digest": true["digest"][:8]}
+                shown = "no targets" if true["loss"] is None else f"loss {true['loss']:.4f}"
+                true = {"loss": shown, "digest": true["digest"][:8]}
             if wrong := [n for n in BITS if n in row and row[n] != true.get(n)]:
                 yield f"{where} has another {wrong[0]} for step {row['step']}"
             if "metrics" in row and of_training(row) != of_training(true):

@@ -1,4 +1,4 @@
-"""Three short storms. Each record must keep every promise, and must break one when doctored."""
+"""Four short storms. Each record must keep every promise, and must break one when doctored."""
 
 import json
 import uuid
@@ -33,6 +33,12 @@ def test_bad_hosts_copies_strangers_and_readers_cost_a_job_nothing(tmp_path):
     record = storm.run(0, ["forgetful", "bad", "copy", "strangers", "bad"])
     assert check.broken_promises(record) == []
     assert missed_by_the_check(record, TROUBLE_DOCTORS) == []
+
+
+def test_int8_muon_a_ramp_and_a_mixture_keep_the_promises_too(tmp_path):
+    record = Storm(tmp_path, 5, "directory", TIMEOUT, "recipes").run(0, ["ambush", "interrupt"])
+    assert check.broken_promises(record) == []
+    assert missed_by_the_check(record, RECIPE_DOCTORS) == []
 
 
 def missed_by_the_check(record, doctors):
@@ -180,6 +186,15 @@ def ignore_ctrl_c(record):
     record.append({"kind": "line", "at": 0, "client": 0, "text": text})
 
 
+def edit_traces(**facts):
+    return lambda record: [row.update(facts) for row in events(record, "traces")[0]["hosts"]]
+
+
+def hand_nothing_over(record):
+    events(record, "job")[0].update(name="uneven")
+    edit_traces(handed=False)(record)
+
+
 def stall(record):
     for call in events(record, "call", name="status", code=0):
         call["lines"] = [json.dumps(json.loads(call["lines"][0]) | {"saved": None})]
@@ -236,6 +251,13 @@ DOCTORS = [
     (add_round("cross"), AIMS, "didn't end with ranks on 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "computed by 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "at TP [1, 2]"),
+]
+RECIPE_DOCTORS = [
+    (edit("reference", lambda rows: rows[4]["metrics"].popitem()), BITS, "other metrics"),
+    (edit("reference", lambda rows: rows[4].update(tokens_seen=0)), BITS, "another tokens_seen"),
+    (edit_traces(forward=False), TIMES, "against host"),
+    (edit_traces(held=False), AIMS, "no trace shows a 'held' message"),
+    (hand_nothing_over, AIMS, "while layers were being handed over"),
 ]
 TROUBLE_DOCTORS = [
     (put("call", {"name": "status page"}, lines=[]), NAMED, "didn't name"),
