@@ -6,7 +6,7 @@ from samebits.store import open_store
 from samebits.store.traces import read_traces
 
 # How the names of the messages begin that show a mechanism at work.
-MESSAGES = {"handed": "activation", "held": "blocks held", "muon": "direction"}
+MESSAGES = {"handed": "activation", "held": "blocks 0", "muon": "direction"}
 
 
 def traced(url, first=0):
