@@ -93,6 +93,7 @@ RAMP = [[4, 1], [11, 5], [25, 2], *([25 + 15 * n, 3 + n % 4] for n in range(1, 3
 MUON = '[optimizer]\nkind = "muon"\n'
 # A precision and more of `[train]`, in place of the usual draw.
 RECIPES = {
+    "bulky": [("fp32", ""), ("bf16", 'gradients = "bf16"\n')],
     "recipes": [("int8", f'gradients = "bf16"\nramp = {RAMP}\nskip = [3, 40]\n')],
     "uneven": [
         ("int8", 'gradients = "bf16"\n'),
