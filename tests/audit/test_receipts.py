@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 import samebits
 from samebits import Refused
-from samebits.store import RunLog
+from samebits.store import Generation, Retention, RunLog
 from samebits.system import machine
 from tests.audit.runs import command, rewrite, with_step
 
@@ -32,6 +32,16 @@ def test_the_seed_draws_the_stretches_as_the_guide_says(run):
     assert drawn == {4, 8, 12}
     everything = replay(run, 6, 10, sample=9, seed="x")
     assert (everything.sample, ranges(everything.steps)) == (2, [(5, 10)])
+
+
+def test_a_live_run_is_cut_only_at_checkpoints_that_will_last(run):
+    log = RunLog.open(run)
+    retention = Retention(keep=3, keep_every=8)
+    assert log.append(
+        Generation(log.state.generation + 1, "a", (), log.state.latest, retention=retention)
+    )
+    result = replay(run, sample=9, seed=1)
+    assert (result.stretches, result.equal) == (2, 12)
 
 
 def test_a_sample_finds_a_forged_step_only_in_its_stretches(run):
