@@ -14,7 +14,7 @@ import msgspec
 from samebits.data import columns, hub
 from samebits.data.bucket import File
 from samebits.data.chat import Chat
-from samebits.data.json_records import Found, Record, looks_like_json, records, text_in
+from samebits.data.json_records import Found, Lines, Record, looks_like_json, records, text_in
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
@@ -54,12 +54,40 @@ class Passage(msgspec.Struct, gc=False):
     bytes_read: int = 0  # of all files, so far
 
 
+class Undecoded(msgspec.Struct, gc=False):
+    """Lines of JSON, which any process can turn into passages."""
+
+    lines: Lines
+    field: str | None
+    prompt: str | None
+    bytes_read: int = 0
+
+
+Part = Passage | Undecoded | Refused
+
+
+def decoded(parts: Iterable[Part]) -> Iterator[Passage | Refused]:
+    for part in parts:
+        if not isinstance(part, Undecoded):
+            yield part
+            continue
+        for found in decoded(_fields(part.lines.records(), part.field, part.prompt)):
+            if isinstance(found, Passage):
+                found.bytes_read = part.bytes_read
+            yield found
+
+
 def passages(
     paths: Iterable[Path], field: str | None = None, prompt: str | None = None
 ) -> Iterator[Passage | Refused]:
     """Every document in order, or what is wrong with its line. With a field named, a file is JSON
     unless it is Parquet or Arrow. An empty `field` says that JSON or CSV is meant as plain text.
     """
+    return decoded(parts_of(paths, field, prompt))
+
+
+def parts_of(paths: Iterable[Path], field: str | None, prompt: str | None) -> Iterator[Part]:
+    """What `passages` gives, but with JSON Lines left `Undecoded`."""
     before = 0
     for path in paths:
         if field != "":
@@ -67,17 +95,15 @@ def passages(
         with opened(path) as file:
             seekable, at = file.seekable(), before
             for number, found in enumerate(_passages(file, path, field, prompt)):
-                if seekable and number % 16 == 0:  # It is a system call.
-                    at = before + file.tell()
-                if isinstance(found, Passage):
+                if seekable and (number % 16 == 0 or isinstance(found, Undecoded)):
+                    at = before + file.tell()  # It is a system call.
+                if not isinstance(found, Refused):
                     found.bytes_read = at
                 yield found
         before += path.stat().st_size
 
 
-def _passages(
-    file: BinaryIO, path: Path, field: str | None, prompt: str | None
-) -> Iterator[Passage | Refused]:
+def _passages(file: BinaryIO, path: Path, field: str | None, prompt: str | None) -> Iterator[Part]:
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
     if path.suffix.lower() in columns.SUFFIXES:
         needed = [field or "text", *filter(None, [prompt])]
@@ -146,9 +172,13 @@ def _cut(text: str, force: bool) -> int:
 
 
 def _fields(
-    found: Iterable[Found], field: str | None, prompt_field: str | None
-) -> Iterator[Passage | Refused]:
-    for where, record in found:
+    found: Iterable[Found | Lines], field: str | None, prompt_field: str | None
+) -> Iterator[Part]:
+    for each in found:
+        if isinstance(each, Lines):
+            yield Undecoded(each, field, prompt_field)
+            continue
+        where, record = each
         if isinstance(record, Refused):
             yield record
         elif field and not prompt_field and (chat := _chat(record, field)):

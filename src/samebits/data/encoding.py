@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.data.chat import Chat, ChatTemplate
-from samebits.data.documents import Passage, passages
+from samebits.data.documents import Part, Passage, Undecoded, decoded, parts_of
 from samebits.data.tokenizer import Published, Tokenizer
 from samebits.data.workers import in_order
 from samebits.errors import Refused
@@ -54,7 +54,19 @@ def _piece(passage: Passage, tokens: NDArray[Any], targets: NDArray[np.bool_]) -
     return Piece(tokens, targets, firsts, passage.last, chat, passage.bytes_read)
 
 
-Group = list[Passage | Refused]
+class Group(NamedTuple):
+    """The first document of all says whether all are `chats`."""
+
+    parts: list[Part]
+    chats: bool | None
+
+    def passages(self) -> Iterator[Passage | Refused]:
+        for found in decoded(self.parts):
+            if isinstance(found, Passage) and isinstance(found.text, Chat) != self.chats:
+                kinds = ("text", "messages") if self.chats else ("messages", "text")
+                problem = "has {}, but the first document has {}. Prepare them apart."
+                found = Refused(f"{found.where} {problem.format(*kinds)}")
+            yield found
 
 
 def _stop(problem: Refused) -> None:
@@ -73,7 +85,7 @@ def pieces(
 
     With `apart`, no piece has more than one document.
     """
-    groups = _groups(passages(paths, field, prompt))
+    groups = _groups(parts_of(paths, field, prompt))
     encode = _Encoder(tokenizer, apart).encode
     # Bytes are their own tokens, so sending them to other processes would be all of the work.
     encoded = (
@@ -90,24 +102,22 @@ def pieces(
                     yield piece
 
 
-def _groups(found: Iterable[Passage | Refused]) -> Iterator[Group]:
-    """The first document says whether all are chats."""
-    group: Group = []
+def _groups(parts: Iterable[Part]) -> Iterator[Group]:
+    group: list[Part] = []
     size, chats = 0, None
-    for passage in found:
-        if isinstance(passage, Passage):
-            text = passage.text
-            chats = isinstance(text, Chat) if chats is None else chats
-            size += len(text if isinstance(text, str) else str(text)) + len(passage.prompt)
-            if isinstance(text, Chat) != chats:
-                kinds = ("text", "messages") if chats else ("messages", "text")
-                problem = "has {}, but the first document has {}. Prepare them apart."
-                passage = Refused(f"{passage.where} {problem.format(*kinds)}")
-        group.append(passage)
+    for part in parts:
+        if chats is None:
+            good = (found for found in decoded([part]) if isinstance(found, Passage))
+            chats = next((isinstance(found.text, Chat) for found in good), None)
+        if isinstance(part, Undecoded):
+            size += len(part.lines.text)
+        elif isinstance(part, Passage):
+            size += len(str(part.text)) + len(part.prompt)
+        group.append(part)
         if (size := size + 64) >= _GROUP:
-            yield group
+            yield Group(group, chats)
             group, size = [], 0
-    yield group
+    yield Group(group, chats)
 
 
 class _Encoder(NamedTuple):
@@ -115,10 +125,10 @@ class _Encoder(NamedTuple):
     apart: bool
 
     def encode(self, group: Group) -> list[Piece | Refused]:
-        good = [passage for passage in group if isinstance(passage, Passage)]
-        chats = any(isinstance(passage.text, Chat) for passage in good)
-        encoded = self._chats(good) if chats else self._texts(good)
-        results = [found if isinstance(found, Refused) else next(encoded) for found in group]
+        every = list(group.passages())
+        good = [passage for passage in every if isinstance(passage, Passage)]
+        encoded = self._chats(good) if group.chats else self._texts(good)
+        results = [found if isinstance(found, Refused) else next(encoded) for found in every]
         parts = [found for found in results if isinstance(found, Piece)]
         if self.apart or not parts:
             return results

@@ -1,16 +1,18 @@
 """Reads the objects of a JSON Lines file, or of one JSON array, in constant memory."""
 
+import io
 import json
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import TextIO
+from typing import NamedTuple, TextIO
 
 from samebits.errors import Refused
 from samebits.text import printable
 
 MAX_RECORD = 64 << 20
 _READ = 1 << 16
+_BLOCK = 1 << 17  # characters of lines that are passed on together
 _SPACE = re.compile(r"\s*")
 _OPENING = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
 # Python's decoder takes the NaN and lone surrogates that Python's encoder writes. As a float,
@@ -28,13 +30,39 @@ def looks_like_json(start: str) -> bool:
     return bool(_OPENING.match(start))
 
 
-def records(file: TextIO, path: Path) -> Iterator[Found]:
-    """Each object. Bytes that aren't UTF-8 must come from `file` as surrogates."""
-    for where, value in _values(file, path):
-        if isinstance(value, dict | Refused):
-            yield where, value
-        else:
-            yield where, Refused(f"{where} is not a JSON object. {_FORMS}")
+class Lines(NamedTuple):
+    """Whole lines, still to be decoded. For short ones that is most of the work of reading."""
+
+    path: Path
+    first: int  # the number of the first
+    text: str
+
+    def records(self) -> Iterator[Found]:
+        path = str(self.path)
+        for number, line in enumerate(io.StringIO(self.text), self.first):
+            if text := _content(line):
+                where = f"{path}, line {number},"
+                yield _as_record(where, _decoded(text, where))
+
+
+def records(file: TextIO, path: Path) -> Iterator[Found | Lines]:
+    """An array's objects, or the lines. Bytes that aren't UTF-8 must come as surrogates."""
+    number = 1
+    while (text := file.readline(MAX_RECORD + 1)) and not _content(text):
+        number += 1
+    if (start := _content(text)).startswith("["):
+        yield from (_as_record(*item) for item in _Array(file, path, start[1:]).items())
+        return
+    while text:
+        last = text.rfind("\n", 0, -1) + 1  # Only this line can be longer than a block.
+        if len(text) - last > MAX_RECORD:
+            yield Lines(path, number, text[:last])
+            number += text.count("\n", 0, last)
+            limit = f"the limit of {MAX_RECORD >> 20} Mi characters"
+            raise Refused(f"{path}, line {number}, is over {limit}.")
+        yield Lines(path, number, text)
+        number += text.count("\n")
+        text = file.read(min(_BLOCK, MAX_RECORD)) + file.readline(MAX_RECORD + 1)
 
 
 def no_field(where: str, name: str, names: Iterable[str]) -> Refused:
@@ -62,20 +90,15 @@ def text_in(record: Record, name: str, where: str) -> str:
     return value
 
 
-def _values(file: TextIO, path: Path) -> Iterator[tuple[str, object]]:
-    first = True
-    for number, line in enumerate(iter(lambda: file.readline(MAX_RECORD + 1), ""), 1):
-        where = f"{path}, line {number},"
-        # Files that were joined with cat keep a byte order mark where each one began.
-        if not (text := line.removeprefix("\ufeff").lstrip()):
-            continue
-        if first and text.startswith("["):
-            yield from _Array(file, path, text[1:]).items()
-            return
-        if len(line) > MAX_RECORD:
-            raise Refused(f"{where} is over the limit of {MAX_RECORD >> 20} Mi characters.")
-        first = False
-        yield where, _decoded(text, where)
+def _content(line: str) -> str:
+    """Files that were joined with cat keep a byte order mark where each one began."""
+    return line.removeprefix("\ufeff").lstrip()
+
+
+def _as_record(where: str, value: object) -> Found:
+    if isinstance(value, dict | Refused):
+        return where, value
+    return where, Refused(f"{where} is not a JSON object. {_FORMS}")
 
 
 def _decoded(line: str, where: str) -> object:

@@ -24,6 +24,7 @@ class Follower:
         self._has_ranks = False
         self._orders = m.Orders(0)
         self._trouble: m.Trouble | None = None
+        self._greeted = False
         self.leaving = False
         self.step = 0
         self.saved = 0
@@ -60,6 +61,7 @@ class Follower:
             case m.Ping():
                 if context.late < self.silence < float("inf"):
                     self._waited += self.silence
+                self._greet(message)
                 self._heard, self._ping = context.now, message
                 self._warn_at = context.now + 2 * context.timeout
                 if message.generation != self._running:
@@ -114,6 +116,21 @@ class Follower:
                 f"The leader {self.leader} is up, but doesn't answer. It is at {self._address}, and"
                 f" this host is at {context.setup.me.address}. Each must be able to connect to the"
                 " other: check the network, or give --address. Still trying."
+            )
+            context.actions.append(m.Show(m.Notice(text)))
+
+    def _greet(self, ping: m.Ping) -> None:
+        """A newcomer would be silent until the next generation, which can take minutes.
+
+        Only members get a second heartbeat: the answer to the first gets a misfit dismissed.
+        """
+        context, last = self._context, self._ping
+        member = last and ping.serial > last.serial and ping.generation == last.generation > 0
+        if member and not (self._greeted or self.leaving or context.generation):
+            self._greeted = True
+            text = (
+                f"Host {context.name} is admitted. It joins once the job has finished the step"
+                " that it is on, and saved it."
             )
             context.actions.append(m.Show(m.Notice(text)))
 

@@ -34,7 +34,6 @@ class GenerationMonitor:
         self._stalls = Stalls(context, membership, tracker)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
-        self._greeted = {host.name for host in tracker.plan.hosts}
         self.flapping: list[str] = []
 
     @property
@@ -48,7 +47,6 @@ class GenerationMonitor:
 
     def advance(self, state: RunState) -> None:
         tracker = self.tracker
-        self._greet()
         if (
             tracker.stopped
             or tracker.failure
@@ -102,18 +100,6 @@ class GenerationMonitor:
         ):  # Otherwise the trouble is likely the leader's.
             cause += self._policy.on_absence(away, "it lost touch with the leader again and again")
         return Verdict(cause)
-
-    def _greet(self) -> None:
-        """A newcomer hears nothing else until the next generation, which can take minutes."""
-        members = self._membership.members
-        for name in sorted(members.keys() - self._greeted):
-            if name not in self._policy.quarantine and not members[name].pong.leaving:
-                self._greeted.add(name)
-                text = (
-                    f"Host {name} is admitted. It joins once the job has finished the step that it"
-                    " is on, and saved it."
-                )
-                self._membership.tell(name, m.Notice(text))
 
     def _troubles(self) -> dict[str, m.Trouble]:
         return {
