@@ -130,9 +130,12 @@ class Trained:
         if train == self.train and all(fields.get(name) == needs[name] for name in needs):
             return self.graph
         if (model := self.model()) is None:
+            how = f"on {needs}, not on {dict(fields)}"
+            if train != self.train:
+                how = f"in {self.train.precision}, not in {train.precision}"
             raise Refused(
-                f"{self.name} holds a user's own model, which runs only as it was trained: in "
-                f"{self.train.precision}, on {needs}. It was given {dict(fields)}."
+                f"{self.name} holds a user's own model or one from PyTorch, which runs only as it "
+                f"was trained: {how}."
             )
         return _adapted_like(self.graph, self.lora, nn.trace(model, fields, train))
 
