@@ -26,6 +26,8 @@ from samebits.graph.nodes import (
 )
 from samebits.graph.ops.base import Op, require
 
+LINEAR = ("linear", "row_linear")
+
 
 class Graph(Data, frozen=True, dict=True):
     """The tape of one forward pass over the whole global batch.
@@ -78,15 +80,15 @@ class Graph(Data, frozen=True, dict=True):
 
     @cached_property
     def _output_layers_read(self) -> frozenset[int]:
-        return frozenset(self.nodes[index].inputs[0] for index in self._output_layers)
+        return frozenset(self.nodes[index].inputs[0] for index in self.output_layers)
 
     @cached_property
-    def _output_layers(self) -> frozenset[int]:
+    def output_layers(self) -> frozenset[int]:
         """Each linear layer on whose result no other linear layer depends."""
         layers: set[int] = set()
         feed_a_layer: set[int] = set()
         for index, node in reversed(list(enumerate(self.nodes))):
-            linear = node.op in ("linear", "row_linear")
+            linear = node.op in LINEAR
             if linear and index not in feed_a_layer:
                 layers.add(index)
             if linear or index in feed_a_layer:
@@ -100,7 +102,7 @@ class Graph(Data, frozen=True, dict=True):
         outer: set[str] = set()
         for index, node in enumerate(self.nodes):
             if (op := ops.OPS.get(node.op)) and op.weight is not None:
-                kind = outer if op.sparse or index in self._output_layers else hidden
+                kind = outer if op.sparse or index in self.output_layers else hidden
                 kind.add(self.types[node.inputs[op.weight]].parameter)
         return frozenset(hidden - outer)
 

@@ -11,12 +11,10 @@ from samebits import nn
 from samebits.config import Count, Decay, Positive, Section
 from samebits.errors import Refused
 from samebits.graph import ops
-from samebits.graph.graph import Graph, needed_nodes, parameter_type, stored_parameters
+from samebits.graph.graph import LINEAR, Graph, parameter_type, stored_parameters
 from samebits.graph.nodes import Init, Node, ParameterInfo
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import record
-
-_LINEAR = ("linear", "row_linear")
 
 
 class LoRA(Section, frozen=True):
@@ -56,13 +54,12 @@ def chosen(
     full = _matching("train", lora.train, every, other_names)
     full += [info.name for info in graph.parameters if info.trainable and is_new(info.name)]
     readers = [(node, graph.nodes[i]) for node in graph.nodes for i in node.inputs]
-    tied = {
-        read.name for node, read in readers if read.op == "parameter" and node.op not in _LINEAR
-    }
+    tied = {read.name for node, read in readers if read.op == "parameter" and node.op not in LINEAR}
     if lora.layers:
         weights = _matching("layers", lora.layers, linear, other_names)
     else:
-        weights = [name for name in _hidden_weights(graph) if name not in {*tied, *full}]
+        hidden = _linear_weights(graph, without=graph.output_layers)
+        weights = [name for name in hidden if name not in {*tied, *full}]
     for name in weights:
         if name in tied or name in full:
             why = "more than linear layers read it" if name in tied else "it is trained in full"
@@ -93,7 +90,7 @@ def with_adapters(
             elif node.op in ops.OPS:
                 kind = ops.infer(node, [tape.types[i] for i in node.inputs])
             index = tape.append(node, kind)
-            if node.op in _LINEAR and tape.types[node.inputs[1]].parameter in weights:
+            if node.op in LINEAR and tape.types[node.inputs[1]].parameter in weights:
                 added = _adapter(tape, node, lora, next(streams))
                 index = (nn.Tensor(tape, index) + added).node(tape)
             moved.append(index)
@@ -137,17 +134,9 @@ def _adapter(tape: Tape, layer: Node, lora: LoRA, stream: str) -> nn.Tensor:
     return record("linear", x, factor(up, (outputs, lora.rank), split, 0.0, weight.padded))
 
 
-def _linear_weights(graph: Graph) -> list[str]:
-    names = (graph.nodes[node.inputs[1]].name for node in graph.nodes if node.op in _LINEAR)
-    return list(dict.fromkeys(names))
-
-
-def _hidden_weights(graph: Graph) -> list[str]:
-    """Those of the linear layers on whose results another one depends."""
-    layers = [node for node in graph.nodes if node.op in _LINEAR]
-    feeding = needed_nodes(graph.nodes, [0, *(node.inputs[0] for node in layers)])
-    nodes = (graph.nodes[i] for i in feeding if graph.nodes[i].op in _LINEAR)
-    return list(dict.fromkeys(graph.nodes[node.inputs[1]].name for node in nodes))
+def _linear_weights(graph: Graph, without: Collection[int] = ()) -> list[str]:
+    layers = (x for i, x in enumerate(graph.nodes) if x.op in LINEAR and i not in without)
+    return list(dict.fromkeys(graph.nodes[node.inputs[1]].name for node in layers))
 
 
 def _matching(
