@@ -22,7 +22,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.models.architecture import built_in_part, table_of
-from samebits.models.arrays import FromArrays, Placed, source_places
+from samebits.models.arrays import FromArrays, Placed, kept_in_the_run, source_places
 from samebits.models.lora import chosen, with_adapters
 from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
@@ -212,7 +212,7 @@ class Job:
 
     def _continuing(self, recorded: Recorded) -> "Job":
         """This job, with its published weights found as the run first found them."""
-        if self.weights is None or _has_own_weights(self.sources):
+        if self.weights is None or kept_in_the_run(self.sources):
             return self
         if "pretrained" not in self.weights.origin or not (earlier := recorded()):
             return self
@@ -319,10 +319,6 @@ def vocab_of(spec: Spec) -> int:
     return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
 
 
-def _has_own_weights(sources: config.Table) -> bool:
-    return "captured_with" in sources or "weights" in sources.get("model", {})
-
-
 def _arrays_at(table: config.Table) -> tuple[dict[str, NDArray[Any]], config.Table]:
     """The arrays that a `[model]` table names, and the table with the step that a run gave."""
     from samebits.inference.naming import starting_arrays  # It reads runs, which hold jobs.
@@ -339,7 +335,7 @@ def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
     if table == {"kind": "stored"}:
         return bool(earlier)
     first = earlier.get("model", {})
-    return _has_own_weights(earlier) and models.as_recorded(table, first) == first
+    return kept_in_the_run(earlier) and models.as_recorded(table, first) == first
 
 
 def _with_stored_model(

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
+from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
 from samebits.store import (
     Checkpoint,
@@ -26,7 +27,7 @@ from samebits.store.description import read_sources, read_spec
 from samebits.store.log import last_good_state, survey
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
-from samebits.store.starting import StoredWeights, kept_in_the_run
+from samebits.store.starting import StoredWeights
 
 
 class Verification(Struct, frozen=True):

@@ -72,6 +72,12 @@ class Placed(nn.Module):
         raise NotImplementedError
 
 
+def kept_in_the_run(sources: Table) -> bool:
+    """Whether a run with these sources has its own copy of its starting weights."""
+    model = sources.get("model", {})
+    return "captured_with" in sources or model == {"kind": "stored"} or "weights" in model
+
+
 def as_array(value: Any) -> NDArray[Any]:
     """A copy of an array or a PyTorch tensor, with floats as float32."""
     if hasattr(value, "detach"):

@@ -91,12 +91,6 @@ class StoredWeights:
         return data
 
 
-def kept_in_the_run(sources: Table) -> bool:
-    """Whether a run with these sources has its own copy of its starting weights."""
-    model = sources.get("model", {})
-    return "captured_with" in sources or model == {"kind": "stored"} or "weights" in model
-
-
 def stored_weights(store: Store, fingerprint: str | None) -> StoredWeights | None:
     """The run's copy of the starting weights with this fingerprint, if it has one."""
     if fingerprint is None or store.size(f"weights/{fingerprint}") is None:
