@@ -16,7 +16,7 @@ END = 1  # the token that ends a document
 _SMALL = {"hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 4, "vocab_size": 409}
 _GATED = _SMALL | {"intermediate_size": 48, "num_key_value_heads": 2, "pad_token_id": 0}
 IMPORTED = {
-    "gemma2": _GATED | {"head_dim": 8, "sliding_window": 4},
+    "gemma3_text": _GATED | {"head_dim": 8, "sliding_window": 4},
     "phi3": _GATED | {"eos_token_id": 0},
     "olmo2": _GATED | {"eos_token_id": 0},
     "gpt_neox": _SMALL | {"intermediate_size": 48},
@@ -48,14 +48,40 @@ class Routed(nn.Module):
         return loss + nn.Loss(0.01 * (gates * gates).sum(-1), batch["mask"])
 
 
+def _from_torch(dim, vocab):
+    torch = needs.module("torch")
+
+    class Module(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.embed, self.head = torch.nn.Embedding(vocab, dim), torch.nn.Linear(dim, vocab)
+            layer = torch.nn.TransformerEncoderLayer(dim, 2, 72, batch_first=True)
+            self.body = torch.nn.TransformerEncoder(layer, 2, enable_nested_tensor=False)
+
+        def forward(self, inputs, targets):
+            x = self.body(first := self.embed(inputs))
+            logits = self.head(x)
+            loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
+            right = (logits.argmax(-1) == targets).float()
+            return {"loss": loss, "metrics": {"right": right.mean(), "size": first.abs().mean()}}
+
+    torch.manual_seed(0)
+    return samebits.from_torch(Module())
+
+
 class Case:
     """A config as dotted keys, and its files in `folder`."""
 
     def __init__(self, seed, folder, pytorch):
         self.rng, self.folder = random.Random(seed), folder
         self.numbers = np.random.default_rng(seed)
-        kinds = ["llama", "llama", "gpt2", "own"] + ["published", "imported"] * pytorch
+        kinds = ["llama", "llama", "gpt2", "own"] + [
+            "published",
+            "imported",
+            "module",
+        ] * 2 * pytorch
         self.kind = self.rng.choice(kinds)
+        self.scripted = self.kind in ("own", "module")
         self.vocab = 409 if self.kind in ("published", "imported") else self.pick(61, 96, 259)
         self.keys = self._model() | self._data() | self._recipe() | self._lora()
         self.keys |= {"eval.every": 2, "eval.norms_every": self.pick(1, 3), "eval.batches": 99}
@@ -142,8 +168,7 @@ class Case:
     def _recipe(self):
         keys = {"train.steps": STEPS, "train.max_tp": self.pick(2, 6, 16), "optimizer.lr": 0.01}
         keys["optimizer.kind"] = self.pick("adamw", "muon", "muon", "sgd")
-        groups = [{"match": "*.1.*", "lr": 0.0}, {"match": "*weight", "weight_decay": 0.3}]
-        groups = groups[keys["optimizer.kind"] == "sgd" or self.kind != "own" :]
+        groups = [{"match": "*.0.*", "lr": 0.003}, {"match": "*weight", "weight_decay": 0.3}]
         keys |= self.some({"optimizer.groups": groups, "optimizer.clip": 0})
         keys |= self.some({"train.non_finite": "skip"})
         wsd = {"kind": "wsd", "warmup": 2, "decay": 3}
@@ -168,16 +193,19 @@ class Case:
         """The config's path, or for a user's model a Job; and the settings that it then lacks."""
         keys, path = self.keys | (changed or {}), self.folder / f"job{bool(changed):d}.toml"
         path.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in keys.items()))
-        if self.kind != "own":
+        if not self.scripted:
             return path, {}
         job, _ = load(path)
         spec, sections = job.draft, ("eval", "checkpoint", "cluster")
+        sizes = keys["model.dim"], self.vocab
+        model, weights = (Routed(*sizes), None) if self.kind == "own" else _from_torch(*sizes)
         return samebits.Job(
-            Routed(keys["model.dim"], self.vocab),
+            model,
             job.data,
             spec.train,
             spec.optimizer,
             spec.schedule,
+            weights=weights,
             lora=spec.lora,
             held_out=job.held_out,
             held_out_sets=job.held_out_sets,
@@ -185,14 +213,18 @@ class Case:
 
     def ranks(self, degrees, most=6):
         tp = self.pick(*(each for each in degrees if each <= most))
-        return {"tp": tp, "ranks": tp * self.rng.randint(1, most // tp), "threads": self.pick(1, 2)}
+        return {
+            "tp": tp,
+            "ranks": tp * self.rng.randint(1, most // tp),
+            "threads": self.pick(1, 1, 2),
+        }
 
     def layout(self, degrees, settings):
         """Keywords of `train`. A TP group may lie across hosts, and hosts may be unequal."""
         ranks = self.ranks(degrees)
         wishes = {"layout.recompute": True, "layout.micro_batch": self.pick(1, 2, 3)}
         wishes |= {"layout.link_gbit": 0.1, "layout.isa": "plain", "trace.first": 5}
-        hosts = min(ranks["ranks"], self.pick(1, 2, 3, 4))
+        hosts = min(ranks["ranks"], self.pick(1, 2, 2, 3, 4))
         return ranks | {"hosts": hosts, "overrides": settings | self.some(wishes)}
 
 

@@ -11,8 +11,9 @@ import traceback
 import warnings
 from pathlib import Path
 
-os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit `_search`
-os.environ["OMP_NUM_THREADS"] = "1"
+# With no other thread here, the ranks are forks, and inherit `_search`.
+os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
+os.environ["HF_DEACTIVATE_ASYNC_LOAD"] = os.environ["HF_HUB_DISABLE_PROGRESS_BARS"] = "1"
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,22 +22,33 @@ import samebits
 from samebits import cli
 from samebits.cluster.events import Started
 from samebits.job import resolve
+from samebits.layout import balancing
 from samebits.layout.balancing import LoadBalancer
 from samebits.layout.search import fastest
+from samebits.layout.stages import by_replica
 from samebits.layout.timing import Speeds
+from samebits.zero import buckets
 from tests.combinations.cases import STEPS, Case
 from tests.models import folders
+from tests.training.test_pipelines import random_stages
 
 PROMPTS = [[5, 6, 7, 8, 9, 10, 11], [3], [9, 1, 4]]
 CANNOT_EXPORT = ("No model of transformers has", "an adapter can't hold it")
 
 
 def _search(balancer):
-    """After every step, the stages for hosts of other speeds, as if some had slowed down."""
+    """After every step, random stages, or those for hosts of which some have slowed down."""
     work, rng = balancer._work, random.Random(balancer._steps)
     paces = tuple(rng.choice([1.0, 1.3, 2.0, 5.0]) for _ in work.layout.ranks)
-    balancer._adopt(fastest(work, balancer._room, Speeds(paces, 0.0))[0])
-    balancer._rest, balancer._age = 0, 1
+    stages = random_stages(work.layout, work.leaves, work.segments.size, balancer._steps)
+    stages = [each._replace(lanes=min(each.lanes, len(each.passes))) for each in stages]
+    fits = all(balancer._room.holds(work, own) for own in by_replica(stages).values())
+    if not fits or work.layout.replicas == 1 or rng.random() < 0.3:
+        stages = fastest(work, balancer._room, Speeds(paces, 0.0))[0]
+    balancer._adopt(stages)
+    balancer._age = 1
+    if any(stage.lanes for stage in balancer.stages):
+        print("Layers are handed over.", flush=True)
 
 
 def bits(run):
@@ -61,7 +73,7 @@ class Life:
         self.job, self.settings = case.job()
         self.degrees = resolve(self.job)[0].graph.degrees
         self.run, self.plain = self.at / "run", self.at / "plain"
-        self.source = {"job": self.job} if case.kind == "own" else {}
+        self.source = {"job": self.job} if case.scripted else {}
 
     def train(self, job, run, until=None):
         layout, events = self.case.layout(self.degrees, self.settings), []
@@ -127,6 +139,11 @@ class Life:
             pairs = zip(self.generate(**self.ranks()), self.generate(ranks=1), strict=True)
             assert all(a.logits.tobytes() == b.logits.tobytes() for a, b in pairs)
 
+    def score(self):
+        if not self.source:
+            scores = (samebits.score(self.run, PROMPTS[::2], **self.ranks()) for _ in range(2))
+            same(*scores)
+
     def export(self):
         lora = "lora.rank" in self.case.keys
         choices = [{}, {"average": [4, 8]}, {"dtype": "bfloat16"}] + [{"adapter": True}] * lora
@@ -140,7 +157,8 @@ class Life:
 
     def transformers(self):
         """An export computes there what the run computes here."""
-        if self.source:
+        fp32 = self.case.keys["train.precision"] == "fp32"
+        if self.source or (self.case.kind == "imported" and not fp32):
             return
         import torch
 
@@ -166,10 +184,11 @@ class Life:
 
 def check(seed, folder, pytorch):
     folder.mkdir(parents=True)
+    buckets.OWNER_ELEMENTS = 4096 if seed % 3 else 64  # many buckets, as in a large model
     life, failed = Life(Case(seed, folder, pytorch)), []
     life.resume()
     checks = [life.rewind, life.fork, life.audit, life.evaluate, life.generation, life.export]
-    for each in checks + [life.restart] + [life.transformers] * pytorch:
+    for each in checks + [life.score, life.restart] + [life.transformers] * pytorch:
         try:
             each()
         except Exception as error:
@@ -180,7 +199,7 @@ def check(seed, folder, pytorch):
 
 
 def main(folder, *words):
-    LoadBalancer._search = _search
+    LoadBalancer._search, balancing.REST = _search, 0
     warnings.simplefilter("ignore")
     failed = 0
     for seed in (int(word) for word in words if word != "--pytorch"):
