@@ -125,4 +125,6 @@ def test_packing_changes_no_documents_loss(tmp_path):
     alone = samebits.evaluate(run, apart.path, mask=apart.mask, ranks=1)
     assert own.rows < alone.rows
     assert (own.tokens, own.loss) == (alone.tokens, pytest.approx(alone.loss, rel=1e-5))
-    assert samebits.evaluate(run, packed.path, mask=packed.mask, ranks=1).loss > own.loss * 1.001
+    assert samebits.evaluate(run, packed.path, mask=packed.mask, ranks=1).loss == own.loss
+    across = samebits.Tokens(packed.path, mask=packed.mask, seq=128, vocab=256)
+    assert samebits.evaluate(run, across, ranks=1).loss > own.loss * 1.001

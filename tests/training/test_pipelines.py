@@ -73,6 +73,15 @@ def test_any_stages_in_every_step_change_no_bit(layout, train):
     assert sharded(job, layout, range(1, 13), reshuffle) == reference(job, 12)
 
 
+def test_a_lone_replica_refuses_several_stages():
+    def work(worker):
+        with pytest.raises(ValueError, match="one stage"):
+            worker.adopt([Stage(Span(lo, lo + 2), Span(0, 1), 0, 1) for lo in (0, 2)])
+        return True
+
+    assert all(on_workers(job_of(*llama(), batch=4), layout_of([1]), work))
+
+
 def handed_over(worker, _=None):
     """Replica 1 does the last layers of replica 0's rows."""
     worker._rebalancing.balancer = None

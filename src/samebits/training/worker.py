@@ -287,6 +287,8 @@ class Worker:
     def adopt(self, stages: Sequence[Stage]) -> None:
         """Compute these from the next step on."""
         layout, memory, buckets = self.layout, self._memory, self._memory.buckets
+        if layout.replicas == 1 and len(stages) > 1:  # It sums in place: see `Buckets.in_place`.
+            raise ValueError(f"A lone replica computes the batch as one stage, not as {stages}.")
         self.assignment = BatchAssignment(layout, max(each.leaves.hi for each in stages), stages)
         self._totals.root = self.assignment.root
         self._micro_batches = self.assignment.micro_batches(self.rank // layout.tp)
