@@ -347,8 +347,10 @@ def _with_stored_model(
     asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
     spec = msgspec.structs.replace(spec, lora=file.lora)
     job = Job.stored(msgspec.structs.replace(spec, **asked, mixture=data.shares), data, weights)
-    job.held_out, job.sources, job._sealed = held_out, sources, False
-    job.hold_out(named_sets(file.held_out, sources["data"], base, vocab_of(spec)))
+    job.held_out, job._sealed = held_out, False
+    sets, tables = named_sets(file.held_out, sources["data"], base, vocab_of(spec))
+    job.hold_out(sets)
+    job.sources = sources | {"held_out_tables": tables}
     return job
 
 
@@ -379,6 +381,7 @@ def load(
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
     vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
     data, held_out = datasets.from_table(sources["data"], base, vocab)
+    sets, tables = named_sets(file.held_out, sources["data"], base, vocab)
     job = Job(
         model,
         data,
@@ -388,8 +391,8 @@ def load(
         weights=weights,
         lora=file.lora,
         held_out=held_out,
-        held_out_sets=named_sets(file.held_out, sources["data"], base, vocab),
-        sources=sources,
+        held_out_sets=sets,
+        sources=sources | ({"held_out_tables": tables} if tables else {}),
     )
     return job, settings
 

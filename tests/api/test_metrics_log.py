@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from functools import partial
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from samebits.errors import Refused
 from samebits.state import metrics
 from samebits.store import RunLog
 from tests import needs
+from tests.frozen.jobs import Reporting
 from tests.jobs import ROOT
 from tests.state.test_metrics import DATA, Model
 from tests.training.harness import tokens
@@ -63,6 +65,20 @@ def test_each_number_is_logged_when_it_is_due(whole):
         assert [r.step for r in steps if name in r.scalars()] == due
     last = steps[-1]
     assert last.eval_loss == last.metrics["eval/same/loss"] != last.metrics["eval/web/loss"]
+
+
+@pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, ranks=2)])
+def test_a_held_out_loss_that_is_not_finite_is_none_and_stops_nothing(train, tmp_path):
+    good = {"x": np.ones((8, 7)), "label": np.zeros(8, int)}
+    bad = good | {"x": np.where(np.eye(8, 7), np.nan, 1)}
+    sets = {"held_out": bad, "held_out_sets": {"bad": bad, "good": good}}
+    train(
+        samebits.Job(Reporting(), good, samebits.Train(3, 4), **sets), tmp_path, overrides=SETTINGS
+    )
+    _, scored, last = logged(tmp_path)
+    assert (scored.eval_loss, scored.metrics["eval/bad/loss"], last.step) == (None, None, 3)
+    finite = scored.scalars()
+    assert finite["eval/good/loss"] > 0 and not finite.keys() & {"eval/loss", "eval/bad/loss"}
 
 
 def test_a_run_that_is_resumed_at_another_size_and_rewound_logs_the_same(whole, tmp_path):

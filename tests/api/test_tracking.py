@@ -67,6 +67,19 @@ def test_a_skipped_step_has_no_loss_and_an_evaluated_one_has_two(tmp_path):
     assert shown["speed/tokens_per_second"] == [(1, 200), (2, 200)]
 
 
+def test_every_kind_of_metric_has_its_tag_and_none_is_left_out(tmp_path):
+    names = "train/accuracy", "eval/accuracy", "eval/web/loss", "grad_norm/a.0", "weight_norm/a.0"
+    metrics = {name: float(value) for value, name in enumerate(names)}
+    with TensorBoard(tmp_path) as board:
+        board(record(1, 3.0, lr=0.25, tokens_seen=128, metrics=metrics | {"train/empty": None}))
+        board(record(2, 3.0, lr=0.5, tokens_seen=256, metrics={"train/accuracy": None}))
+    shown = curves(tmp_path)
+    assert {name: shown[name] for name in names} == {k: [(1, v)] for k, v in metrics.items()}
+    assert shown["train/lr"] == [(1, 0.25), (2, 0.5)]
+    assert shown["train/tokens_seen"] == [(1, 128), (2, 256)]
+    assert "train/empty" not in shown
+
+
 @pytest.mark.parametrize(("again", "left"), [(8, [(3, 3), (6, 6)]), (4, [(3, 3)]), (2, None)])
 def test_a_rewind_voids_held_out_losses_before_the_next_one_comes(tmp_path, again, left):
     with TensorBoard(tmp_path) as board:

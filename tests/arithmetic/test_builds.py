@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 from ctypes import c_char, c_float, c_int, c_long, c_void_p
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -14,7 +15,10 @@ import pytest
 
 import samebits
 from samebits.arithmetic import _native, kernels, oracle, selftest
+from samebits.arithmetic.machine import ORACLE
+from samebits.arithmetic.precision import Format
 from tests import needs
+from tests.arithmetic import test_attention_masks as masks
 from tests.arithmetic.cases import CASES, NON_FINITE, run
 
 HERE = Path(__file__).parent
@@ -132,3 +136,20 @@ def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):
                 options = {"special": NON_FINITE} if seed > 20 and "attention" not in name else {}
                 same = run(kernels, name, seed, **options) == run(oracle, name, seed, **options)
                 assert same, f"{name} differs with seed {seed}"
+        if isa == "neon":
+            check_attention_masks()
+
+
+def check_attention_masks():
+    kinds = "documents", "windows", "padding", "anything"
+    try:
+        for kind, operands, causal in product(kinds, (Format.FP32, Format.BF16), (True, False)):
+            rng = np.random.default_rng(0)
+            arrays = masks.inputs(rng, 10)
+            options = masks.sight(kind, rng) | {"operands": operands, "causal": causal}
+            found = masks.both_passes(*arrays, **options)
+            kernels.configure(ORACLE)
+            assert found.tobytes() == masks.both_passes(*arrays, **options).tobytes(), kind
+            kernels.configure()
+    finally:
+        kernels.configure()

@@ -18,7 +18,7 @@ from samebits.cli import main
 from samebits.cluster.host import shard_exchange
 from samebits.errors import Damaged
 from samebits.job import Job
-from samebits.optim import optimizer
+from samebits.optim import muon, optimizer
 from samebits.store.directory import Directory
 from samebits.userfiles import opened
 from samebits.zero.sharded_optimizer import ShardedOptimizer
@@ -92,6 +92,7 @@ def install(traps):
     hook(ShardedOptimizer, "check_frozen", flip_a_moment)
     hook(optimizer, "decide", lambda *_, **__: "vote")
     hook(optimizer, "update", lambda *_, **__: "update")
+    hook(muon, "polynomial", lambda *_, **__: "orthogonalize")
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
     hook(shard_exchange, "read_blocks", lambda *_: "load")

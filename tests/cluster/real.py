@@ -18,12 +18,12 @@ ROOT = Path(__file__).parents[2]
 
 
 @cache
-def _reference():
-    return Reference(jobs.load(CONFIG)[0]), []
+def _reference(overrides):
+    return Reference(jobs.load(CONFIG, overrides)[0]), []
 
 
-def reference_digest(step):
-    reference, digests = _reference()
+def reference_digest(step, overrides=()):
+    reference, digests = _reference(overrides)
     while len(digests) < step:
         digests.append(reference.step().digest)
     return digests[step - 1]
@@ -68,12 +68,14 @@ class Run:
     def __init__(self, folder, url=None):
         self.url = url or str(folder / "run")
         self.launchers = []
+        self.overrides = ()  # of the spec, as KEY=VALUE
         self._traps = folder / "traps"
         self._traps.mkdir()
 
     def start(self, command, *arguments, prefix=(), **settings):
         """`settings` are config keys, with `__` for the dot."""
         sets = [f"--set={key.replace('__', '.')}={value}" for key, value in settings.items()]
+        sets += [f"--set={each}" for each in self.overrides]
         line = [*prefix, sys.executable, "-m", "tests.cluster.hooked", self._traps, command, CONFIG]
         line += ["--run", self.url, *arguments, *sets]
         return self.adopt([str(word) for word in line])
@@ -147,7 +149,8 @@ class Run:
     def check(self):
         records = [record for entry in self.entries(Steps) for record in entry.records]
         assert {record.step for record in records} == set(range(1, self.state.step + 1)) != set()
-        assert [r.step for r in records if r.digest != reference_digest(r.step)] == []
+        wrong = [r.step for r in records if r.digest != reference_digest(r.step, self.overrides)]
+        assert wrong == []
 
     def redid_nothing(self):
         steps = [record.step for entry in self.entries(Steps) for record in entry.records]

@@ -39,6 +39,17 @@ def test_a_kill_costs_no_bit(run, victim, place):
     run.stop()
 
 
+def test_a_rank_that_is_killed_inside_muons_orthogonalization_costs_no_bit(run):
+    run.overrides = ("optimizer.kind=muon",)
+    run.train(2, 4)
+    generation = run.goes_on(2).generation
+    run.arm("orthogonalize", "kill")
+    run.caught("orthogonalize")
+    run.goes_on(2, after=generation)
+    assert "was killed by SIGKILL" in run.causes[generation]
+    run.stop()
+
+
 def test_a_killed_rank_is_named_as_the_cause(run):
     launcher = run.train(2, 4)
     run.goes_on()

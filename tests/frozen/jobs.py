@@ -5,7 +5,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from samebits import DecayGroup, Job, Optimizer, ParameterGroup, Schedule, Train, nn
+from samebits import DecayGroup, Job, LoRA, Optimizer, ParameterGroup, Schedule, Train, nn
 from samebits.arithmetic import random
 from samebits.data import Mixture, Zipf
 from samebits.models.gpt2 import GPT2, GPT2Config
@@ -165,6 +165,39 @@ def quantized():
     return Job(Llama(config), Zipf(seq=33, vocab=67), train, Optimizer(lr=3e-3))
 
 
+def adapters():
+    """Adapters with dropout on column and row layers, beside frozen and fully trained ones."""
+    model = Llama(LlamaConfig(16, 1, 4, 24, 37, qkv_bias=True))
+    train, lora = Train(STEPS, 5, seed=9, precision="bf16"), LoRA(3, 5.0, 0.1, train=("norm",))
+    return Job(model, Zipf(seq=9, vocab=37), train, Optimizer(lr=5e-3), lora=lora)
+
+
+class Reporting(nn.Module):
+    """Metrics of a loss, a split tensor, a masked one and a parameter, and one in two places."""
+
+    def __init__(self):
+        self.up, self.down = nn.ColumnLinear(7, 24), nn.RowLinear(24, 3)
+        self.scale = nn.Parameter(1, 1.5)
+
+    def forward(self, batch):
+        hidden = nn.relu(self.up(batch["x"]))
+        logits = self.down(hidden) * self.scale
+        entropy = nn.cross_entropy(logits, batch["label"])
+        nn.metric("entropy", entropy)
+        nn.metric("accuracy", nn.argmax(logits, -1) == batch["label"], batch["x"][:, 6] > 0.5)
+        nn.metric("scale", self.scale)
+        nn.metric("square", hidden.square())
+        nn.metric("square", logits.square())
+        return entropy + 0.01 * hidden.mean()
+
+
+def reporting():
+    x = random.normal(10, "x", 0, 0, 140 * 7).reshape(140, 7)
+    data, a, b = ({"x": p, "label": p[:, :3].argmax(-1)} for p in np.split(x, [100, 123]))
+    train = Train(STEPS, 6, seed=10, leaf_rows=2)
+    return Job(Reporting(), data, train, Optimizer(lr=5e-3), held_out=a, held_out_sets={"b": b})
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
@@ -178,3 +211,4 @@ JOBS["piecewise-fp32"] = partial(
 )
 JOBS |= {f"packed-{precision}": partial(packed, precision) for precision in ("fp32", "bf16")}
 JOBS["llama-int8"] = quantized
+JOBS |= {"lora-bf16": adapters, "metrics-fp32": reporting}

@@ -1,10 +1,12 @@
 """Arithmetic version 1 never changes. If a test here fails, fix the code, not the stored files.
 
-arithmetic1/NAME.json is a job's spec, and NAME.txt has a line for each of its steps. run1/ is a
-whole stored run of store format 1, with a resize and a rewind, that stopped halfway.
+arithmetic1/NAME.json is a job's spec, and NAME.txt has a line for each of its steps. NAME.scalars
+has the other numbers in its log. run1/ is a whole stored run of store format 1, with a resize and a
+rewind, that stopped halfway.
 """
 
 import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -18,6 +20,7 @@ from samebits.spec import Spec, differences
 from tests.frozen.jobs import JOBS, STEPS
 
 HERE = Path(__file__).parent
+MEASURED = {"eval.every": 10, "eval.norms_every": 15, "eval.batches": 3}
 
 
 def stored_spec(name):
@@ -30,6 +33,12 @@ def stored_lines(name):
 
 def line(record):
     return f"{record.step} {record.loss} {record.grad_norm} {record.tokens} {record.digest[:32]}"
+
+
+def scalars(record):
+    """All that is logged beside a step's line, but for its times."""
+    found = {"eval/loss": record.eval_loss, "lr": record.lr, "seen": record.tokens_seen}
+    return " ".join(f"{name}={value}" for name, value in sorted((found | record.metrics).items()))
 
 
 @pytest.fixture(params=kernels.instruction_sets())
@@ -53,6 +62,17 @@ def test_the_same_code_still_traces_to_the_stored_spec_and_trains_equally(name, 
     tp = job.graph.degrees[2]
     samebits.train(job, tmp_path, ranks=2 * tp, tp=tp, hosts=2)
     assert list(map(line, samebits.committed_steps(tmp_path))) == stored_lines(name)
+
+
+@pytest.mark.parametrize(
+    "train",
+    [samebits.train_reference, partial(samebits.train, ranks=4, tp=2, hosts=2)],
+    ids=["reference", "ranks"],
+)
+def test_a_stored_spec_gives_its_stored_metrics(train, tmp_path):
+    train(JOBS["metrics-fp32"](), tmp_path, until=60, overrides=MEASURED)
+    stored = (HERE / "arithmetic1" / "metrics-fp32.scalars").read_text().splitlines()
+    assert list(map(scalars, samebits.committed_steps(tmp_path))) == stored
 
 
 def test_the_stored_specs_cover_every_operation_and_rule():

@@ -7,13 +7,16 @@ from click.testing import CliRunner
 
 import samebits
 from samebits import evaluate, nn
+from samebits.cli import eval as eval_command
 from samebits.cli import main
 from samebits.data.tokenizer import load_tokenizer
 from samebits.errors import Refused
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
+from tests.api.test_metrics_log import CONFIG
 from tests.data.tokenizers import TEXT
 from tests.data.writers import npy, some_tokens
+from tests.frozen.jobs import reporting
 from tests.inference.runs import SEQ, classifier_run, points, training_logits
 from tests.models.folders import loaded
 
@@ -128,3 +131,35 @@ def test_files_and_text_are_cut_into_documents_as_the_run_was(tmp_path, document
     (record,) = samebits.committed_steps(run)
     scores = [evaluate(run, tmp_path / name, ranks=1).loss for name in ("web.npy", "web.jsonl")]
     assert {*scores, record.metrics["eval/text/loss"]} == {record.metrics["eval/tokens/loss"]}
+
+
+def test_the_models_metrics_are_those_of_the_log_in_every_layout(tmp_path):
+    job = reporting()
+    samebits.train_reference(job, tmp_path, until=2, overrides={"eval.every": 2})
+    logged = samebits.committed_steps(tmp_path)[-1].metrics
+    expected = {name: logged[f"eval/{name}"] for name in ("entropy", "accuracy", "scale", "square")}
+    for layout in {"ranks": 1}, {"ranks": 4, "tp": 2}:
+        score = evaluate(tmp_path, job.held_out, **layout)
+        assert score.metrics == expected
+    assert score.perplexity == pytest.approx(math.exp(expected["entropy"]))
+    assert f"accuracy {expected['accuracy']:.6g}  scale" in eval_command._line(score)
+
+
+def test_the_named_held_out_sets_are_scored_as_in_the_log(tmp_path):
+    for name, seed in ("train", 0), ("web", 1):
+        np.save(tmp_path / name, np.random.default_rng(seed).integers(256, size=100))
+    (tmp_path / "prose.txt").write_text("Some words to be scored, in a few rows.")
+    (tmp_path / "job.toml").write_text(CONFIG)
+    samebits.train_reference(tmp_path / "job.toml", run := tmp_path / "run")
+    logged, sets = samebits.committed_steps(run)[-1].metrics, evaluate(run, ranks=2).sets
+    assert {f"eval/{name}/loss": each.loss for name, each in sets.items()} == logged
+    assert evaluate(run, tmp_path / "web.npy", ranks=1).sets == {}
+    lines = CliRunner().invoke(eval_command.command, [str(run), "--ranks=1"]).stdout.splitlines()
+    assert len(lines) == 3 and f"loss {sets['web'].loss:.6f}" in lines[2]
+    assert lines[2].endswith("12 rows of held-out set web)")
+
+    np.save(tmp_path / "web", np.arange(100))
+    (tmp_path / "prose.txt").unlink()
+    with pytest.warns(UserWarning, match="prose is left out"):
+        (left,) = evaluate(run, ranks=1).sets.values()
+    assert left.data == "held-out set web, which has changed since the run began"

@@ -1,14 +1,17 @@
 import json
 import os
+import sys
 
 import numpy as np
 import pytest
 from click.testing import CliRunner
 
 import samebits
-from samebits import export
+from samebits import export, nn
 from samebits.cli import main
+from samebits.data import Zipf
 from samebits.errors import Damaged, Refused
+from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
 from tests.data.tokenizers import byte_level
 from tests.data.writers import patch
@@ -114,3 +117,49 @@ def test_a_built_in_model_that_a_script_changed_is_not_passed_off_as_one(tmp_pat
     samebits.train_reference(samebits.Job(model, rows, samebits.Train(1, 2)), tmp_path / "run")
     export(tmp_path / "run", tmp_path / "out")
     assert (tmp_path / "out/config.json").exists() != changed
+
+
+class Deep(nn.Module):
+    def __init__(self, layers):
+        self.ups = nn.ModuleList([nn.ColumnLinear(4, 4) for _ in range(layers)])
+        self.downs = nn.ModuleList([nn.RowLinear(4, 4) for _ in range(layers)])
+
+    def forward(self, batch):
+        x = batch["x"]
+        for up, down in zip(self.ups, self.downs, strict=True):
+            x = x + down(up(x))
+        return x.square().mean()
+
+
+def lines_run(function, *arguments, **keywords):
+    """How many lines of samebits a call runs in this thread. Each turn of a loop counts."""
+    count, root, before = 0, os.path.dirname(samebits.__file__), sys.gettrace()
+
+    def trace(frame, event, _):
+        nonlocal count
+        count += event == "line"
+        return trace if frame.f_code.co_filename.startswith(root) else None
+
+    sys.settrace(trace)
+    try:
+        function(*arguments, **keywords)
+    finally:
+        sys.settrace(before)
+    return count
+
+
+@pytest.mark.parametrize("kind", ["own", "from arrays", "built in", "merged", "adapter"])
+def test_each_further_layer_adds_the_same_work(tmp_path, kind):
+    work, lora = [], samebits.LoRA(rank=1) if kind in ("merged", "adapter") else None
+    for layers in (1, 10, 20, 30):  # The first fills the caches.
+        parts, weights = (Deep(layers), {"x": np.ones((2, 4))}), None
+        if kind in ("built in", "adapter"):
+            parts = Llama(LlamaConfig(4, layers, 1, 4, 4)), Zipf(seq=2, vocab=4)
+        elif kind != "own":
+            graph = samebits.Job(*parts, samebits.Train(1, 1)).graph
+            weights = {info.name: np.zeros(info.shape) for info in graph.parameters}
+        job = samebits.Job(*parts, samebits.Train(1, 1), weights=weights, lora=lora)
+        samebits.train_reference(job, run := tmp_path / f"run{layers}")
+        work.append(lines_run(export, run, tmp_path / f"{layers}", adapter=kind == "adapter"))
+    earlier, later = np.diff(work[1:])
+    assert 0 < later < 1.03 * earlier

@@ -9,6 +9,7 @@ from samebits.data import Zipf
 from samebits.errors import Damaged, Refused
 from samebits.models import arrays as from_arrays
 from samebits.models.gpt2 import GPT2, GPT2Config
+from tests.store.servers import minio, s3_url  # noqa: F401
 
 RNG = np.random.default_rng(0)
 DATA = {"x": RNG.normal(size=(16, 8)), "label": RNG.integers(0, 8, 16)}
@@ -37,6 +38,20 @@ def test_weights_are_laid_out_as_in_pytorch_and_come_back_so(tmp_path, monkeypat
     logits = hidden @ last["down.weight"].T + last["down.bias"]
     np.testing.assert_allclose(samebits.predict(tmp_path, DATA, ranks=1), logits, atol=1e-4)
     assert samebits.replay(tmp_path, data=DATA, ranks=1).equal == 2
+
+
+def test_a_run_in_a_bucket_keeps_its_starting_weights(tmp_path, s3_url, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(from_arrays, "_PIECE_BYTES", 3 * 8 * 4)
+    samebits.train_reference(job(ARRAYS), tmp_path)
+    samebits.train(job(ARRAYS), s3_url, ranks=4, tp=2, hosts=2, until=1)
+    samebits.rewind(s3_url, 0)
+    samebits.train(samebits.stored_job(s3_url, DATA), s3_url, ranks=2)
+    ours, theirs = ([r.digest for r in samebits.committed_steps(run)] for run in (s3_url, tmp_path))
+    assert ours == theirs and len(ours) == 2
+    first = samebits.state_dict(s3_url, step=0)
+    assert {k: v.tobytes() for k, v in first.items()} == {k: v.tobytes() for k, v in ARRAYS.items()}
+    assert samebits.verify(s3_url).ok
+    assert samebits.replay(s3_url, data=DATA, ranks=1).equal == 2
 
 
 def test_missing_unused_and_misshapen_arrays_are_reported():

@@ -8,7 +8,7 @@ import msgspec
 from samebits.cli import model_options, options
 from samebits.cli.bar import progress
 from samebits.data.table import TokenType
-from samebits.inference import evaluate
+from samebits.inference import Score, evaluate
 
 
 @click.command()
@@ -38,9 +38,16 @@ def command(
     if as_json:
         click.echo(msgspec.json.encode(score))
         return
-    at = "" if score.step is None else f"step {score.step}  "
-    perplexity = "" if score.perplexity is None else f"perplexity {score.perplexity:.3f}  "
-    click.echo(
-        f"{at}loss {score.loss:.6f}  {perplexity}"
-        f"({score.tokens:,} targets in {score.rows:,} rows of {score.data})"
-    )
+    for each in (score, *score.sets.values()):
+        click.echo(_line(each))
+
+
+def _line(score: Score) -> str:
+    parts = [] if score.step is None else [f"step {score.step}"]
+    parts.append(f"loss {score.loss:.6f}")
+    if score.perplexity is not None:
+        parts.append(f"perplexity {score.perplexity:.3f}")
+    for name, value in score.metrics.items():
+        parts.append(f"{name} {'none' if value is None else format(value, '.6g')}")
+    parts.append(f"({score.tokens:,} targets in {score.rows:,} rows of {score.data})")
+    return "  ".join(parts)

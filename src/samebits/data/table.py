@@ -186,9 +186,14 @@ def _tokenizes(table: Table) -> bool:
     return any(own.get("kind") in ("text", "pydoc") for own in tables)
 
 
-def named_sets(tables: Table, training: Table, base: Path, vocab: int) -> dict[str, Dataset]:
-    """The `[held_out.NAME]` tables, whose rows are made as those of the `training` table are."""
-    sets = {}
+def named_sets(
+    tables: Table, training: Table, base: Path, vocab: int
+) -> tuple[dict[str, Dataset], Table]:
+    """The `[held_out.NAME]` tables, whose rows are made as those of the `training` table are.
+
+    Returns their datasets, and the tables from which `from_table` makes those again.
+    """
+    sets, resolved = {}, {}
     for name, own in tables.items():
         if not isinstance(own, dict):
             raise Refused(f"held_out.{name} must be a table, such as [held_out.web] with files.")
@@ -197,12 +202,12 @@ def named_sets(tables: Table, training: Table, base: Path, vocab: int) -> dict[s
                 raise Refused("All of it is held out, so it takes no held_out key.")
             keys = _checked({"seq": training["seq"]} | own).__struct_fields__
             table = {key: training[key] for key in _INHERITED if key in keys and key in training}
-            table = resolve(table | own, base)
+            table = resolved[name] = resolve(table | own, base)
             require_apart(_files(training), _files(table))
             sets[name] = from_table(table, base, vocab)[0]
         except Refused as problem:
             raise Refused(f"In held_out.{name}: {problem}") from None
-    return sets
+    return sets, resolved
 
 
 def _files(table: Table) -> list[Path]:

@@ -1,6 +1,7 @@
 """A run's low-rank adapters, as the tensors and the settings that PEFT loads."""
 
 import re
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 
@@ -73,9 +74,9 @@ def _diagonal(
 
 def _require_untied(trained: Trained, names: Sequence[str]) -> None:
     """PEFT replaces whole layers, and a tied layer would keep its old weights."""
-    uses = [use.parameter for use in trained.graph.uses]
+    uses = Counter(use.parameter for use in trained.graph.uses)
     for name in names:
-        if uses.count(name) > 1 or lora.layer_of(name) == name:
+        if uses[name] > 1 or lora.layer_of(name) == name:
             raise Refused(
                 f"{name} was trained in full, but isn't the weight of one layer alone, so an "
                 "adapter can't hold it. Export the merged model."

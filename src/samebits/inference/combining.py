@@ -22,7 +22,7 @@ def combined(checkpoints: Sequence[Trained]) -> Trained:
 
 def read_factors(trained: Trained, weight: str) -> tuple[Floats, Floats]:
     """An adapter's A as [rank, inputs], and its B as [outputs, rank]."""
-    rows = {info.name: info.rows for info in trained.graph.parameters}
+    rows = trained.rows
     down, up = (trained.weights.read(name, 0, rows[name]) for name in lora.factors(weight))
     return down.T if weight in trained.by_inputs else down, up
 

@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+import warnings
 from collections.abc import Callable
 from functools import partial
 from itertools import chain
@@ -30,7 +31,8 @@ SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evalua
 class Score(msgspec.Struct, frozen=True):
     """`loss` is the mean over `tokens` targets. `data` says which rows they came from.
 
-    `perplexity` is that of the model's cross-entropy alone, and None if it has none.
+    `perplexity` is that of the model's cross-entropy alone, and None if it has none. `metrics`
+    are those that the model reports, and `sets` has the scores on a run's named held-out sets.
     """
 
     loss: float
@@ -39,6 +41,11 @@ class Score(msgspec.Struct, frozen=True):
     rows: int
     step: int | None
     data: str
+    metrics: dict[str, float | None] = {}
+    sets: "dict[str, Score]" = {}
+
+    def __hash__(self) -> int:
+        return hash((self.loss, self.tokens, self.data))
 
 
 def evaluate(
@@ -61,13 +68,14 @@ def evaluate(
     """The loss of a run, or of a Hugging Face name or folder, on the first `rows` rows of `data`.
 
     `data` is a dataset, or names token or text files to cut into rows of `seq`. Without it, a run
-    is evaluated on its held-out set, or else on a sample of its training data.
+    is evaluated on its held-out set, or else on a sample of its training data, and on each
+    of its named held-out sets.
     """
     if rows is not None and rows < 1:
         raise Refused(f"rows must be at least 1, not {rows}.")
     layout = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
-    trained = runner.trained
+    trained, asked = runner.trained, rows
     with tempfile.TemporaryDirectory(prefix="samebits-") as scratch:
         if data is None:
             dataset, name = _own_data(trained, seq)
@@ -87,15 +95,31 @@ def evaluate(
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
-        dataset.seal()
-        graph = runner.graph_for(dataset.fields)
-        rows = len(dataset) if rows is None else min(rows, len(dataset))
-        shape = runner.arrange(graph, -(-rows // graph.leaf_rows))
-        loss, *entropy = _totals(runner, graph, dataset, rows, shape, on_progress)
+        score = _score(runner, dataset, name, rows, on_progress)
+    named = _own_sets(trained, seq) if data is None else {}
+    sets = {key: _score(runner, *each, asked, on_progress) for key, each in named.items()}
+    return msgspec.structs.replace(score, sets=sets)
+
+
+def _score(
+    runner: Runner,
+    dataset: datasets.Dataset,
+    name: str,
+    rows: int | None,
+    on_progress: Callable[[int, int], None],
+) -> Score:
+    dataset.seal()
+    graph = runner.graph_for(dataset.fields)
+    rows = len(dataset) if rows is None else min(rows, len(dataset))
+    shape = runner.arrange(graph, -(-rows // graph.leaf_rows))
+    loss, *rest = _totals(runner, graph, dataset, rows, shape, on_progress)
     if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")
-    perplexity = float(elementary.exp(entropy[0].mean)) if entropy else None
-    return Score(loss.mean, perplexity, loss.targets, rows, trained.step, name)
+    cut = len(rest) - len(graph.metrics)
+    perplexity = float(elementary.exp(rest[0].mean)) if cut else None
+    sums = metrics.add_by_name(zip(held_out.names(graph)[1:], rest[cut:], strict=True))
+    reported = {key: metrics.if_finite(total.mean) for key, total in sums.items()}
+    return Score(loss.mean, perplexity, loss.targets, rows, runner.trained.step, name, reported)
 
 
 def _totals(
@@ -106,7 +130,7 @@ def _totals(
     shape: local.Ranks,
     on_progress: Callable[[int, int], None],
 ) -> list[metrics.Total]:
-    """The loss of the first `rows` rows, and then their cross-entropy if the model has one."""
+    """The loss of the first `rows` rows, their cross-entropy if any, and the model's metrics."""
     most = graph.leaf_rows * local.micro_batch(graph, -(-rows // graph.leaf_rows), shape)
     done = 0
 
@@ -124,7 +148,7 @@ def _totals(
 def _work(
     graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], member: local.Member
 ) -> list[list[metrics.Total]]:
-    scorer_for = partial(member.scorer, graph)
+    scorer_for = partial(member.scorer, graph, metrics=True)
     parts = []
     for span in by_replica[member.replica]:
         parts.append(held_out.score(scorer_for, dataset, span, graph.leaf_rows))
@@ -155,6 +179,23 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
     if seq is not None:
         train, kept = datasets.from_table(table | {"seq": seq}, Path(), trained.vocab)
     return train if kept is None else kept, name
+
+
+def _own_sets(trained: Trained, seq: int | None) -> dict[str, tuple[datasets.Dataset, str]]:
+    """The named sets that the run began with. A restart may change them, so none is required."""
+    sets = {}
+    for key, table in sorted(trained.sources.get("held_out_tables", {}).items()):
+        name = f"held-out set {key}"
+        try:
+            dataset = datasets.from_table(table, Path(), trained.vocab)[0]
+            if dataset.seal() != trained.sources.get("held_out_sets", {}).get(key):
+                name += ", which has changed since the run began"
+            if seq is not None:
+                dataset = datasets.from_table(table | {"seq": seq}, Path(), trained.vocab)[0]
+            sets[key] = dataset, name
+        except Refused as problem:
+            warnings.warn(f"The held-out set {key} is left out. {problem}", stacklevel=3)
+    return sets
 
 
 def _own_documents(trained: Trained) -> bool | int:

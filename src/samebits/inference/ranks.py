@@ -60,10 +60,10 @@ class Member(NamedTuple):
     tell: Callable[[Any], None]
     programs: Programs
 
-    def scorer(self, graph: Graph, rows: int) -> Scorer:
+    def scorer(self, graph: Graph, rows: int, metrics: bool = False) -> Scorer:
         """The runner keeps its graphs, so no other takes this one's identity."""
-        make = partial(Scorer, graph, rows, self.group, self.weights, entropy=True)
-        return self.programs.get(("score", id(graph), rows), make)
+        make = partial(Scorer, graph, rows, self.group, self.weights, entropy=True, metrics=metrics)
+        return self.programs.get(("score", id(graph), rows, metrics), make)
 
 
 def open_model(source: str | os.PathLike[str], step: int | None) -> Trained:

@@ -156,6 +156,11 @@ class Trained:
         return (prefix, model) if has_logits_of(self.graph, prefix, plain) else None
 
     @cached_property
+    def rows(self) -> dict[str, int]:
+        """How many rows each parameter has, without its padding."""
+        return {info.name: info.rows for info in self.graph.parameters}
+
+    @cached_property
     def by_inputs(self) -> set[str]:
         """The weights that are stored as [inputs, outputs]."""
         nodes = self.graph.nodes
