@@ -46,4 +46,8 @@ The whole command, beside `datasets.map` with `tokenizers` (with transformers fo
 | 50 MB, documents of 100 characters | 7.7 | 5.7 |
 
 `datasets` took from 13 to 25 s on the 200 MB in other runs. For ordinary documents the tokenizer is the limit: the workers take 137 of 142
-CPU-seconds. For very short ones the limit is the parent, which decodes the JSON at about 12 µs a line. Sending the workers raw lines would lift it.
+CPU-seconds. For very short ones the limit was the parent, which decoded the JSON at about 12 µs a line.
+
+So the parent now sends the workers blocks of raw lines. On 450,000 documents of 100 characters, its CPU time went from 4.1 s to 1.2 s, with the same
+output. That was one run each on 5 cores under a load of over 100, where the workers are the limit: their CPU time went from 40 s to 50 s, and the wall time from 25 s to 33 s.
+The table above was not measured again.
