@@ -50,4 +50,5 @@ CPU-seconds. For very short ones the limit was the parent, which decoded the JSO
 
 So the parent now sends the workers blocks of raw lines. On 450,000 documents of 100 characters, its CPU time went from 4.1 s to 1.2 s, with the same
 output. That was one run each on 5 cores under a load of over 100, where the workers are the limit: their CPU time went from 40 s to 50 s, and the wall time from 25 s to 33 s.
-The table above was not measured again.
+Two more pairs, in turn on 8 cores under a load of 85, took 31 and 24 s before and 18 and 23 s after. The parent took 4.8 s before and 1.3 to 1.5 s after, and the
+workers 51 to 55 s either way. So only the parent's gain is established. The table above was not measured again.

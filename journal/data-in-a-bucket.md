@@ -27,7 +27,7 @@ Not done: the ranks of a TP group could share one fetch, which would divide thos
 
 Every host hashed the whole corpus. Hashes written by `prepare` would not cover files from other tools, and one host hashing for all would take as long as
 before and need a lease. So hosts claim up to 256 parts, by creating files in the run's store. A claim only saves work: a part that doesn't arrive in time is done again.
-In a test, four starts together fetch under 1.2 times the corpus. Files on disks aren't divided, since each host may have its own copy.
+Three hosts that joined together on a 600 MB file made MinIO write 605 MB in all. Files on disks aren't divided, since each host may have its own copy.
 
 ## An outage
 
