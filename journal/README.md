@@ -75,6 +75,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [False alarms on starved cores](starvation.md)
 - [The simulator, and what it found](simulator.md)
 - [Checking the promises from the outside](promise-check.md)
+- [Sweeping combinations of features](combinations.md)
 
 ## The store and audits
 

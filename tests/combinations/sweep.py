@@ -1,6 +1,7 @@
 """Takes seeded jobs through a run's whole life on real processes, against the plain interpreter.
 
-Run as `python -m tests.combinations.sweep FOLDER SEED... [--pytorch]`. It keeps what failed.
+Run as `python -m tests.combinations.sweep FOLDER SEED... [--pytorch] [--crash]`. It keeps what
+failed. With `--crash`, a rank dies in the last step after the rewind.
 """
 
 import os
@@ -9,6 +10,7 @@ import shutil
 import sys
 import traceback
 import warnings
+from contextlib import suppress
 from pathlib import Path
 
 # With no other thread here, the ranks are forks, and inherit `_search`.
@@ -21,7 +23,7 @@ from msgspec.structs import replace
 import samebits
 from samebits import cli
 from samebits.cluster.events import Started
-from samebits.job import resolve
+from samebits.job import Job, resolve
 from samebits.layout import balancing
 from samebits.layout.balancing import LoadBalancer
 from samebits.layout.search import fastest
@@ -51,6 +53,17 @@ def _search(balancer):
         print("Layers are handed over.", flush=True)
 
 
+def _crash_once(trap):
+    def batch(job, step, leaves, read=Job.batch):
+        if step == STEPS:
+            with suppress(FileNotFoundError):
+                trap.unlink()
+                os._exit(9)
+        return read(job, step, leaves)
+
+    Job.batch = batch
+
+
 def bits(run):
     return [replace(each, seconds=0.0, compute=()) for each in samebits.committed_steps(run)]
 
@@ -68,21 +81,21 @@ def command(*words):
 
 
 class Life:
-    def __init__(self, case):
-        self.case, self.at = case, case.folder
+    def __init__(self, case, trap):
+        self.case, self.at, self.trap = case, case.folder, trap
         self.job, self.settings = case.job()
         self.degrees = resolve(self.job)[0].graph.degrees
         self.run, self.plain = self.at / "run", self.at / "plain"
         self.source = {"job": self.job} if case.scripted else {}
 
-    def train(self, job, run, until=None):
+    def train(self, job, run, until=None, crashes=0):
         layout, events = self.case.layout(self.degrees, self.settings), []
         print("train", until, layout, flush=True)
         outcome = samebits.train(job, run, until=until, on_event=events.append, **layout)
         if outcome.reason == "stopped":
             sys.exit("Stopped by a signal.")
         starts = [each for each in events if isinstance(each, Started)]
-        assert len(starts) == 1, starts  # A recovery would hide a crash.
+        assert len(starts) == 1 + crashes, starts  # A recovery would hide any other.
 
     def ranks(self):
         print("ranks", ranks := self.case.ranks(self.degrees, 4))
@@ -96,7 +109,9 @@ class Life:
 
     def rewind(self):
         samebits.rewind(self.run, self.case.rng.randint(0, STEPS - 1))
-        self.train(self.job, self.run)
+        if self.trap:
+            self.trap.touch()
+        self.train(self.job, self.run, crashes=bool(self.trap))
         same(bits(self.run), bits(self.plain))
 
     def fork(self):
@@ -182,10 +197,10 @@ class Life:
         assert (found := samebits.replay(self.at / "next", plain=True)).ok, found
 
 
-def check(seed, folder, pytorch):
+def check(seed, folder, pytorch, trap):
     folder.mkdir(parents=True)
     buckets.OWNER_ELEMENTS = 4096 if seed % 3 else 64  # many buckets, as in a large model
-    life, failed = Life(Case(seed, folder, pytorch)), []
+    life, failed = Life(Case(seed, folder, pytorch), trap), []
     life.resume()
     checks = [life.rewind, life.fork, life.audit, life.evaluate, life.generation, life.export]
     for each in checks + [life.score, life.restart] + [life.transformers] * pytorch:
@@ -201,15 +216,17 @@ def check(seed, folder, pytorch):
 def main(folder, *words):
     LoadBalancer._search, balancing.REST = _search, 0
     warnings.simplefilter("ignore")
-    failed = 0
-    for seed in (int(word) for word in words if word != "--pytorch"):
+    folder, failed, trap = Path(folder).absolute(), 0, None
+    if "--crash" in words:
+        _crash_once(trap := folder / f"trap-{os.getpid()}")
+    for seed in (int(word) for word in words if word.isdigit()):
         try:
-            check(seed, Path(folder, str(seed)).absolute(), "--pytorch" in words)
+            check(seed, folder / str(seed), "--pytorch" in words, trap)
         except Exception:
             failed += 1
             print(f"Seed {seed} failed:\n{traceback.format_exc()}", file=sys.stderr, flush=True)
         else:
-            shutil.rmtree(Path(folder, str(seed)))
+            shutil.rmtree(folder / str(seed))
             print(f"Seed {seed} passed.", file=sys.stderr, flush=True)
     return failed
 
