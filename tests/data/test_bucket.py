@@ -1,5 +1,4 @@
 import pickle
-import socket
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -174,13 +173,9 @@ def test_a_changed_cut_or_deleted_object_is_refused(tmp_path, upload):
         data.read(np.array([2000]))
 
 
-def test_an_outage_in_mid_run_costs_only_time(tmp_path, monkeypatch, request):
+def test_an_outage_in_mid_run_costs_only_time(tmp_path, monkeypatch):
     """The server comes back once a rank has asked in vain, with all of its client's retries."""
-    server, holder = Minio(tmp_path), socket.socket()
-    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    holder.bind(("127.0.0.1", server.port))  # so that no other server gets the port meanwhile
-    request.addfinalizer(holder.close)
-    server.start()
+    server = Minio(tmp_path).start()
     try:
         server.use(monkeypatch)
         np.save(tmp_path / "t.npy", TOKENS)

@@ -5,6 +5,7 @@ import socket
 import subprocess
 import time
 import uuid
+import weakref
 
 import pytest
 
@@ -48,8 +49,12 @@ class Minio:
         self.program = needs.program("minio")
         needs.module("obstore")
         (folder / "data" / BUCKET).mkdir(parents=True)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        # Bound but not listening: the server can use the port, and no other program is given it.
+        holder = socket.socket()
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        weakref.finalize(self, holder.close)
+        self.port = holder.getsockname()[1]
         self.process = None
 
     @property
