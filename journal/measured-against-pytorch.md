@@ -35,3 +35,36 @@ On 16 of a larger Zen 5 machine's 32 vCPUs, with the soak on eight others, and P
 | S bf16 | 102,816 (98,501-107,269) | 54,579 (53,416-57,025) | 1.88x | 56% / 30% | 1.3 / 5.2 | 1.1 / 8.5 |
 | S fp32 | 60,582 (58,707-65,480) | 36,343 (35,601-38,627) | 1.67x | 60% / 36% | 1.3 / 2.1 | 1.1 / 6.7 |
 | M bf16 | 5,034 (4,962-5,196) | 3,088 (2,727-3,258) | 1.63x | 59% / 36% | 11.3 / 4.8 | 8.6 / 14.2 |
+
+## int8, and this version against 0.1.0
+
+We set out to time S, M, GPT-2, 1B and six layers of the 2B model (`shapes/layers.toml`) on 16 quiet cores with VNNI and bf16 instructions.
+Every quiet machine that we could get was a Zen 3, which has neither, so that table was not taken.
+
+| Goal | Result |
+|---|---|
+| S and M: 2x in bf16, 3x in int8 | not measured with VNNI. On AVX2, M ran at 1.25x and 1.53x PyTorch's fp32 |
+| 1B and the 2B model's layers: 1.5x and 2.2x | not measured |
+| 75% of the bf16 peak on Zen 5 | not measured |
+| no more memory than PyTorch's fastest set-up | not shown. M takes 12.9 GiB, up from 11.3. PyTorch took 15.0 here as four ranks, but 4.8 in its best set-up on Zen 4 |
+| a gain from int8 on AVX2 | 23% on M and 4% on S between medians, both inside the noise |
+| a sweep of PyTorch, with torchao | not done. torchao 0.18's int8 training compiles and runs on a CPU, but wasn't timed |
+
+The first sweep was lost: it started PyTorch's bf16 without checking the processor, and no run had ended after eight minutes.
+
+These are all the runs, in tokens/s and in their order, on 16 vCPUs with a peak of 69 to 73 GFLOP/s each. PyTorch is in fp32.
+
+| Job | bf16 | int8 | 0.1.0 in bf16 | PyTorch |
+|---|---|---|---|---|
+| S, alone | 18,615; 20,781; 20,877 | 21,693; 17,176; 25,833 | 21,329; 16,571; 24,524 | |
+| M, beside the next two | 1,421; 1,090; 1,130 | 1,388; 1,443; 1,356 | 1,102; 1,089; 1,804 | 828; 906; 988 |
+| S, discarded | 17,277; 19,549; 20,666 | 22,731; 21,267; 20,914 | 23,824; 18,403; 18,525 | 16,245; 15,077; 14,711 |
+| GPT-2, discarded | 1,547; 1,261; 1,353 | 1,341; 1,315; 1,488 | | 918; 909; 1,197 |
+
+The last two rows are discarded because two threads of the driver shared the choice of version, so some of their bf16 runs may be
+of 0.1.0, and GPT-2's check of digests never ran. M's runs can be told apart by their memory, and its digests equalled those at TP 2.
+The machines were about a third slower than the Zen 3 of the earlier table.
+
+**An open question.** `benchmarks.scale growth 64x16` ran once for each version, on two different machines. 0.1.0 started in 6.2 s and
+stepped in 0.85 s. This version took 23.3 s and 1.98 s. That is more than the noise above, and may be a real loss; it was not profiled.
+Generation in int8 was not timed.
