@@ -320,6 +320,7 @@ def gentle_changes_lose_no_step(history):
             "strangers",
             "end",
             "hand over",
+            "reshape",
         ):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
@@ -466,6 +467,8 @@ def each_round_did_its_work(history):
             after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if after["generation"] not in {generation["number"] for generation, _ in crowded}:
                 yield f"the round at {began:.1f} s didn't end with ranks on {MANY} hosts or more"
+    if not any(hosts > 1 and replicas > 1 for hosts, replicas, _ in layouts(history)):
+        yield "no step ran on several hosts with several replicas"
     if history.job["name"] == "uneven" and not cut_short_handovers(history):
         yield "no generation ended while layers were being handed over"
     if history.job["name"] == "recipes":
@@ -496,6 +499,13 @@ def a_lost_shard_starts_a_generation(history, file, deadline):
         yield f"generation {number} didn't begin for the loss of {file}: {causes[number]}"
     elif number not in seen:
         yield f"generation {number} wasn't shown in the round that lost {file}"
+
+
+def layouts(history):
+    """The hosts, replicas and TP degree of each generation that logged a step."""
+    trained = {entry["generation"] for entry in history.logged("steps")}
+    used = [e["layout"] for e in history.logged("generation") if e["number"] in trained]
+    return {(sum(map(bool, x["ranks"])), sum(x["ranks"]) // x["tp"], x["tp"]) for x in used}
 
 
 def cut_short_handovers(history):
@@ -559,7 +569,8 @@ def summary(record):
     return (
         f"Seed {history.job['seed']}, {history.job['store']}, {history.job['name']}: "
         f"{faults.total()} faults, {len(history.of['start'])} clients, "
-        f"{len(history.logged('generation'))} generations, {len(history.reference)} steps, "
+        f"{len(history.logged('generation'))} generations in {len(layouts(history))} layouts, "
+        f"{len(history.reference)} steps, "
         f"{sum(line['event'] == 'Step' for line in history.said)} deliveries, "
         f"{len(history.of['call'])} calls. The longest calm took {max(waits, default=0):.1f} s.\n"
         + ", ".join(f"{name}: {count}" for name, count in sorted(faults.items()))

@@ -76,7 +76,7 @@ class Storm(Recorder):
                 probes.start()
                 rounds = list(rounds)
                 while rounds or self.now() < seconds:
-                    rounds = rounds or self.random.sample(self.rounds, len(self.rounds))[:3]
+                    rounds = rounds or [*self.random.sample(self.rounds, 3), "reshape"]
                     self.note("round", name=rounds[0])
                     getattr(self, f"_{rounds.pop(0)}")()
                     self._calm()
@@ -277,9 +277,15 @@ class Storm(Recorder):
                 self._shapes = HOSTS["crowd"] | {"tp": [tp]}
                 self._cross()
             self._shapes = HOSTS["crowd"]
-        if self.large == "bulky":  # At TP 4 it would be one replica, which sends no weights.
+        else:  # At TP 4 it would mostly be one replica, which sends no gradients or weights.
             self._stop_everything()
+            self._shapes = self._shapes | {"tp": [1] if self.large == "bulky" else [1, 2]}
             self._calm()
+            self._shapes = HOSTS.get(self.large, {})
+
+    def _reshape(self):
+        """All hosts stop, so that the next ones can have another layout."""
+        self._stop_everything()
 
     def _rough(self):
         """Faults that overlap each other, and the recoveries from them."""

@@ -195,6 +195,11 @@ def hand_nothing_over(record):
     edit_traces(handed=False)(record)
 
 
+def keep_one_replica(generations):
+    for each in generations:
+        each["layout"]["tp"] = sum(each["layout"]["ranks"])
+
+
 def stall(record):
     for call in events(record, "call", name="status", code=0):
         call["lines"] = [json.dumps(json.loads(call["lines"][0]) | {"saved": None})]
@@ -249,6 +254,7 @@ DOCTORS = [
     (forget(1), AIMS, "generation 2 didn't begin for the loss"),
     (forget(1, named=True), AIMS, "generation 2 wasn't shown in the round"),
     (add_round("cross"), AIMS, "didn't end with ranks on 9 hosts"),
+    (edit_entry("generation", keep_one_replica), AIMS, "with several replicas"),
     (put("job", {}, name="crowd"), AIMS, "computed by 9 hosts"),
     (put("job", {}, name="crowd"), AIMS, "at TP [1, 2]"),
 ]
