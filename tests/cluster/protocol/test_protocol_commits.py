@@ -327,6 +327,20 @@ def test_a_shard_that_the_store_forgets_costs_one_generation_and_no_host(monkeyp
     assert world.leader is leader and last_hosts(world) == names(world.hosts)
 
 
+def test_no_later_save_is_committed_in_place_of_one_that_was_lost():
+    """The next generation would begin after the lost step, which may be one to keep."""
+    peers = (m.Peer("a", "", (1,)),)
+    plan = m.GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
+    tracker = CommitTracker(plan, {}, [], 0.0)
+    tracker.committed = 3
+    tracker.add("a", m.Written(1, 1, ()), 0.0)
+    tracker.add("a", m.Written(1, 2, ()), 0.0)
+    assert [part.step for part in tracker.whole_checkpoint()] == [1]
+    tracker.give_up_save(1)
+    tracker.add("a", m.Written(1, 3, ()), 0.0)
+    assert tracker.whole_checkpoint() == []
+
+
 def test_a_store_that_forgets_a_shard_of_every_save_ends_the_job(monkeypatch):
     world = training(3)
     lost = forget_shards(world, monkeypatch, ENDLESS)

@@ -49,6 +49,7 @@ class CommitTracker:
         self._streaks = streaks or (0,)
         self._trained = 0.0  # seconds
         self._save = 0
+        self._gave_up = False
         self._reports: Counter[str] = Counter()
         self.loaded: set[str] = set()
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
@@ -111,6 +112,8 @@ class CommitTracker:
 
     def whole_checkpoint(self) -> list[m.Written]:
         """The parts of the first checkpoint that is whole and of a committed step, if any."""
+        if self._gave_up:
+            return []
         for step in sorted(self._written):
             if step <= self.committed and len(self._written[step]) == len(self.workers):
                 return [self._written[step][name] for name in self.workers]
@@ -123,7 +126,9 @@ class CommitTracker:
         return [name for name in self.workers if name not in self._written[min(self._written)]]
 
     def give_up_save(self, step: int) -> None:
+        """And all later ones, so that the step is redone: it may be one that has to be kept."""
         del self._written[step]
+        self._gave_up = True
 
     def on_saved(self, parts: list[m.Written], now: float) -> None:
         self.saved, self.stopped = parts[0].step, parts[0].last
