@@ -480,6 +480,53 @@ folder has been restored goes by its own, newer log, and deletes the backup's ch
 a direct test gives the same loss every time. A sweep now first looks for the last entry that it knows. A restore between
 that look and the deletion can still lose a checkpoint, so a job must still be stopped first.
 
+## After the step was rebuilt
+
+Sharded gradients, layers handed between hosts, work stealing and held shards change no bit, so a storm can pass without
+having met them. Two new jobs store traces, and the check reads from those what was at work.
+
+| Job | What it has | What the record must show |
+|---|---|---|
+| `recipes` | int8, bfloat16 gradients, Muon, a ramp, a mixture, skipped steps and layers' norms | Muon's messages, and blocks from another host's memory |
+| `uneven` | 8 layers and few rows. After each round a host is slowed until layers move, and then a host is struck. | a generation whose last traced step had layers on another host |
+
+`lr`, `tokens_seen` and the training metrics must now equal the reference's too. Every run is below, on a machine with a load of
+up to 530 on 32 cores, with a time-out of 8 s. "Handed" counts the traced steps in which layers moved.
+
+| Seed | Store | Job | Source | Faults | Generations | Steps | Handed | Result |
+|--:|---|---|---|--:|--:|--:|--:|---|
+| 501 | tmpfs | uneven | `005cf32` | 11 | 12 | 138 | 22 | passed |
+| 502 | MinIO | recipes | `005cf32` | 28 | 26 | 753 | 0 | passed |
+| 503 | tmpfs | recipes, troubles | `005cf32` | 26 | 27 | 1,707 | 0 | **failed**: the check couldn't read a skipped step's line. The record passes now. |
+| 504 | MinIO | uneven | `8c3b3e6` | 16 | 14 | 322 | 44 | passed |
+| 505 | tmpfs | uneven | `8c3b3e6` | 16 | 11 | 212 | 0 | **failed**: no layers moved |
+| 506 | ext4 | bulky | `7b712d9` | 43 | 25 | 263 | | passed |
+| 507 | MinIO | heavy | `7b712d9` | 29 | 19 | 176 | | passed |
+| 508 | MinIO | uneven | `d2cf121` | 47 | 39 | 269 | 199 | passed; 23 generations ended in a handover |
+| 2 to 5 | both | the short tests | `8c3b3e6` | | | | | passed |
+| 2 to 5 | both | the same, on two busy cores | `d2cf121` | | | | | seed 2 **failed**: no checkpoint of step 600 |
+| 2 to 5 | both | the same, on 14 busy cores | `d2cf121` | | | | | passed |
+
+The source under 501 to 503 was updated to `5a56c81` while they ran. No run had a wrong bit or a lost step.
+
+**One fault was found in samebits.** A bucket lost a shard of step 600, which `keep_every` keeps. Before the hosts halted, the same
+generation committed step 620, and the next began there. So step 600 was never saved. Seed 322 had shown that order of
+events, and only the check was changed then. A generation now commits no save after one that it has lost.
+
+**The storms had become weaker than they looked.** Since hosts must agree on the layout, the opening's TP 4 lasted until all had
+gone. That is mostly one replica, which exchanges no gradients or weights: only 6 of 502's 26 generations had more, and 1 of 505's 11.
+A storm now leaves that layout at once, draws another every fourth round, and fails if no step had several replicas on several hosts.
+
+**The check of compute times was out of date.** It failed on `3a5a369`, where a host with ranks had no time. It wanted even shares in a
+generation's first two steps, but hosts now remember their speeds, as the layout page says. It now wants them only in the first step of
+new hosts, and where there is a trace, a host must have a time exactly if it ran a forward pass.
+
+Three jobs stored by `b7f91ac` resumed in another layout, replayed, and had the digests of that release's reference.
+
+Of the tests changed since `d956774`, three were tightened: `plan`'s step time (1% back to 0.0001%, and the link's time is
+again tied to its bytes), the bytes of weight differences (0.8 of the whole to 0.4; they are 0.34), and the subtrees allowed to a
+host beside a slow one (4 to the 3 that the search uses). The restore test now waits for deletions to end, so it doesn't cover the race above.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
