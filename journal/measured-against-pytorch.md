@@ -65,6 +65,7 @@ The last two rows are discarded because two threads of the driver shared the cho
 of 0.1.0, and GPT-2's check of digests never ran. M's runs can be told apart by their memory, and its digests equalled those at TP 2.
 The machines were about a third slower than the Zen 3 of the earlier table.
 
-**An open question.** `benchmarks.scale growth 64x16` ran once for each version, on two different machines. 0.1.0 started in 6.2 s and
-stepped in 0.85 s. This version took 23.3 s and 1.98 s. That is more than the noise above, and may be a real loss; it was not profiled.
+**1,024 ranks.** `benchmarks.scale growth 64x16` ran once for each version, on two different machines. 0.1.0 started in 6.2 s and
+stepped in 0.85 s. This version took 23.3 s and 1.98 s. The gap did not return with both on one machine, once each, over 5 steps:
+10.1 s and 0.92 s for 0.1.0, and 6.1 s and 0.93 s for this version. The slow run is unexplained.
 Generation in int8 was not timed.
