@@ -111,3 +111,4 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Recovery and scale on one machine: the goals, and side runs](measured-at-scale.md)
 - [Measured on real networks](measured-on-real-networks.md)
 - [What separate machines changed](real-networks.md)
+- [The 2B model on 16 and 64 real hosts](the-2b-model-on-real-hosts.md)

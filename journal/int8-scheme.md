@@ -73,3 +73,21 @@ SmolLM2's drop is only 0.1, and one scheme's share differs by 3 points between t
   medians and the training didn't move beyond the noise, and SmolLM2's worst matrix got worse. They cost no time.
 - **Rounding operands first, and short padded leaves, cost nothing** that these probes can see. Nor does a bfloat16 batch tree, but it had only 4
   leaves, and wasn't trained with.
+
+## In the product
+
+[The benchmarks](../docs/benchmarks.md#how-well-each-arithmetic-learns) have the runs that decided it. The rates were first swept in bf16, on seed 0:
+
+| Held-out loss | 5e-5 | 1e-4 | 2e-4 | 4e-4 | 8e-4 | 1.6e-3 |
+|---|--:|--:|--:|--:|--:|--:|
+| SmolLM2-135M | 2.7920 | 2.7578 | **2.7390** | 2.7474 | 2.8081 | 3.0077 |
+| distilgpt2 | 3.2205 | 3.1642 | 3.1142 | **3.0875** | 3.1037 | 3.1915 |
+
+From scratch the sweep ran only 300 of the 1,526 steps: 4.365 at 1.5e-3, **4.325** at 3e-3, and 4.450 at 6e-3.
+
+SmolLM2 had looked borderline, so blocks of 64 ran beside blocks of 128. They ended at 2.7401, 2.7373 and 2.7365 against 2.7399, 2.7376 and 2.7365:
+no difference. The probe's 97.6% was its noise, and the blocks stay at 128.
+
+From scratch, the first two int8 results that we compared were 0.36% and 0.61% above bf16 with the same seeds, which looked like a miss. The third was 0.40% below.
+Runs part early, in the steep stretch before step 300, and keep some of the lead or lag that they got there. So pairing by seed removes little noise, and three seeds
+can't see a gap under about half a percent.

@@ -67,3 +67,22 @@ smallest is used, which gives 16 ranks 28 tiles of G. In a quieter minute, tiles
 On eight real ranks, as one host and as two, with the machine several times oversubscribed, a layer of the target ran at 156 to 199 GFLOP for each CPU second, and at 65 to 168 for each second of a rank's wall time.
 
 **Not done.** Packing X once for all tiles, a matrix over several hosts (past 78 hosts the time stops falling), and moving homes away from a slow host.
+
+## Measured on separate machines
+
+**Tokens to a loss.** `benchmarks/learning/scratch.toml`, cut to 300 steps (20M tokens) with 50 of warm-up, in bf16, one seed:
+
+| Optimizer | Rate | Held-out loss in the log, at steps 100, 200 and 300 |
+|---|--:|---|
+| AdamW | 1.5e-3 | 5.90, 4.83, 4.51 |
+| AdamW | 3e-3 | 5.86, 4.84, 4.46 |
+| AdamW | 6e-3 | 6.00, 5.00, 4.57 |
+| Muon | 3e-3 | 4.88, 3.90, 3.60 |
+| Muon | 6e-3 | 4.55, 3.57, 3.20 |
+
+Muon's training loss had passed AdamW's last one by step 120, so with 40% of the tokens. A run this short flatters it: AdamW is still in its steep stretch, and
+reaches 2.9 by step 500 of the full schedule. Muon's best rate may be higher than the two tried.
+
+**Its share of a step.** The 2B model on 16 hosts of 8 vCPUs, in int8 at batch 30: the update took 9.2 s of a traced step of 55 s, where AdamW's takes 0.5 s.
+The next step took 49 s, against about 35 s with AdamW on like machines. That is a sixth to a third of a step, on an eighth of the target's cores and a sixth of its batch.
+Scaled by cores, 9.2 s would be 1.1 s on 1,024, or 9% of a 12 s step, where `plan` projects 3%. So the goal of 5% is not shown, and is probably missed.

@@ -513,6 +513,10 @@ The source under 501 to 503 was updated to `5a56c81` while they ran. No run had 
 generation committed step 620, and the next began there. So step 600 was never saved. Seed 322 had shown that order of
 events, and only the check was changed then. A generation now commits no save after one that it has lost.
 
+After that fix, on `a97ca6a` and beside the whole test suite, seeds 901 and 902 ran with `--troubles` on tmpfs and MinIO, and seed 902 with `--large recipes` on MinIO.
+The first try of both commands ended in errors when the machine's disk filled up, for reasons outside the storms. With room, the same seeds passed: 130 faults and
+9,078 steps. No layers were handed over in the traced steps.
+
 **The storms had become weaker than they looked.** Since hosts must agree on the layout, the opening's TP 4 lasted until all had
 gone. That is mostly one replica, which exchanges no gradients or weights: only 6 of 502's 26 generations had more, and 1 of 505's 11.
 A storm now leaves that layout at once, draws another every fourth round, and fails if no step had several replicas on several hosts.
