@@ -69,3 +69,9 @@ The machines were about a third slower than the Zen 3 of the earlier table.
 stepped in 0.85 s. This version took 23.3 s and 1.98 s. The gap did not return with both on one machine, once each, over 5 steps:
 10.1 s and 0.92 s for 0.1.0, and 6.1 s and 0.93 s for this version. The slow run is unexplained.
 Generation in int8 was not timed.
+
+## int8 on Zen 5
+
+S and M were then timed on 16 Zen 5 vCPUs, beside the test suite; [the benchmarks](../docs/benchmarks.md#amd-zen-5) have the rows. They miss the goals:
+1.8x against 2x in bf16, 2.1x and 2.4x against 3x in int8, 50% and 71% of the peak against 75%, and M takes 2.5 times PyTorch's memory. PyTorch wasn't
+swept again, so these ratios may be too high. S gains only 17% from int8, since its output layer and its short leaves stay in bf16.
