@@ -74,4 +74,5 @@ Generation in int8 was not timed.
 
 S and M were then timed on 16 Zen 5 vCPUs, beside the test suite; [the benchmarks](../docs/benchmarks.md#amd-zen-5) have the rows. They miss the goals:
 1.8x against 2x in bf16, 2.1x and 2.4x against 3x in int8, 50% and 71% of the peak against 75%, and M takes 2.5 times PyTorch's memory. PyTorch wasn't
-swept again, so these ratios may be too high. S gains only 17% from int8, since its output layer and its short leaves stay in bf16.
+swept again, so these ratios may be too high. S gains only 17% from int8, probably because its output layer and its short leaves stay in bf16.
+The 2B model's layers, in one run, came to 1.3x and 1.8x against 1.5x and 2.2x. GPT-2 and 1B were not timed.
