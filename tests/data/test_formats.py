@@ -1,4 +1,6 @@
+import gc
 import gzip
+import time
 import tracemalloc
 
 import numpy as np
@@ -6,7 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from samebits.data import Tokens
+from samebits.data import Tokens, formats
 from samebits.errors import Refused
 from tests.data.writers import bare, everything, llmc, megatron, npy, patch, some_tokens
 
@@ -99,3 +101,23 @@ def test_a_damaged_header_is_read_or_refused_in_little_memory(tmp_path, write, e
         peak = tracemalloc.get_traced_memory()[1]
         tracemalloc.stop()
     assert peak < 4 << 20
+
+
+def test_headers_are_read_side_by_side_while_garbage_is_collected(tmp_path):
+    """Python code that runs in a collection lets threads switch in the middle of a parse."""
+    paths = [tmp_path / f"{index}.npy" for index in range(32)]
+    for index, path in enumerate(paths):
+        np.save(path, np.zeros(index + 1, "<u2"))
+
+    def switch_threads(phase, info):
+        time.sleep(0)
+
+    thresholds = gc.get_threshold()
+    gc.callbacks.append(switch_threads)
+    gc.set_threshold(1, 1 << 30, 1 << 30)
+    try:
+        arrays = formats.open_all(paths * 32, None)
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.callbacks.remove(switch_threads)
+    assert [array.shape for array in arrays] == [(index + 1,) for index in range(32)] * 32

@@ -1,10 +1,12 @@
 """Finds token files and reads their headers: NumPy, llm.c, Megatron, and bare (nanoGPT, Dolma)."""
 
 import glob
+import io
 import math
 import os
 import re
 import struct
+import threading
 import tokenize
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +25,8 @@ from samebits.errors import Refused
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 SomeFile = TypeVar("SomeFile", Path, File)
 
+# NumPy parses a header with `ast`, which in Python 3.11 fails if two threads are in it at once.
+_PARSING = threading.Lock()
 _LLMC = {20240520: (1, "<u2"), 20240801: (7, "<u4")}
 _LLMC_HEADER = 1024
 _MEGATRON_MAGIC = b"MMIDIDX\0\0"
@@ -185,12 +189,14 @@ def open_npy(path: File) -> ArrayFile:
 
 
 def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
-    if npy.read_magic(file) == (1, 0):
-        return npy.read_array_header_1_0(file)
+    first_version = npy.read_magic(file) == (1, 0)
+    length = file.read(2 if first_version else 4)
     # NumPy would read a header of any stated length before it checked that length.
-    if int.from_bytes(_read_at(file, file.tell(), 4), "little") > 1 << 16:
+    if (size := int.from_bytes(length, "little")) > 1 << 16:
         raise ValueError("its header is over 64 KiB")
-    return npy.read_array_header_2_0(file)
+    header = io.BytesIO(length + file.read(size))
+    with _PARSING:
+        return (npy.read_array_header_1_0 if first_version else npy.read_array_header_2_0)(header)
 
 
 def _read_at(file: BinaryIO, offset: int, size: int) -> bytes:
