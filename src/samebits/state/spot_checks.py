@@ -1,0 +1,65 @@
+"""What the ranks' spot checks found. Every rank of a generation reports the same.
+
+A piece is one real kernel call of a step. In a round, every rank of every host gives a piece of
+the same few kinds to a rank of another host. Hosts are numbered as in the layout.
+"""
+
+from typing import Literal
+
+import msgspec
+
+Phase = Literal["forward", "backward", "reduction", "update"]
+
+
+class Kind(msgspec.Struct, frozen=True, array_like=True, order=True):
+    phase: Phase
+    kernel: str
+
+    def __str__(self) -> str:
+        return f"{self.kernel} ({self.phase})"
+
+
+class Result(msgspec.Struct, frozen=True):
+    """One rank's result for a piece. It ended on `cpu`, but the host's other cores may have stolen
+    parts of it, and so only the host is known for sure."""
+
+    host: int
+    rank: int
+    cpu: int
+    hash: str
+
+
+class Difference(msgspec.Struct, frozen=True):
+    """A piece with two results. With fewer than three hosts there is no `third`, and with one
+    host the `checker` is on that host too."""
+
+    step: int
+    kind: Kind
+    original: Result
+    checker: Result
+    third: Result | None = None
+
+    @property
+    def wrong(self) -> Result | None:
+        """The result that two other hosts contradict, or None if nobody can tell."""
+        if self.third and self.third.hash == self.checker.hash:
+            return self.original
+        if self.third and self.third.hash == self.original.hash:
+            return self.checker
+        return None
+
+
+class Round(msgspec.Struct, frozen=True):
+    """The checks of the work of `step`, which are reported with the step after it.
+
+    `agreed` counts the pieces of all ranks. `cleared` is the last step at or after which every kind
+    has been checked on every rank, with no difference, or 0 until this generation has done so.
+    So a core that gets every call of some kernel wrong began that after `cleared`.
+    Of several differences in a round, one is settled and reported.
+    """
+
+    step: int
+    kinds: tuple[Kind, ...]
+    agreed: int
+    cleared: int = 0
+    difference: Difference | None = None
