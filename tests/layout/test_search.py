@@ -87,6 +87,18 @@ def test_only_the_last_backward_pass_hides_the_link():
     assert [seconds(size) for size in (1, 2, 3)] == pytest.approx([18 + 6, 18 + 2, 18])
 
 
+def test_a_giver_s_open_passes_hide_the_link_together():
+    work = workload(layout_of([1, 1]), 4, segments=2, gradient=16)
+
+    def exposed(lanes):
+        rows = Span(0, 4)
+        stages = [Stage(rows, Span(1, 2), 0, 1, lanes), Stage(rows, Span(0, 1), 1, 1, 1)]
+        slow, free = (predict(work, stages, Speeds((6, 0), byte)).ends[0] for byte in (1, 0))
+        return slow - free
+
+    assert [exposed(lanes) for lanes in (1, 2, 4)] == pytest.approx([6, 4, 0], abs=0.01)
+
+
 def test_without_cuts_whole_rows_move_and_without_memory_nothing_does():
     layout, speeds = layout_of([1] * 4, replica_bytes=100), Speeds((1, 1, 2, 1), 0)
     stages, seconds = fastest(workload(layout, 32, segments=1), Room(1, 0, 1), speeds)

@@ -11,6 +11,7 @@ import pytest
 from samebits.arithmetic.tree import Span
 from samebits.errors import SamebitsError
 from samebits.layout.stages import MOST_LANES, SPARE_LEVELS, Stage
+from samebits.runtime.stage import Pause
 from samebits.training import stage_runner
 from samebits.training.host_memory import HostMemory, RememberedSpeeds
 from tests.training import harness
@@ -123,9 +124,39 @@ def test_a_taker_pauses_its_own_pass_and_a_giver_works_while_it_waits():
 
     results, (giver, taker) = zip(*on_workers(job, layout_of([1, 1]), work), strict=True)
     assert gather(results) == reference(job, 1)
-    assert giver == [(0, "FOR_GRADIENTS"), (1, "FOR_GRADIENTS"), (0, None), (1, None)]
+    ends = [each for each in giver if each[1] != "AT_CUT"]
+    assert ends == [(0, "FOR_GRADIENTS"), (1, "FOR_GRADIENTS"), (0, None), (1, None)]
     waits = [(0, "FOR_ACTIVATIONS"), (2, "AT_CUT"), (0, None), (1, "FOR_ACTIVATIONS"), (1, None)]
     assert taker == [*waits, (2, None)]
+
+
+@pytest.mark.parametrize(("lanes", "alone"), [(2, [0, 1]), (3, [0]), (4, [])])
+def test_a_giver_s_last_passes_go_backward_together(lanes, alone):
+    """So each layer's gradient can leave while all of them still have work to hide it behind."""
+    job = job_of(*llama(layers=3), batch=4)
+
+    def work(worker):
+        worker._rebalancing.balancer = None
+        segments, runner, order = worker._memory.buckets.segments, worker._runner, []
+        rows, advance = Span(0, 4), runner._advance
+        worker.adopt(
+            [Stage(rows, Span(1, segments), 0, 1, lanes), Stage(rows, Span(0, 1), 1, 1, 1)]
+        )
+
+        def watched(lane, to_next_cut):
+            each = lane[0]
+            order.extend([each.number] * each.backward)
+            advance(lane, to_next_cut)
+            if each.pause is Pause.FOR_GRADIENTS:  # as if the taker took no time
+                while True not in each.neighbours.arrived:
+                    time.sleep(0.001)
+
+        runner._advance = watched
+        return take_steps(worker, [1]), order, segments
+
+    results, (order, _), (segments, _) = zip(*on_workers(job, layout_of([1, 1]), work), strict=True)
+    assert gather(results) == reference(job, 1)
+    assert segments > 3 and order == alone + [*range(len(alone), 4)] * (segments - 1)
 
 
 @pytest.mark.parametrize("gradients", [False, True], ids=["the giver", "the taker"])

@@ -10,7 +10,7 @@ from statistics import NormalDist, fmean
 from typing import NamedTuple
 
 from samebits.arithmetic.tree import Span
-from samebits.layout.assignment import joined
+from samebits.layout.assignment import joined, leaves_in
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage, by_replica, pipelines
 
@@ -151,7 +151,10 @@ class _Step:
             part = 1 if turns else 1 - work.forward if backward else work.forward
             busy.append(_Period(start, end := start + seconds * part))
             if backward := backward or turns:
-                self._last_backward[stage] = _Period(end - seconds * (1 - work.forward), end)
+                # A first stage's last passes go back together, once the last one's gradient is in.
+                together = passes[node][-1 if at else -stage.lanes :]
+                back = self._seconds(stage, leaves_in(together)) * (1 - work.forward)
+                self._last_backward[stage] = _Period(max(time, end - back), end)
                 finished[stage] += 1
                 if waiting := blocked.pop((stage, number + stage.lanes), None):
                     heapq.heappush(ready, (end, *waiting))

@@ -4,12 +4,16 @@ Each open pass has a lane: its own activations and barriers. A pipeline's pass r
 input has come, and whole passes fill the time between, pausing at each cut to let it. The group's
 first rank picks the lane, and the others follow.
 
+A layer's gradient can leave only when the stage's last pass has added to it. So in a pipeline's
+first stage the last open passes go backward together, a segment at a time, and all hide the link.
+
 No order of arrivals can deadlock. Lanes are set aside before the step, and a pass that waits holds
 up nothing but the later passes of its own stage. So each pipeline's oldest pass can always go on.
 """
 
+import math
 import threading
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -66,8 +70,18 @@ class _Pass:
         self.number = number  # in its stage
         self.pause: Pause | None = None  # until it starts
         self.backward = False
+        self.segments_back: float = 0  # how many have all their gradients; infinite at the end
         self.neighbours: _Neighbours
         self.parts: Iterator[Pause]
+        self.together = False  # it goes backward with its stage's other last passes
+
+    @property
+    def turn(self) -> tuple[int, int]:
+        """The least goes first. Forward gives later stages work, and backward earlier ones or a
+        free lane. Of passes that go together, the last is the one that the link waits for."""
+        if self.backward and self.together:
+            return 2, -self.number
+        return self.backward, self.number
 
 
 class StageRunner:
@@ -92,16 +106,19 @@ class StageRunner:
             self._adopt(assignment)
         self._clock.restart()
         self._step, self._losses, self.sums = step, Losses(), []
-        self._finished = Counter[Stage]()
         whole, *others = lanes = [deque(_Pass(*each) for each in lane) for lane in self._plan]
-        for each in (each for lane in lanes for each in lane):
-            leaves, peers = each.micro_batch.leaves, self._peers.get(each.micro_batch.stage, {})
+        self._passes = {(x.micro_batch.stage, x.number): x for lane in lanes for x in lane}
+        for (stage, number), each in self._passes.items():
+            leaves, peers = each.micro_batch.leaves, self._peers.get(stage, {})
             each.neighbours = _Neighbours(self._mesh, step, leaves, peers, self._changed)
+            if stage.lanes > 1 and False not in peers:
+                each.together = (stage, number + stage.lanes) not in self._passes
         with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
             while any(others):
                 with self._clock.paused("stage wait"):
                     lane = lanes[self._lanes.agree(partial(self._next_lane, lanes))]
-                self._advance(lane, to_next_cut=lane is whole)
+                together = lane[0].together and lane[0].backward
+                self._advance(lane, to_next_cut=together or lane is whole)
             while whole:
                 self._advance(whole, to_next_cut=False)
         return self._losses
@@ -136,11 +153,11 @@ class StageRunner:
         self._assignment = assignment
 
     def _next_lane(self, lanes: list[deque[_Pass]]) -> int:
-        """Forward goes first, so that the stages after it have work. Lane 0 has whole passes."""
+        """Lane 0 has the whole passes, and runs when no other can."""
         while True:
             self._changed.clear()
             ready = [
-                (lane[0].pause is Pause.FOR_GRADIENTS, lane[0].number, index)
+                (lane[0].turn, index)
                 for index, lane in enumerate(lanes)
                 if index and lane and self._is_ready(lane[0])
             ]
@@ -149,15 +166,16 @@ class StageRunner:
             self._changed.wait()
 
     def _is_ready(self, each: _Pass) -> bool:
-        if each.pause is Pause.FOR_GRADIENTS:  # a stage's gradients are added up in order
-            in_turn = self._finished[each.micro_batch.stage] == each.number
+        if each.backward:  # a stage's gradients for a layer are added up in order
+            before = self._passes.get((each.micro_batch.stage, each.number - 1))
+            in_turn = before is None or before.segments_back > each.segments_back
             return in_turn and True in each.neighbours.arrived
         return each.pause is not Pause.FOR_ACTIVATIONS or False in each.neighbours.arrived
 
     def _advance(self, lane: deque[_Pass], to_next_cut: bool) -> None:
         """Run the lane's pass until it needs a message, or has ended."""
         each, job = lane[0], self._job
-        leaves, stage = each.micro_batch.leaves, each.micro_batch.stage
+        leaves = each.micro_batch.leaves
         if each.pause is None:
             batch, first_row = job.batch(self._step, leaves), leaves.lo * job.spec.graph.leaf_rows
             sink = self._accumulator.sink(each.micro_batch)
@@ -171,7 +189,8 @@ class StageRunner:
             if each.pause is not Pause.AT_LOSS:
                 break
             self._losses[leaves] = each.program.loss()
+        each.segments_back += each.backward and each.pause is Pause.AT_CUT
         if each.pause is None:
             self.sums += metrics.of_pass(each.program.metrics())
-            self._finished[stage] += 1
+            each.segments_back = math.inf
             lane.popleft()
