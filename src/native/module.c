@@ -58,6 +58,14 @@ static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
     return names;
 }
 
+static PyObject *signature(PyObject *module, PyObject *args) {
+    const char *name;
+    if (!PyArg_ParseTuple(args, "s", &name)) return NULL;
+    for (const Kernel *each = kernels; each < kernels + KERNEL_COUNT; each++)
+        if (!strcmp(each->name, name)) return Py_BuildValue("ss", each->arrays, each->split);
+    return REFUSE("no such kernel");
+}
+
 static PyObject *configure(PyObject *module, PyObject *args) {
     int isa, threads;
     if (!PyArg_ParseTuple(args, "ii", &isa, &threads)) return NULL;
@@ -267,6 +275,7 @@ static PyObject *word_wait(PyObject *module, PyObject *args) {
 static PyMethodDef functions[] = {
     {"bind", bind_kernel, METH_VARARGS, "bind(name, arrays, integers, reals): a kernel's call."},
     {"instruction_sets", instruction_sets, METH_NOARGS, "Those that this processor has."},
+    {"signature", signature, METH_VARARGS, "signature(name): its arrays and split axes in job.h."},
     {"configure", configure, METH_VARARGS, "configure(index of an instruction set, threads)"},
     {"serve", serve_jobs, METH_VARARGS, "serve(thread): runs parts of jobs, and never returns."},
     {"board_bytes", board_bytes, METH_VARARGS, "board_bytes(ranks)"},

@@ -44,7 +44,7 @@ def layout_of(ranks, tp=1, micro_batch=64, threads=1, **rest):
     return Layout(tuple(ranks), tp, (threads,) * len(ranks), micro_batch, **rest)
 
 
-def on_workers(job, layout, function, checkpoint=None, small_buckets=True):
+def on_workers(job, layout, function, checkpoint=None, small_buckets=True, spot_checks=0.0):
     """`function(worker)` on every rank. `checkpoint` is a store's folder and a Checkpoint in it.
 
     Small buckets give a small model many of them, and so a ring that wraps, as a large one has.
@@ -56,7 +56,7 @@ def on_workers(job, layout, function, checkpoint=None, small_buckets=True):
             return HostMemory(job.spec, layout, host)
 
     def work(host, rank, memory, mesh):
-        worker = Worker(job, layout, rank, memory, mesh)
+        worker = Worker(job, layout, rank, memory, mesh, spot_checks)
         if checkpoint:
             store = open_store(checkpoint[0])
             worker.load(store, read_manifest(store, checkpoint[1]))

@@ -10,7 +10,7 @@ may be called from several threads.
 from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import zip_longest
-from typing import Generic, ParamSpec
+from typing import Generic, NamedTuple, ParamSpec
 
 import numpy as np
 
@@ -26,6 +26,27 @@ Call = Callable[[], None]
 P = ParamSpec("P")
 
 ACTIVATIONS = ("relu", "silu", "gelu", "gelu_tanh", "sigmoid", "tanh", "exp")  # as in job.h
+
+
+class NativeCall(NamedTuple):
+    """A call as the C module takes it. See native/job.h."""
+
+    name: str
+    arrays: tuple[Array | None, ...]
+    integers: tuple[int, ...]
+    reals: tuple[float, ...]
+
+
+Watcher = Callable[[NativeCall, Call], Call]
+
+
+class _Watching:
+    watcher: Watcher | None = None
+
+
+def watch(watcher: Watcher | None) -> None:
+    """From now on `watcher` wraps each call that this process binds, as spot checks need."""
+    _Watching.watcher = watcher
 
 
 class Kernel(Generic[P]):
@@ -52,10 +73,12 @@ def _bind(
     reals: tuple[float, ...] = (),
 ) -> Call:
     try:
-        return _native.bind(name, arrays, integers, reals)
+        call = _native.bind(name, arrays, integers, reals)
     except ValueError as error:
         given = ", ".join("None" if x is None else f"{x.dtype}{list(x.shape)}" for x in arrays)
         raise ValueError(f"{name}: {error}. The arrays: {given}.") from None
+    watcher = _Watching.watcher
+    return watcher(NativeCall(name, arrays, integers, reals), call) if watcher else call
 
 
 @Kernel

@@ -1,5 +1,6 @@
 """The cores and memory that this process may use, within its container's limits."""
 
+import ctypes
 import math
 import os
 from collections.abc import Iterable, Iterator, Sequence
@@ -29,6 +30,11 @@ def core_count() -> int:
             case [quota, period]:
                 counts.append(math.ceil(quota / period))
     return min(counts)
+
+
+def current_cpu() -> int:
+    """The one that this thread is on."""
+    return int(ctypes.pythonapi.sched_getcpu())
 
 
 def identity() -> str:

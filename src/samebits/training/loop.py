@@ -13,6 +13,7 @@ from samebits.optim import schedules
 from samebits.state import held_out
 from samebits.state.metrics import Metrics
 from samebits.state.record import StepRecord
+from samebits.state.spot_checks import Round
 
 
 class StepPart(NamedTuple):
@@ -21,6 +22,7 @@ class StepPart(NamedTuple):
     record: StepRecord
     partial_digest: bytes = b""  # of this rank's shard
     flags: int = 0
+    spot_checks: Round | None = None  # of the step before
 
 
 def take_steps(

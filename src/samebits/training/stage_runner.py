@@ -26,6 +26,7 @@ from samebits.layout.assignment import BatchAssignment, MicroBatch
 from samebits.layout.stages import Stage, pipelines
 from samebits.runtime.stage import Pass, Pause, StageProgram
 from samebits.state import metrics
+from samebits.state.spot_checks import Phase
 from samebits.system.stopwatch import Stopwatch
 from samebits.training.lanes import Lanes
 from samebits.transport.mesh import Mesh, Transfer
@@ -93,8 +94,9 @@ class StageRunner:
         accumulator: GradientAccumulator,
         clock: Stopwatch,
         before_use: Callable[[str], None],
+        enter: Callable[[Phase], None],
     ) -> None:
-        self._job, self._lanes, self._mesh = job, lanes, mesh
+        self._job, self._lanes, self._mesh, self._enter = job, lanes, mesh, enter
         self._accumulator, self._clock, self._before_use = accumulator, clock, before_use
         self._changed = threading.Event()
         self._assignment: BatchAssignment | None = None
@@ -182,7 +184,9 @@ class StageRunner:
             given = Pass(batch, self._step, first_row, sink, each.neighbours, self._before_use)
             each.parts = each.program.start(given)
         while True:
-            with self._mesh.timeline.span("backward" if each.backward else "forward"):
+            phase: Phase = "backward" if each.backward else "forward"
+            self._enter(phase)
+            with self._mesh.timeline.span(phase):
                 stops = (pause for pause in each.parts if to_next_cut or pause is not Pause.AT_CUT)
                 each.pause = next(stops, None)
             each.backward |= each.pause in (Pause.AT_LOSS, Pause.FOR_GRADIENTS)

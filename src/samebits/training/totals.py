@@ -15,6 +15,8 @@ from samebits.layout.stages import Stage
 from samebits.optim.clipping import add_squares
 from samebits.state import digest, metrics
 from samebits.training.host_memory import HostMemory
+from samebits.training.spot_checks import tally
+from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh
 
 Named = dict[str, tuple[str | None, int]]
@@ -43,6 +45,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     byte: float = 0.0
     stages: tuple[Stage, ...] = ()
     named: Named = {}  # the sums for metrics, layers' norms and held-out sets
+    checks: Tally = Tally()
 
     @property
     def exact_sum(self) -> int | None:
@@ -111,6 +114,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         paces={host: pace for part in parts for host, pace in part.paces.items()},
         byte=max(part.byte for part in parts),
         named=named(item for part in parts for item in part.sums.items()),
+        checks=tally.merge([part.checks for part in parts]),
     )
 
 

@@ -29,6 +29,8 @@ from samebits.training.host_memory import HostMemory
 from samebits.training.lanes import Lanes
 from samebits.training.loop import StepPart
 from samebits.training.rebalancing import Rebalancing
+from samebits.training.spot_checks.checks import SpotChecks
+from samebits.training.spot_checks.tally import Tally
 from samebits.training.stage_runner import Losses, StageRunner
 from samebits.training.totals import Named, Totals, TotalsAllReduce, in_decimal, merge, named
 from samebits.transport.mesh import Mesh
@@ -46,11 +48,23 @@ class WrongDigest(Damaged):
 
 
 class Worker:
-    """Every rank of a layout must make the same calls, in the same order, but for `snapshot`."""
+    """Every rank of a layout must make the same calls, in the same order, but for `snapshot`.
 
-    def __init__(self, job: Job, layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> None:
+    `spot_checks` is the part of the time to spend on those, and the same on every rank.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        layout: Layout,
+        rank: int,
+        memory: HostMemory,
+        mesh: Mesh,
+        spot_checks: float = 0.0,
+    ) -> None:
         kernels.configure(layout.isa, layout.threads[memory.host])
         selftest.check()
+        self._checks = SpotChecks(layout, mesh, spot_checks)
         self.job, self.layout, self.rank = job, layout, rank
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
         self._span = mesh.timeline.span
@@ -72,7 +86,13 @@ class Worker:
         self._clock = Stopwatch(mesh.timeline)
         self._accumulator = GradientAccumulator(layout, rank, memory, self._clock)
         self._runner = StageRunner(
-            job, self._lanes, mesh, self._accumulator, self._clock, self._before_use
+            job,
+            self._lanes,
+            mesh,
+            self._accumulator,
+            self._clock,
+            self._before_use,
+            self._checks.enter,
         )
         graph = job.spec.graph
         self._reduce_scatter = ReduceScatter(graph, layout, rank, memory, self.optimizer, mesh)
@@ -123,14 +143,17 @@ class Worker:
         """
         self._steps += 1
         whole = Stopwatch()
+        self._checks.begin(step)
 
         # 1. Forward and backward. Where that hides time, a thread reduce-scatters behind them.
         overlap = self._micro_batches and self._memory.buckets.move_early
         reducing = self._thread.submit(self._reduce_scatter_behind, step) if overlap else None
         ours = self._forward_and_backward(step)
         self._memory.weights_used.arrive()
+        ours = replace(ours, checks=self._checks.redo(step))
 
         # 2. Reduce-scatter: each owner gets its shard of the whole batch's gradient.
+        self._checks.enter("reduction")
         with self._span("reduce-scatter"):
             squares = reducing.result() if reducing else self._reduce(step)
         with self._span("check"):
@@ -142,10 +165,12 @@ class Worker:
         ours = replace(ours, squares=in_decimal(squares), flags=flags, seconds=whole.seconds())
         with self._span("totals"):
             total = self._rebalancing.step(ours, self._spec.leaves(step + 1))
+        checked = self._checks.conclude(step, total.checks, self._third_opinion)
         finite = total.exact_sum is not None and math.isfinite(total.loss)
         decision = self._decide(step, total) if finite else None
 
         # 4. The sharded update, and 5. the all-gather, which the next forward pass waits for.
+        self._checks.enter("update")
         with self._span("update"):
             partial_digest = self._update_and_all_gather(step, buckets, decision)
         if decision is None:
@@ -153,6 +178,7 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
             decision = self._decide(step, total)
 
+        self._checks.end(step)
         self._assign(step + 1, total.stages)
         hosts = range(len(self.layout.ranks))
         record = StepRecord(
@@ -166,7 +192,10 @@ class Worker:
             compute=tuple(round(total.compute.get(host, 0.0), 4) for host in hosts),
             metrics=metrics.of_step(self._spec.graph, total.sums, total.count),
         )
-        return StepPart(record, partial_digest.tobytes(), total.flags)
+        return StepPart(record, partial_digest.tobytes(), total.flags, checked)
+
+    def _third_opinion(self, part: Tally) -> Tally:
+        return self._totals.all_reduce(Totals("a third opinion", self.rank, checks=part)).checks
 
     def _expect_after(self, step: int) -> list[int]:
         """Get ready for all that peers may send once they have this step's totals."""

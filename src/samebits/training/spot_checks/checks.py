@@ -1,0 +1,136 @@
+"""One rank's part in the spot checks: it gives pieces, redoes others', and may settle a difference.
+
+Pieces leave at the end of their step, behind the new weights. They are redone after the next
+backward pass, while the last gradients cross the link, and the outcome joins that step's totals.
+"""
+
+import time
+from collections.abc import Callable, Sequence
+from random import Random
+
+from msgspec.structs import replace
+
+from samebits.arithmetic import kernels
+from samebits.layout.layout import Layout
+from samebits.state.spot_checks import Difference, Phase, Result, Round
+from samebits.system import machine
+from samebits.training.spot_checks import pieces
+from samebits.training.spot_checks.pieces import Piece, Redo
+from samebits.training.spot_checks.sampler import Sampler
+from samebits.training.spot_checks.schedule import Schedule
+from samebits.training.spot_checks.tally import Tally
+from samebits.transport.mesh import Mesh
+from samebits.zero.partition import relay_for
+
+BYTE_SECONDS = 1e-9  # to send and receive a byte, which other threads do, on a link that keeps up
+
+
+class SpotChecks:
+    """`budget` is the part of the steps' time to spend. Make this before any kernel is bound."""
+
+    def __init__(self, layout: Layout, mesh: Mesh, budget: float) -> None:
+        self._layout, self._mesh, self._budget = layout, mesh, budget
+        self._host = layout.host_of(mesh.rank)
+        self._sampler, self._schedule = Sampler(self._result), Schedule(budget)
+        kernels.watch(self._sampler.watched if budget else None)
+        # Where ranks outnumber cores, a step's wall time is mostly that of other ranks.
+        self._clock = time.perf_counter if mesh.spin else time.process_time
+        self._steps = 0
+        self._began = self._seconds = self._cost = 0.0
+        self._round = False  # whether the step that began last has one
+        self._given: list[Piece] | None = None  # in the step before, if that had a round
+
+    def begin(self, step: int) -> None:
+        self._steps += 1
+        self._began = self._clock()
+        self.enter("forward")
+        kinds = self._schedule.choose(step)
+        self._round = bool(kinds)
+        if self._budget and (kinds or not self._schedule.taken):
+            self._sampler.start(step, kinds)
+
+    def enter(self, phase: Phase) -> None:
+        self._sampler.phase = phase
+
+    def redo(self, step: int) -> Tally:
+        """Redo the pieces of the step before, and return this rank's part of the tally."""
+        new = frozenset(self._sampler.kinds).difference(self._schedule.taken)
+        tally = Tally(self._seconds, new_kinds=new)
+        if self._given is None:
+            return tally
+        with self._mesh.timeline.span("spot checks"):
+            received = [each for rank in self._givers(step - 1) for each in self._take(rank, step)]
+            began, agreed, difference = time.thread_time(), 0, None
+            for piece in received:
+                redone = Redo(piece)
+                if redone.hash == piece.result.hash:
+                    agreed += 1
+                elif not difference and redone.is_defined():
+                    ours = self._result(redone.hash)
+                    difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
+        nbytes = max(_size(self._given), _size(received))
+        held_bytes, held_seconds = self._mesh.held
+        byte = max(BYTE_SECONDS, held_seconds / held_bytes if held_bytes else 0.0)
+        cost = self._cost + time.thread_time() - began + nbytes * byte
+        return replace(tally, cost=cost, agreed=agreed, difference=difference)
+
+    def conclude(
+        self, step: int, total: Tally, all_reduce: Callable[[Tally], Tally]
+    ) -> Round | None:
+        """Given everyone's tally. After a difference all ranks call `all_reduce` once."""
+        if (difference := total.difference) and (third := self._third(difference)) is not None:
+            difference = all_reduce(Tally(difference=self._ask(third, difference))).difference
+        self._given = None
+        if not (kinds := self._schedule.account(step - 1, total)):
+            return None
+        return Round(step - 1, tuple(kinds), total.agreed, self._schedule.cleared, difference)
+
+    def end(self, step: int) -> None:
+        if (sample := self._sampler.stop()) and self._round:
+            began, self._given = time.thread_time(), list(sample.pieces)
+            if (checker := self._checker(self._mesh.rank, step)) != self._mesh.rank:
+                self._mesh.send(checker, step, "pieces", pieces.encode(self._given), bulk=True)
+            self._cost = sample.seconds + time.thread_time() - began
+        # The first step also lowers programs and touches memory, which earns no checks.
+        self._seconds = self._clock() - self._began if self._steps > 1 else 0.0
+
+    def _checker(self, rank: int, step: int) -> int:
+        """A peer that `rank` already has on another host, or else another rank of its own."""
+        layout, turn = self._layout, Random(step).getrandbits(30)
+        if hosts := layout.hosts_after(layout.host_of(rank)):
+            return relay_for(layout, rank, hosts[turn % len(hosts)])
+        return (rank + 1 + turn % max(1, layout.size - 1)) % layout.size
+
+    def _givers(self, step: int) -> list[int]:
+        layout, turn = self._layout, Random(step).getrandbits(30)
+        hosts = layout.hosts_after(self._host)[::-1] or [self._host]
+        ranks = layout.ranks_on(hosts[turn % len(hosts)])
+        return [rank for rank in ranks if self._checker(rank, step) == self._mesh.rank]
+
+    def _take(self, giver: int, step: int) -> list[Piece]:
+        if giver == self._mesh.rank:
+            return self._given or []
+        return pieces.decode(self._mesh.receive(giver, step - 1, "pieces").wait())
+
+    def _third(self, difference: Difference) -> int | None:
+        original, checker = difference.original, difference.checker
+        hosts = [host for host in self._layout.hosts_after(checker.host) if host != original.host]
+        return relay_for(self._layout, original.rank, hosts[0]) if hosts else None
+
+    def _ask(self, third: int, difference: Difference) -> Difference | None:
+        """The piece comes from its giver again, in case the checker's memory changed it."""
+        mesh, giver, tag = self._mesh, difference.original.rank, (difference.step, "disputed piece")
+        if mesh.rank == giver:
+            disputed = [each for each in self._given or () if each.recipe.kind == difference.kind]
+            mesh.send(third, *tag, pieces.encode(disputed))
+        if mesh.rank != third:
+            return None
+        (piece,) = pieces.decode(mesh.receive(giver, *tag).wait())
+        return replace(difference, third=self._result(Redo(piece).hash))
+
+    def _result(self, hash: str) -> Result:
+        return Result(self._host, self._mesh.rank, machine.current_cpu(), hash)
+
+
+def _size(some: Sequence[Piece]) -> int:
+    return sum(each.recipe.nbytes for each in some)

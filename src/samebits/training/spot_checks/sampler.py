@@ -1,0 +1,73 @@
+"""Picks pieces from the kernel calls that a rank really makes, in any of its threads."""
+
+import threading
+import time
+from collections.abc import Callable, Collection
+from functools import partial
+from random import Random
+
+from samebits.arithmetic.kernels import Call, NativeCall
+from samebits.state.spot_checks import Kind, Phase, Result
+from samebits.training.spot_checks.pieces import PACK, Capture, Piece
+
+Key = tuple[Phase, str]  # a `Kind` that is quick to make
+
+
+class Sample:
+    """What one step's calls gave."""
+
+    def __init__(self, step: int, wanted: dict[Key, int]) -> None:
+        self.step, self.wanted = step, wanted  # for some kinds, the number of the call to take
+        self.counts: dict[Key, int] = {}
+        self.pieces: list[Piece] = []
+        self.seconds = 0.0
+
+
+class Sampler:
+    """`phase` is that of the thread which made this. All other threads only reduce gradients."""
+
+    def __init__(self, result: Callable[[str], Result]) -> None:
+        self.phase: Phase = "forward"
+        self._result, self._thread = result, threading.get_ident()
+        self._sample: Sample | None = None
+        self._counts: dict[Key, int] = {}
+
+    def watched(self, described: NativeCall, call: Call) -> Call:
+        """For `kernels.watch`."""
+        return call if described.name == PACK else partial(self._run, described, call)
+
+    def start(self, step: int, kinds: Collection[Kind]) -> None:
+        """The ranks of a TP group take the same call, so that they all lose the same moment."""
+        random, wanted = Random(step), {}
+        for kind in kinds:
+            key = kind.phase, kind.kernel
+            wanted[key] = int(random.random() * self._counts.get(key, 0))
+        self._sample = Sample(step, wanted)
+
+    def stop(self) -> Sample | None:
+        sample, self._sample = self._sample, None
+        if sample:
+            self._counts = dict(sample.counts)
+        return sample
+
+    @property
+    def kinds(self) -> list[Kind]:
+        """Those of the last step that was watched."""
+        return [Kind(*key) for key in self._counts]
+
+    def _run(self, described: NativeCall, call: Call) -> None:
+        if (sample := self._sample) is None:
+            return call()
+        key = self.phase if threading.get_ident() == self._thread else "reduction", described.name
+        number = sample.counts.get(key, 0)
+        sample.counts[key] = number + 1
+        if sample.wanted.get(key) != number or sample.wanted.pop(key, None) is None:
+            return call()
+        began = time.thread_time()
+        capture = Capture(Kind(*key), described, Random(f"{sample.step} {key}"))
+        seconds = time.thread_time() - began
+        call()
+        began = time.thread_time()
+        sample.pieces.append(Piece(capture.recipe, self._result(capture.hash()), capture.inputs))
+        sample.seconds += seconds + time.thread_time() - began
+        return None

@@ -1,0 +1,61 @@
+"""Which kinds are checked in which step. Every rank keeps this, from the same totals.
+
+All ranks check at once, so that no host waits for another's checks. Kinds take turns. Each step
+earns its part of the budget, and each round is paid for with what it was measured to cost. So the
+dearer pieces are, the rarer they get.
+"""
+
+import math
+from random import Random
+
+from samebits.state.spot_checks import Kind
+from samebits.training.spot_checks.tally import Tally
+
+MOST_KINDS = 8  # in a round, which bounds the memory that pieces take
+_MEMORY = 32  # pieces: the price is a mean over about so many, and so many can be saved for
+
+
+class Schedule:
+    def __init__(self, budget: float) -> None:
+        self._budget = budget
+        self.taken: dict[Kind, int] = {}  # the step in which each was last chosen
+        self._agreed: dict[Kind, int] = {}
+        self._credit = self._income = self._cost = self._pieces = 0.0  # in seconds, but the last
+        self._advances: dict[int, tuple[list[Kind], float]] = {}
+
+    def choose(self, step: int) -> list[Kind]:
+        """Their price is paid in advance, since the cost is known only a step later."""
+        if not self.taken or not self._income:
+            return []
+        if self._cost:
+            price = self._cost / self._pieces
+            count = min(int(max(self._credit, 0) / price), math.ceil(self._income / price) + 1)
+        else:
+            price, count = 0.0, int(not self._advances)
+        if not count:
+            return []
+        kinds = sorted(self.taken)
+        Random(step).shuffle(kinds)
+        kinds = sorted(kinds, key=self.taken.__getitem__)[: min(count, MOST_KINDS)]
+        self.taken |= dict.fromkeys(kinds, step)
+        self._credit -= price * len(kinds)
+        self._advances[step] = kinds, price * len(kinds)
+        return kinds
+
+    def account(self, step: int, tally: Tally) -> list[Kind]:
+        """Take in the tally of `step`, and return the kinds that were chosen in it."""
+        self.taken = dict.fromkeys(tally.new_kinds, 0) | self.taken
+        kinds, advance = self._advances.pop(step, ([], 0.0))
+        self._income = self._budget * tally.seconds
+        self._credit += self._income + advance - tally.cost
+        kept = (1 - 1 / _MEMORY) ** len(kinds)
+        self._cost, self._pieces = kept * self._cost + tally.cost, kept * self._pieces + len(kinds)
+        if self._pieces:
+            self._credit = min(self._credit, _MEMORY * self._cost / self._pieces)
+        if not tally.difference:
+            self._agreed |= dict.fromkeys(kinds, step)
+        return kinds
+
+    @property
+    def cleared(self) -> int:
+        return min((self._agreed.get(kind, 0) for kind in self.taken), default=0)

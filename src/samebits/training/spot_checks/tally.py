@@ -1,0 +1,28 @@
+"""The spot checks' part of a step's totals."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from samebits.state.spot_checks import Difference, Kind
+
+
+class Tally(msgspec.Struct, frozen=True, array_like=True):
+    """Of the step before: its time, what checking it cost, and how that went."""
+
+    seconds: float = 0.0
+    cost: float = 0.0
+    agreed: int = 0
+    new_kinds: frozenset[Kind] = frozenset()  # that a rank computes, and the schedule lacks
+    difference: Difference | None = None
+
+
+def merge(parts: Sequence[Tally]) -> Tally:
+    """A step takes as long as its slowest rank, so a round costs what it cost the dearest."""
+    return Tally(
+        max(part.seconds for part in parts),
+        max(part.cost for part in parts),
+        sum(part.agreed for part in parts),
+        frozenset[Kind]().union(*(part.new_kinds for part in parts)),
+        next((part.difference for part in parts if part.difference), None),
+    )

@@ -1,0 +1,119 @@
+"""Spot checks on real processes: they find planted faults, and raise no other alarm."""
+
+import pytest
+
+from samebits.config import Optimizer
+from samebits.state.spot_checks import Kind
+from samebits.training import spawn
+from samebits.training.host_memory import HostMemory
+from samebits.training.worker import Worker
+from tests.training import test_pipelines
+from tests.training.harness import (
+    gather,
+    job_of,
+    layout_of,
+    llama,
+    on_workers,
+    reference,
+    take_steps,
+)
+from tests.training.spot_checks import bad_core
+
+ALWAYS = 1e9  # a budget that pays for a full round in every step, on any machine
+STEPS = 14
+MUON = Optimizer(kind="muon", lr=3e-3)
+
+
+def rounds_with(layout, faults, optimizer=None, errs=lambda step: True):
+    """The rounds up to the first difference. `faults` has some ranks' phase and kernels."""
+    job = job_of(*llama(), optimizer)
+
+    def work(host, rank, memory, mesh):
+        for phase, names in faults.get(rank, ()):
+            bad_core.plant(phase, errs, names)
+        worker, rounds = Worker(job, layout, rank, memory, mesh, ALWAYS), []
+        worker.initialize()
+        for step in range(1, 3 * STEPS):
+            if checked := worker.step(step).spot_checks:
+                rounds.append(checked)
+                if checked.difference:
+                    break
+        worker.close()
+        return tuple(rounds)
+
+    def prepare(host):
+        return HostMemory(job.spec, layout, host)
+
+    (rounds,) = set(spawn.run_ranks(layout.ranks, prepare, work))  # all ranks learn the same
+    return rounds
+
+
+@pytest.mark.parametrize(
+    ("phase", "kernel", "optimizer"),
+    [
+        ("forward", "matmul", None),
+        ("backward", "attention_backward", None),
+        ("reduction", "add", None),
+        ("update", "adamw", None),
+        ("update", "sgd", MUON),
+    ],
+)
+def test_a_third_host_confirms_who_computed_wrongly(phase, kernel, optimizer):
+    last = rounds_with(layout_of([1, 2, 1]), {2: [(phase, [kernel])]}, optimizer)[-1]
+    found = last.difference
+    assert (found.kind, found.step) == (Kind(phase, kernel), last.step)
+    assert found.wrong == found.original
+    assert (found.wrong.host, found.wrong.rank) == (1, 2)
+    assert {found.checker.host, found.third.host} == {0, 2}
+
+
+def test_a_checker_that_computes_wrongly_is_the_one_to_blame():
+    found = rounds_with(layout_of([1, 1, 1]), {1: [("redo", ["norm"])]})[-1].difference
+    assert found.wrong == found.checker
+    assert found.wrong.host == 1
+
+
+@pytest.mark.parametrize("ranks", [[1], [2], [1, 1], [1, 0, 1]], ids=str)
+def test_with_fewer_than_three_hosts_nobody_can_tell(ranks):
+    found = rounds_with(layout_of(ranks), {0: [("forward", None)]})[-1].difference
+    assert (found.original.rank, found.checker.rank) == (0, sum(ranks) - 1)
+    assert (found.third, found.wrong) == (None, None)
+
+
+def test_no_step_is_cleared_from_the_first_that_a_core_got_wrong():
+    faults = {0: [("backward", None)]}
+    rounds = rounds_with(layout_of([1, 1, 1]), faults, errs=lambda step: step >= STEPS)
+    assert rounds[-1].difference.step >= STEPS
+    assert rounds[0].cleared == 0
+    assert STEPS - 8 < rounds[-1].cleared < STEPS
+
+
+@pytest.mark.parametrize(
+    ("layout", "changes", "before"),
+    [
+        (layout_of([4, 2], tp=2, micro_batch=2), {"precision": "int8", "gradients": "bf16"}, None),
+        (layout_of([3, 0, 1], tp=2, recompute=True), {"optimizer": MUON, "skip": (5, 6)}, None),
+        (layout_of([1, 2, 1]), {"batch": 2, "precision": "bf16"}, None),
+        (test_pipelines.layout_of([2, 1, 1], micro_batch=2), {}, test_pipelines.reshuffle),
+    ],
+    ids=["int8", "TP over TCP, Muon, skips", "hosts without rows", "handed-over layers"],
+)
+def test_sound_hosts_agree_on_every_kind_and_no_bit_moves(layout, changes, before):
+    job = job_of(*llama(layers=2), **changes)
+
+    def train(worker):
+        return take_steps(worker, range(1, STEPS + 1), before or (lambda *_: None))
+
+    results = on_workers(job, layout, train, spot_checks=ALWAYS)
+    assert gather(results) == reference(job, STEPS)
+    rounds = [part.spot_checks for part in results[0][0] if part.spot_checks]
+    assert [each.difference for each in rounds] == [None] * len(rounds)
+    assert {kind.phase for each in rounds for kind in each.kinds} == set(bad_core.KERNELS)
+    assert rounds[-1].cleared
+    assert sum(each.agreed for each in rounds) > 4 * len(rounds)
+
+
+def test_a_budget_of_0_checks_nothing():
+    job = job_of(*llama())
+    results = on_workers(job, layout_of([1, 1]), lambda worker: take_steps(worker, range(1, 7)))
+    assert {part.spot_checks for parts, _ in results for part in parts} == {None}
