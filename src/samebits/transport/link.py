@@ -17,12 +17,12 @@ from samebits.system.loop import Callback, Loop
 from samebits.transport import frames
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Header, Reader, Tag
+from samebits.transport.liveness import Liveness, tune
 
 MAX_STRANGERS = 512
 REDIAL_SECONDS = 0.05
 PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we have seen took 3
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
-_TCP_RTO_MAX_MS = 44  # in linux/tcp.h, since Linux 6.15
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
@@ -55,6 +55,11 @@ class Link:
         self._incoming: deque[memoryview] = deque()
         self._reader = self._frames()
         self._redial: Callable[[str], None] | None = None
+        self._peer_listens: tuple[Address, float] | None = None
+
+    def outlast_stalls(self, address: Address, timeout: float) -> None:
+        """Once open, wait for as long as the peer's listener at `address` can be reached."""
+        self._peer_listens = address, timeout
 
     def adopt(self, sock: socket.socket) -> None:
         """Use a private socket, whose other end needs no proof."""
@@ -92,7 +97,7 @@ class Link:
             if self._closed:
                 return
             self._sock = sock = socket.socket(address.family)
-            _tune(sock, timeout)
+            tune(sock, timeout)
             self._loop.watch(sock, lambda _: connected(sock))
             self._loop.want_writes(sock, True)
             if (problem := sock.connect_ex(address)) not in (0, errno.EINPROGRESS):
@@ -172,6 +177,8 @@ class Link:
                 self._sock.send(proof, socket.MSG_NOSIGNAL)
 
     def _frames(self) -> Reader[None]:
+        if self._sock and self._peer_listens:
+            Liveness(self._loop, self._sock, *self._peer_listens, self._fail)
         with self._lock:
             self.opened = True
             self._write()
@@ -272,7 +279,7 @@ class Listener:
             return
         if len(self._strangers) >= MAX_STRANGERS:
             self._make_room()
-        _tune(sock, self._timeout)
+        tune(sock, self._timeout)
         link = Link(self._loop, self)
 
         def proved() -> None:
@@ -314,18 +321,3 @@ def _advance(parts: deque[memoryview], count: int) -> None:
         count -= len(parts.popleft())
     if count:
         parts[0] = parts[0][count:]
-
-
-def _tune(sock: socket.socket, timeout: float) -> None:
-    """Send at once, outlast a cut of `timeout`, and notice a longer one soon, idle or busy."""
-    idle = min(max(int(timeout / 8), 1), 600)
-    patience = min(timeout, 1e6) + idle  # it counts from the last packet, not from the cut
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(patience * 1000))
-    # Retry each second. An older kernel doubles each wait, and a cut looks up to twice as long.
-    with suppress(OSError):
-        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 127)  # or those run out first

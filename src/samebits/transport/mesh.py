@@ -125,6 +125,7 @@ class Mesh:
             self.sent_bytes += size
             if (link := self._links.get(peer)) is None:
                 link = self._links[peer] = Link(self._loop, self, peer)
+                link.outlast_stalls(self._addresses[peer], self._timeout)
                 link.dial(self._addresses[peer], self._key(peer), self.rank, self._timeout)
             if bulk:
                 self._window.add(peer, size, (link, tag, parts, sent))
@@ -227,6 +228,7 @@ class Mesh:
         return Tag(self._generation, step, xxh3_64_intdigest(op.encode()) & ~_ASKS)
 
     def _welcome(self, link: Link) -> "Mesh":
+        link.outlast_stalls(self._addresses[link.peer], self._timeout)
         # If both ranks dialed at once, each goes on sending on the link that it dialed.
         with self._lock:
             self._links.setdefault(link.peer, link)

@@ -1,0 +1,76 @@
+"""A rank that is late keeps its links, and one that is cut off loses them."""
+
+import ctypes
+import socket
+import struct
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from samebits.transport import frames
+from samebits.transport.mesh import PeerLost
+from tests.processes import wait_for
+from tests.transport.test_mesh import Network
+
+TIMEOUT = 1.5
+LATE = 7.0  # seconds: longer than a cut takes to be noticed
+SIZE = 32 << 20  # more than two sockets hold
+_ATTACH_FILTER, _DETACH_FILTER = 26, 27
+
+
+@pytest.fixture
+def pair():
+    """Rank 0's mesh, and rank 1 as a socket and a listener that only the kernel serves."""
+    with ExitStack() as stack:
+        network = Network(stack, 2)
+        mesh, sock = network.start(0, timeout=TIMEOUT), network.prove(0, 1)
+        wait_for(lambda: mesh.connections, "the link")
+        yield network, mesh, sock
+
+
+def lose_packets(sock):
+    """The kernel drops all that comes for this socket, and answers none of it."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))  # return 0
+    described = struct.pack("HP", 1, ctypes.addressof(program))
+    sock.setsockopt(socket.SOL_SOCKET, _ATTACH_FILTER, described)
+
+
+@pytest.mark.parametrize("mute", [False, True], ids=["its window closes", "its socket is mute"])
+def test_a_rank_that_reads_nothing_for_many_time_outs_keeps_its_link(pair, mute):
+    """A socket is mute while its reader waits for a page inside `recv`."""
+    network, mesh, sock = pair
+    if mute:
+        lose_packets(sock)
+    sending = mesh.send(1, 1, "x", [bytes(SIZE)])
+    time.sleep(LATE)
+    assert not network.failures
+    if mute:
+        sock.setsockopt(socket.SOL_SOCKET, _DETACH_FILTER, 0)
+    with sock.makefile("rb") as stream:
+        assert stream.read(frames.HEADER_BYTES + SIZE)[frames.HEADER_BYTES :] == bytes(SIZE)
+    sending.wait()
+
+
+@pytest.mark.parametrize("size", [0, SIZE], ids=["idle", "busy"])
+def test_a_cut_is_noticed(pair, size):
+    network, mesh, sock = pair
+    lose_packets(sock)
+    lose_packets(network.listeners[1])
+    if size:
+        mesh.send(1, 1, "x", [bytes(size)])
+    wait_for(lambda: network.failures, "the cut to be noticed")
+    with pytest.raises(PeerLost, match="rank 1"):
+        mesh.receive(1, 1, "x").wait()
+
+
+def test_a_cut_is_noticed_though_the_rank_was_late_before_it(pair):
+    network, mesh, sock = pair
+    lose_packets(sock)
+    mesh.send(1, 1, "x", [bytes(SIZE)])
+    network.listeners[1].settimeout(60)
+    with network.listeners[1].accept()[0] as probe:
+        lose_packets(network.listeners[1])
+        lose_packets(probe)
+        wait_for(lambda: network.failures, "the cut to be noticed")
+    assert f"{network.addresses[1]} did not answer" in str(network.failures[0])
