@@ -1,14 +1,15 @@
 """Traced steps: what the table and the timeline hold, and that tracing moves no bit."""
 
 import json
+import shutil
+import tracemalloc
 
-import msgspec
 import pytest
+from msgspec.structs import replace
 
 import samebits
-from samebits.audit.trace import clock_offsets
 from samebits.store import open_store
-from samebits.store.traces import read_traces
+from samebits.store.traces import Traces, write_trace
 from samebits.system import timeline
 from tests import jobs
 
@@ -45,7 +46,7 @@ def test_the_chosen_steps_are_traced_on_every_host(run):
 
 
 def test_a_ranks_columns_add_up_to_its_step(run):
-    for trace in read_traces(open_store(run), 3, 3):
+    for trace in Traces(open_store(run), 3, 3):
         (step,) = (event for event in trace.recording.events if event.name == "step")
         assert sum(trace.recording.seconds.values()) == pytest.approx(step.ended - step.began)
 
@@ -63,10 +64,13 @@ def test_work_for_other_ranks_is_not_counted_as_waiting(monkeypatch):
     assert line.take().seconds == {"step": 2.0, "TP wait": 5.0, "helping": 3.0}
 
 
-def test_a_hosts_wrong_wall_clock_moves_nothing(run):
-    traces = read_traces(open_store(run), 3, 3)
-    wrong = [msgspec.structs.replace(t, epoch=t.epoch + 3600) for t in traces[2:]]
-    assert clock_offsets([traces[:2], wrong]) == clock_offsets([traces[:2], traces[2:]])
+def test_a_hosts_wrong_wall_clock_moves_nothing(run, tmp_path):
+    wrong = shutil.copytree(run, tmp_path / "wrong")
+    for trace in Traces(open_store(run), 3, 3):
+        write_trace(open_store(wrong), replace(trace, epoch=trace.epoch + 3600 * trace.host))
+    for each in (run, wrong):
+        samebits.trace(each, tmp_path / f"{each.name}.json", first=3, last=3)
+    assert (tmp_path / "wrong.json").read_bytes() == (tmp_path / "run.json").read_bytes()
 
 
 def test_the_command_writes_a_timeline_with_each_buckets_bytes(run, tmp_path):
@@ -81,3 +85,26 @@ def test_the_command_writes_a_timeline_with_each_buckets_bytes(run, tmp_path):
 def test_a_range_that_ends_before_it_begins_is_refused(tmp_path):
     with pytest.raises(samebits.Refused, match=r"trace\.last"):
         samebits.train(jobs.small_job(), tmp_path, overrides={"trace.first": 3, "trace.last": 2})
+
+
+def test_memory_does_not_grow_with_the_ranks(run, tmp_path):
+    """Half of them are on one host, and the others on a host each."""
+    (trace, *_) = Traces(open_store(run), 3, 3)
+    events = trace.recording.events
+    recording = replace(trace.recording, events=events * (200 // len(events)))
+    peaks = []
+    for ranks in (16, 128):
+        copy = shutil.copytree(run, tmp_path / str(ranks), ignore=shutil.ignore_patterns("traces"))
+        for rank in range(ranks):
+            host = rank * (2 * rank >= ranks)
+            changes = {"rank": rank, "host": host, "host_name": str(host), "recording": recording}
+            write_trace(open_store(copy), replace(trace, **changes))
+        tracemalloc.start()
+        try:
+            samebits.trace(copy, tmp_path / "t.json")
+            peaks.append(tracemalloc.get_traced_memory()[1])
+        finally:
+            tracemalloc.stop()
+    written = json.loads((tmp_path / "t.json").read_text())["traceEvents"]
+    assert sum(event["ph"] == "X" for event in written) == 128 * len(recording.events)
+    assert peaks[1] < 1.5 * peaks[0]

@@ -3,7 +3,7 @@
 from itertools import groupby
 
 from samebits.store import open_store
-from samebits.store.traces import read_traces
+from samebits.store.traces import Traces
 
 # How the names of the messages begin that show a mechanism at work.
 MESSAGES = {"handed": "activation", "held": "blocks 0", "muon": "direction"}
@@ -11,7 +11,7 @@ MESSAGES = {"handed": "activation", "held": "blocks 0", "muon": "direction"}
 
 def traced(url, first=0):
     """A row for each host in each step. A fault may have left it with only some ranks' traces."""
-    traces, rows = read_traces(open_store(url), first, None), []
+    traces, rows = Traces(open_store(url), first, None), []
     for place, ranks in groupby(traces, lambda t: (t.generation, t.step, t.host)):
         recordings = [rank.recording for rank in ranks]
         sent = {name for each in recordings for name in each.transfers.get("send", ())}
