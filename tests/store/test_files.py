@@ -305,4 +305,4 @@ def test_a_request_that_fails_only_after_all_its_patience_is_still_tried_again(
             raise ConnectionResetError
         return "done"
 
-    assert open_store(tmp_path, patience=15).retry("write a shard", slow_upload) == "done"
+    assert open_store(tmp_path, patience=15).retry("write", "a shard", slow_upload) == "done"

@@ -44,6 +44,15 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None
         sys.exit(Unavailable.exit_code)
 
 
+def _loss(record: StepRecord) -> str:
+    loss = "no targets" if record.loss is None else f"loss {record.loss:.4f}"
+    if not record.skipped:
+        return loss
+    if record.grad_norm is None or (record.loss is None and record.tokens):
+        return "skipped: not finite"
+    return f"skipped by train.skip, {'at' if record.tokens else 'with'} {loss}"
+
+
 class _Display:
     def __init__(self, output: Output, stack: ExitStack) -> None:
         self._output, self._stack, self._steps = output, stack, 0
@@ -72,10 +81,7 @@ class _Display:
 
     def _step(self, record: StepRecord) -> None:
         rate = tokens_a_second(self._recent) or 0
-        loss = "no targets" if record.loss is None else f"loss {record.loss:.4f}"
-        if record.skipped:
-            listed = record.grad_norm is not None and record.loss is not None
-            loss = f"skipped by train.skip, at {loss}" if listed else "skipped: not finite"
+        loss = _loss(record)
         facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
         if not self._terminal:
             self.say(f"step {record.step}/{self._steps}  {facts}")

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, Literal, TypeAlias, TypeVar
 
 from numpy.typing import NDArray
 
@@ -19,6 +19,7 @@ from samebits.store.backend import Backend
 from samebits.store.directory import Directory
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
+Kind = Literal["read", "write", "list", "delete"]  # of request
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -35,11 +36,11 @@ class Store:
     def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
         self.url = url
         self.patience = patience
-        self._accepted: set[str] = set()  # the kinds of request that have worked, such as "write"
+        self._accepted: set[Kind] = set()  # those that have worked
         if backend is not None:
             self.backend = backend
 
-    def __reduce__(self) -> tuple[type["Store"], tuple[str, float], dict[str, set[str]]]:
+    def __reduce__(self) -> tuple[type["Store"], tuple[str, float], dict[str, set[Kind]]]:
         return Store, (self.url, self.patience), {"_accepted": set(self._accepted)}
 
     def known_to_work(self, patience: float) -> "Store":
@@ -66,7 +67,7 @@ class Store:
         Only its owner can read a `private` file in a directory.
         """
         views = [as_bytes(part) for part in parts]
-        return self.retry(f"write {name}", lambda: self.backend.create(name, views, private))
+        return self.retry("write", name, lambda: self.backend.create(name, views, private))
 
     def claim(self, name: str, data: bytes) -> bytes:
         """Creates the file unless it exists, and returns what it holds, `data` or another's.
@@ -81,19 +82,19 @@ class Store:
                 raise OSError("It is said to exist, but can't be read")
             return found
 
-        return self.retry(f"write {name}", attempt)
+        return self.retry("write", name, attempt)
 
     def settled(self, name: str) -> bytes | None:
         """Like `read`, but what it returns will outlast a loss of power, whoever wrote it."""
-        return self.retry(f"write {name}", lambda: self._settled(name))
+        return self.retry("write", name, lambda: self._settled(name))
 
     def replace(self, name: str, data: bytes) -> None:
         """Overwrites the file atomically. It may not survive a loss of power."""
-        self.retry(f"write {name}", lambda: self.backend.replace(name, data))
+        self.retry("write", name, lambda: self.backend.replace(name, data))
 
     def read(self, name: str, limit: int = MAX_DOCUMENT_BYTES) -> bytes | None:
         """The whole file, or None if there is none."""
-        data = self.retry(f"read {name}", lambda: self.backend.read(name, limit + 1))
+        data = self.retry("read", name, lambda: self.backend.read(name, limit + 1))
         if data is not None and len(data) > limit:
             raise Damaged(f"{self.path(name)} is over its limit of {limit:,} bytes.")
         return data
@@ -101,25 +102,25 @@ class Store:
     def read_into(self, name: str, offset: int, parts: Sequence[Buffer]) -> int:
         """Fills `parts` in order from `offset`, until the file ends. Returns the bytes read."""
         views = [as_bytes(part) for part in parts]
-        return self.retry(f"read {name}", lambda: self.backend.read_into(name, offset, views))
+        return self.retry("read", name, lambda: self.backend.read_into(name, offset, views))
 
     def size(self, name: str) -> int | None:
-        return self.retry(f"read {name}", lambda: self.backend.size(name))
+        return self.retry("read", name, lambda: self.backend.size(name))
 
     def delete(self, name: str) -> None:
         """Removes a file, or a folder and all in it, if it exists."""
-        self.retry(f"delete {name}", lambda: self.backend.delete(name))
+        self.retry("delete", name, lambda: self.backend.delete(name))
 
     def files(self, folder: str) -> list[str]:
         """Like `list`, for a folder that should hold only files.
 
         MinIO lists what is left of an interrupted PUT as a folder with the file's name.
         """
-        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder, False)))
+        return sorted(self.retry("list", folder, lambda: self.backend.list(folder, False)))
 
     def list(self, folder: str) -> list[str]:
         """The names of the files and folders directly in `folder`, sorted."""
-        return sorted(self.retry(f"list {folder}", lambda: self.backend.list(folder, True)))
+        return sorted(self.retry("list", folder, lambda: self.backend.list(folder, True)))
 
     def each(self, call: Callable[[Item], Result], items: Sequence[Item]) -> Sequence[Result]:
         """`call`, which makes small requests, on each item: several at a time in a bucket."""
@@ -129,19 +130,20 @@ class Store:
         """How a message shows the file."""
         return f"{self.url}/{name}"
 
-    def retry(self, what: str, attempt: Callable[[], Result]) -> Result:
-        """`attempt`, until it works. A rejection is final only if no such request ever worked.
+    def retry(self, kind: Kind, name: str, attempt: Callable[[], Result]) -> Result:
+        """`attempt`, until it works. A rejection is final only if none of its kind ever worked.
 
         Patience counts from the first failure, since a slow upload can take longer to fail.
         """
-        kind, began, pause = what.partition(" ")[0], math.inf, 0.01
+        began, pause = math.inf, 0.01
         while True:
             try:
                 result = attempt()
             except OSError as error:
                 began = min(began, time.monotonic())
                 deadline = began + self.patience
-                problem = f"Can't {what} in the store {self.url}: {error.strerror or error}."
+                reason = error.strerror or error
+                problem = f"Can't {kind} {name} in the store {self.url}: {reason}."
                 if error.errno in _PERMANENT:
                     raise Refused(f"{problem} It must be a directory that you can use.") from None
                 never_worked = isinstance(error, Rejected) and kind not in self._accepted

@@ -44,7 +44,7 @@ def agree_on_secret(store: Store, given: bytes | None) -> bytes:
         return found
 
     try:
-        found = store.retry(f"read {NAME}", stored)
+        found = store.retry("read", NAME, stored)
     except Refused:
         if os.path.exists(path := store.path(NAME)) and not os.access(path, os.R_OK):
             raise Refused(
