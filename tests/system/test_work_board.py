@@ -1,6 +1,7 @@
 """Ranks that wait compute blocks of each other's kernel calls."""
 
 import ctypes
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -12,7 +13,16 @@ from samebits.training.spawn import run_ranks
 SHAPES = [(999, 700), (700, 301), (999, 301)]
 
 
-def beside_waiting_ranks(function, threads=1, on_thief=lambda: None):
+def for_the_counter(counters):
+    counters.wait(1, 1)
+
+
+def for_a_thread(counters):
+    with ThreadPoolExecutor(1) as thread:
+        shared.result_of(thread.submit(for_the_counter, counters))
+
+
+def beside_waiting_ranks(function, threads=1, on_thief=lambda: None, waits=for_the_counter):
     """`function(a, b, out)` on rank 0, for shared arrays, while two other ranks wait for it."""
 
     def prepare(host):
@@ -29,7 +39,7 @@ def beside_waiting_ranks(function, threads=1, on_thief=lambda: None):
         if rank:
             on_thief()
             counters.add(0)
-            return counters.wait(1, 1)
+            return waits(counters)
         counters.wait(0, 2)
         kernels.configure(threads=threads)
         result = function(*arrays)
@@ -64,10 +74,18 @@ def test_each_output_is_computed_once(threads):
     assert offered == private
 
 
-def test_blocks_are_stolen_only_from_calls_on_shared_memory():
+@pytest.mark.parametrize("waits", [for_the_counter, for_a_thread])
+def test_blocks_are_stolen_only_from_calls_on_shared_memory(waits):
     def work(a, b, out):
         alone = product(a.copy(), b.copy(), out.copy())
         assert any(product(a, b, out) != alone for _ in range(10_000))
         return {product(a, b.copy(), out) for _ in range(20)} == {alone}
 
-    assert beside_waiting_ranks(work, on_thief=round_toward_zero)
+    assert beside_waiting_ranks(work, on_thief=round_toward_zero, waits=waits)
+
+
+def test_a_thread_s_result_or_error_comes_back():
+    with ThreadPoolExecutor(1) as thread:
+        assert shared.result_of(thread.submit(abs, -3)) == 3
+        with pytest.raises(ZeroDivisionError):
+            shared.result_of(thread.submit(divmod, 1, 0))

@@ -10,9 +10,10 @@ import mmap
 import os
 import weakref
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -22,6 +23,8 @@ from samebits.arithmetic import wait
 from samebits.errors import Refused
 from samebits.system import machine, pages, processes
 from samebits.system.pages import HUGE_PAGE
+
+T = TypeVar("T")
 
 SPINS = 20_000  # about 0.4 ms: longer than ranks in step differ by, shorter than a time slice
 _LINE = 16  # words in a cache line
@@ -146,6 +149,20 @@ class WorkBoard:
         """For the rest of this process's life, on the thread that calls the kernels."""
         ranges = [(x.ctypes.data, x.ctypes.data + len(x)) for x in self._mappings]
         wait.join_board(self._board, np.array(ranges, np.uintp).tobytes(), index)
+
+
+def result_of(future: Future[T]) -> T:
+    """`future.result()`, but a thread that has joined a `WorkBoard` works for others meanwhile."""
+    done = np.zeros(1, np.uint32)
+
+    def finish(_: Future[T]) -> None:
+        wait.store(done, 0, 1)
+        wait.wake(done, 0)
+
+    future.add_done_callback(finish)
+    while not wait.wait(done, 0, 0, 0, 3600.0):  # no spinning: the other thread needs this core
+        pass
+    return future.result()
 
 
 class Counters:
