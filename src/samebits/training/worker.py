@@ -155,7 +155,7 @@ class Worker:
         # 2. Reduce-scatter: each owner gets its shard of the whole batch's gradient.
         self._checks.enter("reduction")
         with self._span("reduce-scatter"):
-            squares = reducing.result() if reducing else self._reduce(step)
+            squares = shared.result_of(reducing) if reducing else self._reduce(step)
         with self._span("check"):
             self._check_weights()
 
