@@ -1,5 +1,7 @@
 """Weights that cross a link as differences: any words come back exactly, in fewer bytes."""
 
+import threading
+
 import numpy as np
 import pytest
 
@@ -98,3 +100,29 @@ def test_a_wrong_difference_fails_the_owners_checksum():
 
     with pytest.raises(Diverged, match="copy of"):
         weight_bytes(wide_job(), layout_of([1, 1]), wrong)
+
+
+def test_weights_never_pile_up_behind_a_decoder_that_gets_no_core(monkeypatch):
+    monkeypatch.setattr("samebits.zero.all_gather.MOST_UNDECODED_BYTES", 1)
+    job = wide_job()
+
+    def work(worker):
+        worker.weights()  # the initial ones have all come
+        decoding, stuck = worker._all_gather._decoding, threading.Event()
+        decoding._thread.submit(stuck.wait)
+        submit, arrived, queued = decoding._thread.submit, decoding._arrived, []
+        decoding._thread.submit = lambda *call: (queued.append(stuck.is_set()), submit(*call))
+
+        def until_the_last(*message):
+            arrived(*message)
+            if not decoding._arriving:
+                stuck.set()
+
+        decoding._arrived = until_the_last
+        first = take_steps(worker, [1])[0]
+        steps, blocks = take_steps(worker, [2, 3])
+        return ([*first, *steps], blocks), queued.count(False)
+
+    results, waited = zip(*on_workers(job, layout_of([1] * 3), work), strict=True)
+    assert gather(results) == reference(job, 3)
+    assert waited == (1, 1, 1)

@@ -4,7 +4,6 @@ An owner writes its shard in place, and sends it to one relay rank on every othe
 hosts hold the last step's copy, so for bfloat16 weights it sends only the differences.
 """
 
-from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -21,10 +20,14 @@ from samebits.zero.partition import Piece, relay_for
 
 # Coding fewer weights than this in a message would take longer than sending them.
 FEWEST_CODED = 1 << 12
+# A rank stops reading while it has this much to decode, or it could get a second copy.
+MOST_UNDECODED_BYTES = 2 << 20
 
 
 class Checksum:
     """The checksum that some rows of the working copy had when their owner wrote them."""
+
+    __slots__ = ("_checksum", "_host", "stretch", "values")
 
     def __init__(self, stretch: Piece, memory: ZeroMemory, checksum: Array) -> None:
         self.stretch = stretch
@@ -67,6 +70,8 @@ class Message:
     that size has both as they are. Float32 weights are plain: their differences take 17 to 21 bits.
     """
 
+    __slots__ = ("plain", "size", "words")
+
     def __init__(self, shard: WeightShard, pieces: list[Piece]) -> None:
         buffers = [buffer for piece in pieces for buffer in shard.buffers[piece.info.name]]
         words = [buffer for buffer in buffers if buffer.itemsize == 2]
@@ -89,6 +94,42 @@ class Message:
             decoder.apply(rest, self.words)
 
 
+class _Decoding:
+    """Decodes messages as they come: in a thread of its own, so that the mesh's goes on reading."""
+
+    def __init__(self, memory: ZeroMemory, mesh: Mesh) -> None:
+        self._memory, self._mesh = memory, mesh
+        self._thread = ThreadPoolExecutor(1, "weights")
+        self._behind, self._at_once = Decoder(), Decoder()
+        self._arriving: dict[Message, Transfer] = {}
+        self._queued = self._decoded = 0  # bytes; each has one thread that writes it
+
+    def expect(self, owner: int, step: int, bucket: int, message: Message) -> None:
+        """Before the message can have been sent."""
+        then = partial(self._arrived, bucket, message)
+        self._arriving[message] = self._mesh.receive(owner, step, f"weights {bucket}", then=then)
+
+    def _arrived(self, bucket: int, message: Message) -> None:
+        data = self._arriving.pop(message).data
+        if self._queued - self._decoded >= MOST_UNDECODED_BYTES:
+            self._decode(self._at_once, bucket, message, data)
+        else:
+            self._queued += len(data)
+            self._thread.submit(self._decode_behind, bucket, message, data)
+
+    def _decode_behind(self, bucket: int, message: Message, data: bytearray) -> None:
+        self._decode(self._behind, bucket, message, data)
+        self._decoded += len(data)
+
+    def _decode(self, decoder: Decoder, bucket: int, message: Message, data: bytearray) -> None:
+        try:
+            with self._mesh.timeline.span("decode", bucket=bucket, bytes=len(data)):
+                message.decode(decoder, data)
+            self._memory.weights_arrived.arrive(bucket)
+        except BaseException as error:
+            self._mesh.fail(error)  # forward is waiting for these, and would never ask
+
+
 class WeightAllGather:
     """One rank's part in keeping its host's copy current: as an owner, and as a relay."""
 
@@ -96,8 +137,7 @@ class WeightAllGather:
         self._memory, self._mesh = memory, mesh
         self._rounds = 0
         self._awaited: set[int] = set()
-        self._encoder, self._decoder = Encoder(), Decoder()
-        self._thread = ThreadPoolExecutor(1, "weights")
+        self._encoder, self._decoding = Encoder(), _Decoding(memory, mesh)
         partition = memory.partition
         self.own: list[WeightShard] = []
         self._sends: list[list[tuple[int, Message]]] = []
@@ -137,19 +177,15 @@ class WeightAllGather:
         held = np.copy if self._rounds else np.zeros_like
         self._rounds += 1
         self._awaited = set(buckets)
-        arriving: deque[tuple[int, Message, Transfer]] = deque()
         for bucket in buckets:
             for message in self._messages(bucket):
                 self._old[message] = [held(each) for each in message.words]
-            receive = partial(self._mesh.receive, step=step, op=f"weights {bucket}")
             arrive = partial(self._memory.weights_arrived.arrive, bucket)
             for owner, message in self._receives[bucket]:
                 if message.words:
-                    arriving.append((bucket, message, receive(owner)))
+                    self._decoding.expect(owner, step, bucket, message)
                 else:
-                    receive(owner, buffers=message.plain, then=arrive)
-        if arriving:
-            self._thread.submit(self._decode, arriving)
+                    self._mesh.receive(owner, step, f"weights {bucket}", message.plain, arrive)
         return buckets
 
     def send(self, bucket: int, step: int) -> None:
@@ -165,18 +201,6 @@ class WeightAllGather:
 
     def _messages(self, bucket: int) -> set[Message]:
         return {message for _, message in self._sends[bucket]}
-
-    def _decode(self, arriving: deque[tuple[int, Message, Transfer]]) -> None:
-        """In a thread of its own, so that the mesh's goes on reading."""
-        try:
-            while arriving:
-                bucket, message, transfer = arriving.popleft()
-                data = transfer.wait()
-                with self._mesh.timeline.span("decode", bucket=bucket, bytes=len(data)):
-                    message.decode(self._decoder, data)
-                self._memory.weights_arrived.arrive(bucket)
-        except BaseException as error:
-            self._mesh.fail(error)  # forward is waiting for these, and would never ask
 
     def is_awaited(self, parameter: str) -> bool:
         return self._memory.partition.bucket_of[parameter] in self._awaited
