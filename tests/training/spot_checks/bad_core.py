@@ -1,9 +1,19 @@
-"""A core that computes wrongly, planted in the process of one rank."""
+"""A core that computes wrongly, planted in the process of one rank.
 
+`python -m tests.training.spot_checks.bad_core PHASE STEP ARGUMENTS...` is the command line, on a
+host whose last rank errs in every step from STEP on.
+"""
+
+import os
 import random
+import sys
 import threading
 
+if __name__ == "__main__":
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the fault
+
 from samebits.arithmetic import _native
+from samebits.cli import main
 from samebits.training.spot_checks.checks import SpotChecks
 
 # For each phase, the kernels that it gets wrong by default.
@@ -18,7 +28,7 @@ KERNELS = {
 def plant(phase, errs, kernels=None):
     """In `phase`, flip the last bit of one random value that each call of `kernels` writes.
 
-    `errs(step)` says whether to. Plant it before the rank's Worker is made, or before ranks fork.
+    `errs(step)` says whether to. Plant it before the rank's Worker is made.
     The phase "redo" is that of redoing pieces for other ranks.
     """
     now, rng, bind = {"step": 0, "phase": None, "thread": None}, random.Random(0), _native.bind
@@ -51,3 +61,19 @@ def plant(phase, errs, kernels=None):
     before("enter", lambda phase: {"phase": phase})
     before("redo", lambda _: {"phase": "redo"})
     before("conclude", lambda _: {"phase": "redo"})
+
+
+def plant_in_last_rank(phase, first_step):
+    original = SpotChecks.__init__
+
+    def init(self, layout, mesh, budget):
+        if mesh.rank == layout.ranks_on(layout.host_of(mesh.rank))[-1]:
+            plant(phase, lambda step: step >= first_step)
+        original(self, layout, mesh, budget)
+
+    SpotChecks.__init__ = init
+
+
+if __name__ == "__main__":
+    plant_in_last_rank(sys.argv[1], int(sys.argv[2]))
+    main(sys.argv[3:])

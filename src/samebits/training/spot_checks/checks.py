@@ -69,8 +69,8 @@ class SpotChecks:
                     ours = self._result(redone.hash)
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
         nbytes = max(_size(self._given), _size(received))
-        held_bytes, held_seconds = self._mesh.held
-        byte = max(BYTE_SECONDS, held_seconds / held_bytes if held_bytes else 0.0)
+        _, held_seconds = self._mesh.held  # for which the link was the limit
+        byte = max(BYTE_SECONDS, held_seconds / max(1, self._mesh.sent_bytes))
         cost = self._cost + time.thread_time() - began + nbytes * byte
         return replace(tally, cost=cost, agreed=agreed, difference=difference)
 
