@@ -2,10 +2,10 @@
 
 from msgspec import Struct
 
-from samebits.cluster.protocol.messages import Notice
+from samebits.cluster.protocol.messages import Notice, Voided
 from samebits.state.record import StepRecord
 
-__all__ = ["Event", "Notice", "Saved", "Started"]
+__all__ = ["Event", "Notice", "Saved", "Started", "Voided"]
 
 
 class Started(Struct, frozen=True):

@@ -37,12 +37,14 @@ class ShardLost(Unavailable):
     """The store has forgotten a shard that it took. Only a new save can help, not a retry."""
 
 
-def commit_protocol(manifest: Manifest) -> Commit:
+def commit_protocol(manifest: Manifest, final: bool = False) -> Commit:
     """Yields each write in turn, and is sent its result. It does no I/O, since the leader must keep
-    up its heartbeats meanwhile. A writer that finds its slot in the log taken stops there."""
+    up its heartbeats meanwhile. A writer that finds its slot in the log taken stops there.
+
+    After the run's `final` checkpoint, no spot check can send it back to an earlier one."""
     checkpoint = yield manifest  # Check the shards and write the manifest.
     state = yield Saved(checkpoint)  # Append to the log. This is the commit point, and the fence.
-    if old := to_retire(state):
+    if old := to_retire(state, final):
         state = yield Retired(old)  # Retire, so that nothing is deleted while the log names it.
     yield state  # Sweep up what this state shows to be garbage.
 

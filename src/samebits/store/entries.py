@@ -11,7 +11,9 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from samebits.errors import Diverged
 from samebits.state.record import StepRecord
+from samebits.store.faults import Checks, Fault, Passed
 
 Number = Annotated[int, Meta(ge=0, lt=2**48)]
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
@@ -40,10 +42,13 @@ class Checkpoint(Struct, frozen=True):
 
 
 class Host(Struct, frozen=True):
+    """Only a host whose work is spot-checked has a `hostname`."""
+
     name: str
     ranks: int
     address: str = ""
     machine: str = ""
+    hostname: str = ""
 
 
 class Quarantined(Struct, frozen=True):
@@ -109,12 +114,18 @@ class Generation(Struct, frozen=True, tag="generation"):
     quarantined: tuple[Quarantined, ...] = ()
     streaks: tuple[Number, ...] = ()
 
+    @property
+    def hostnames(self) -> dict[str, None]:
+        """Those of the hosts that are spot-checked, in order."""
+        return dict.fromkeys(host.hostname for host in self.hosts if host.hostname)
 
-class Steps(Struct, frozen=True, tag="steps"):
+
+class Steps(Struct, frozen=True, tag="steps", omit_defaults=True):
     """Commits consecutive steps. Steps that are redone after a resume are recorded again."""
 
     generation: Number
     records: tuple[StepRecord, ...]
+    passed: Passed | None = None
 
     def __post_init__(self) -> None:
         for r in self.records:
@@ -129,10 +140,14 @@ class Saved(Struct, frozen=True, tag="saved"):
 
 
 class Retired(Struct, frozen=True, tag="retired"):
-    """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay."""
+    """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay.
+
+    It also retires the suspicion of the `readmitted` hostnames.
+    """
 
     checkpoints: tuple[Checkpoint, ...]
     damage: str = ""
+    readmitted: tuple[str, ...] = ()
 
 
 class Ended(Struct, frozen=True, tag="ended"):
@@ -145,11 +160,15 @@ class Ended(Struct, frozen=True, tag="ended"):
 
 
 class Rewound(Struct, frozen=True, tag="rewound"):
-    """Voids the steps and checkpoints after `step`. `lost` lists damaged entries given up on."""
+    """Voids the steps and checkpoints after `step`. `lost` lists damaged entries given up on.
+
+    With a `fault`, the leader wrote it because of a wrong result.
+    """
 
     step: Number
     reason: str = ""
     lost: tuple[Lost, ...] = ()
+    fault: Fault | None = None
 
 
 Entry = Start | Generation | Steps | Saved | Retired | Ended | Rewound
@@ -176,6 +195,7 @@ class RunState(Struct, frozen=True):
     lost: tuple[Lost, ...] = ()
     elections: tuple[Number, ...] = ()
     damaged: tuple[Checkpoint, ...] = ()
+    checks: Checks = Checks()
 
     @property
     def retention(self) -> Retention | None:
@@ -184,7 +204,26 @@ class RunState(Struct, frozen=True):
     @property
     def stored(self) -> tuple[Checkpoint, ...]:
         """The checkpoints whose files samebits doesn't delete."""
-        return self.checkpoints + self.voided + self.damaged
+        voided = (c for c in self.voided if not self.checks.discarded(c.step, c.generation))
+        return (*self.checkpoints, *voided, *self.damaged)
+
+    @property
+    def fault(self) -> Fault | None:
+        """The wrong result that ended the last generation, if one did."""
+        return next((f for f in self.checks.faults[-1:] if f.ended == self.generation), None)
+
+    @property
+    def under_way(self) -> bool:
+        """Whether the last generation's hosts are still at work, unless they have crashed."""
+        return self.live or bool(self.fault and not self.fault.stops)
+
+    @property
+    def ending(self) -> Ended | None:
+        """How the last generation ended. One entry both voids steps and stops the job."""
+        if (fault := self.fault) and fault.stops:
+            text = f"{fault.text} {fault.advice}"
+            return Ended(self.generation, "failed", text, Diverged.exit_code)
+        return self.ended
 
     @property
     def latest(self) -> Checkpoint | None:
@@ -218,12 +257,14 @@ def fold(state: RunState, entry: Entry) -> RunState:
             return _save(state, entry.checkpoint)
         case Retired():
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())
-            return replace(_retire(state, entry.checkpoints), damaged=damaged)
+            checks = state.checks.after_readmitting(entry.readmitted)
+            return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
         case Ended():
             _require_live(state, entry.generation)
             return replace(state, live=False, ended=entry)
         case Rewound():
-            return replace(_rewind(state, entry.step), lost=state.lost + entry.lost)
+            checks = state.checks.after_rewind(entry.step, entry.fault)
+            return replace(_rewind(state, entry), lost=state.lost + entry.lost, checks=checks)
     raise Illegal(f"{entry!r} is not an entry")
 
 
@@ -255,6 +296,7 @@ def _begin(state: RunState, entry: Generation) -> RunState:
         f"generation {entry.number} doesn't start from a kept checkpoint",
     )
     position = entry.checkpoint.step if entry.checkpoint else 0
+    state = replace(state, checks=state.checks.after_start(entry.hostnames, position))
     return replace(
         state, generation=entry.number, current=entry, live=True, ended=None, position=position
     )
@@ -268,6 +310,9 @@ def _advance(state: RunState, entry: Steps) -> RunState:
         bool(steps) and steps == list(range(state.position + 1, position + 1)),
         f"steps {steps[:8]} don't go on from step {state.position}",
     )
+    if (passed := entry.passed) and state.current:
+        _require((passed.cleared or 0) < position, f"step {passed.cleared} can't be cleared yet")
+        state = replace(state, checks=state.checks.after_pass(passed, state.current.hostnames))
     return replace(state, position=position, step=max(state.step, position))
 
 
@@ -287,18 +332,24 @@ def _retire(state: RunState, retired: tuple[Checkpoint, ...]) -> RunState:
     gone = set(retired)
     _require(gone <= set(state.checkpoints), "only a kept checkpoint can be retired")
     kept = tuple(c for c in state.checkpoints if c not in gone)
-    _require(bool(kept), "the last checkpoint can't be retired")
+    _require(bool(kept) or not gone, "the last checkpoint can't be retired")
     return replace(state, checkpoints=kept)
 
 
-def _rewind(state: RunState, step: int) -> RunState:
+def _rewind(state: RunState, entry: Rewound) -> RunState:
+    step = entry.step
     _require(
         state.first_step <= step <= state.step,
         f"step {step} is not between {state.first_step} and {state.step}",
     )
     kept = tuple(c for c in state.checkpoints if c.step <= step)
     _require(bool(kept) or not state.origin, "a fork can't go on without a checkpoint")
-    voided = (*state.voided, *(c for c in state.checkpoints if c.step > step))
+    later = [c for c in state.checkpoints if c.step > step]
+    if fault := entry.fault:
+        named = step, state.step, tuple((c.step, c.generation) for c in later), state.generation
+        found = fault.kept, fault.last, fault.checkpoints, fault.ended
+        _require(found == named, "a fault must name what it voids")
+    voided = (*state.voided, *later)
     return replace(
         state, live=False, ended=None, step=step, position=step, checkpoints=kept, voided=voided
     )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from samebits.errors import Damaged
 from samebits.store.entries import Entry, Illegal, Lost, Number, RunState, fold
+from samebits.store.faults import Checks
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
 
@@ -111,8 +112,10 @@ def follow(store: Store, state: RunState, head: str, record: Record) -> RunState
 
 def _as_first_release(state: RunState) -> RunState:
     """The state as samebits 0.1.0 writes it, which ignores these keys and may write at any time."""
-    current = state.current and replace(state.current, retention=None, quarantined=())
-    return replace(state, current=current, damaged=())
+    if current := state.current:
+        hosts = tuple(replace(host, hostname="") for host in current.hosts)
+        current = replace(current, hosts=hosts, retention=None, quarantined=(), streaks=())
+    return replace(state, current=current, damaged=(), checks=Checks())
 
 
 def scan(store: Store, entries: int, lost: Iterable[Lost] = ()) -> Iterator[Record | Flaw]:

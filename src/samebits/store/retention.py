@@ -1,6 +1,7 @@
 """When to save, which checkpoints to keep, and which files may be deleted. No I/O."""
 
 import math
+from bisect import bisect_right
 
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ PRICE_OF_WRITING = 0.1  # seconds of training for each second: it takes cores, l
 NEGLIGIBLE_LOSS = 0.0025  # of the time, to redone steps
 LONGEST_UPTIME = 86_400.0  # however long a run has been lucky, it expects a failure a day
 STREAKS_KEPT = 8
+MOST_FALLBACKS = 2
 
 
 def retention_of(state: RunState) -> Retention:
@@ -86,9 +88,25 @@ def kept_for_good(state: RunState) -> set[Checkpoint]:
     return {*earliest.values(), *pinned, *(c for c in state.checkpoints if c == state.origin)}
 
 
-def to_retire(state: RunState) -> tuple[Checkpoint, ...]:
-    """The checkpoints that are neither kept for good, nor among the last `keep` in log order."""
+def fallbacks(state: RunState) -> set[Checkpoint]:
+    """The last checkpoint that spot checks have cleared, to go back to, and the next to be cleared.
+
+    Without the second, every checkpoint might be retired before a sweep had followed it. Until the
+    first sweep, a run can go back to its start.
+    """
+    cleared = state.checks.cleared
+    if cleared <= state.first_step:
+        return set()
+    by_step = sorted(state.checkpoints, key=lambda checkpoint: checkpoint.step)
+    place = bisect_right(by_step, cleared, key=lambda checkpoint: checkpoint.step)
+    return set(by_step[max(place - 1, 0) : place + 1])
+
+
+def to_retire(state: RunState, finished: bool = False) -> tuple[Checkpoint, ...]:
+    """The checkpoints that are not kept for good, to go back to, or as one of the last `keep`."""
     lasting, keep = kept_for_good(state), retention_of(state).keep
+    if not finished:
+        lasting |= fallbacks(state)
     return tuple(c for c in state.checkpoints[:-keep] if c not in lasting)
 
 
@@ -100,4 +118,4 @@ def is_garbage(state: RunState, step: int, generation: int) -> bool:
     if any((c.step, c.generation) == (step, generation) for c in state.stored):
         return False
     overtaken = any(c.generation == generation and c.step > step for c in state.checkpoints)
-    return generation < state.generation or overtaken
+    return generation < state.generation or overtaken or state.checks.discarded(step, generation)

@@ -1,12 +1,13 @@
 """Checks the promises from outside, on what reaches the disk and the user. It trusts no agent."""
 
 import msgspec
+from blake3 import blake3
 
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused
-from samebits.store import Generation, Record, Retired, Saved, Steps, read_manifest
+from samebits.store import Generation, Record, Retired, Rewound, Saved, Steps, read_manifest
 from samebits.store.shards import read_shard
-from tests.cluster.simulation.ranks import BLOCKS, reference
+from tests.cluster.simulation.ranks import BLOCKS, partial_digest, reference
 
 
 class Broken(Exception):
@@ -27,6 +28,9 @@ class Promises:
         self.kept = []
         self.saved = set()  # (generation, step)
         self.damaged = set()  # by a fault, on purpose
+        self.digests = {}  # of the steps that are committed and not voided
+        self.faults = []
+        self.barred = set()  # hostnames
 
     @property
     def step(self):
@@ -35,6 +39,10 @@ class Promises:
     @property
     def redone(self):
         return len(self.logged) - self.step
+
+    @property
+    def wrong_steps(self):
+        return [step for step, digest in self.digests.items() if digest != reference(step)[1]]
 
     def on_create(self, name):
         if not name.startswith("log/"):
@@ -52,7 +60,20 @@ class Promises:
             case Retired(checkpoints):
                 require(not entry.damage or self.damaged >= set(checkpoints), "false damage")
                 self.kept = [c for c in self.kept if c not in checkpoints]
-                require(self.kept, "no checkpoint remains")
+                require(self.kept or not checkpoints, "no checkpoint remains")
+                self.barred -= set(entry.readmitted)
+            case Rewound():
+                self._on_void(entry.step, entry.fault)
+
+    def _on_void(self, kept, fault):
+        self.faults.append(fault)
+        self.kept = [c for c in self.kept if c.step <= kept]
+        self.digests = {step: digest for step, digest in self.digests.items() if step <= kept}
+        confirmed = {host.hostname for host in fault.hosts if host.confirmed}
+        require(confirmed <= self.world.wrong.keys(), "a sound host was barred")
+        self.barred |= confirmed
+        if fault.hosts and len(self.world.wrong) == 1:
+            require(not self.wrong_steps, "a wrong step outlasted its void")
 
     def _on_generation(self, entry):
         self.generations.append(entry)
@@ -62,6 +83,9 @@ class Promises:
         require(entry.checkpoint or not self.kept, "training began again from step 0")
         require(self.damaged >= set(passed), "it didn't resume from the last whole checkpoint")
         require(len(entry.hosts) >= self.world.settings.cluster.min_hosts, "too few hosts")
+        at_work = {h.address for h in entry.hosts}
+        at_work |= {h.address for h in self.world.hosts if h.name == entry.leader}
+        require(self.barred.isdisjoint(at_work), "a barred host came back")
 
     def _on_steps(self, entry):
         require(entry.generation == len(self.generations), "a replaced leader committed steps")
@@ -69,7 +93,9 @@ class Promises:
         for record in entry.records:
             applied = sum(host.step >= record.step for host in ranks)
             require(applied == ranks[0].workers, "a step was committed before all had applied it")
-            wrong = record.digest != reference(record.step)[1]
+            first = self.digests.setdefault(record.step, record.digest)
+            require(first == record.digest, f"step {record.step} has two digests")
+            wrong = record.digest != reference(record.step)[1] and not self.world.wrong
             require(not wrong, f"step {record.step} differs from the reference")
             self.logged[entry.generation, record.step] = self.world.now
 
@@ -77,8 +103,9 @@ class Promises:
         where = checkpoint.generation, checkpoint.step
         require(checkpoint.generation == len(self.generations), "a replaced leader saved")
         require(where in self.logged, "a checkpoint is of a step that is not committed")
-        found = self._load(checkpoint), checkpoint.digest
-        require(found == reference(checkpoint.step), "a saved checkpoint is not whole and right")
+        found = blake3(partial_digest(self._load(checkpoint) or {})).hexdigest()
+        whole = found == checkpoint.digest == self.digests[checkpoint.step]
+        require(whole, "a saved checkpoint is not whole and right")
         self.kept.append(checkpoint)
         self.saved.add(where)
 
@@ -106,9 +133,12 @@ class Promises:
         if isinstance(news, m.Committed):
             for record in news.records:
                 require((news.generation, record.step) in self.logged, "an unlogged step was shown")
-                require(record.digest == reference(record.step)[1], "a wrong step was shown")
+                right = record.digest == reference(record.step)[1]
+                require(right or self.world.wrong, "a wrong step was shown")
             saved = news.saved is None or (news.generation, news.saved) in self.saved
             require(saved, "a checkpoint was reported before it was committed")
+        elif isinstance(news, m.Voided):
+            require(any(f.kept == news.step for f in self.faults), "an unlogged void was shown")
 
     def on_exit(self, host, result):
         if isinstance(result, m.Outcome):

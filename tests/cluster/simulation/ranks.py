@@ -7,6 +7,7 @@ from blake3 import blake3
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.state.record import StepRecord
+from samebits.state.spot_checks import Difference, Kind, Result, Round
 from samebits.store import read_manifest, write_shards
 from samebits.store.shards import read_shard
 
@@ -47,6 +48,7 @@ class Ranks:
         self.step = self.snapped = plan.step
         self.blocks = {}
         self.votes = {}
+        self.erred = {}  # step: the kind of piece
         self.waiting = None  # what to do when the orders change or the write ends
         self.writing = False
         self.began = self.world.now
@@ -132,13 +134,31 @@ class Ranks:
             total += peer.votes[self.step][0]
             flags |= peer.votes[self.step][1]
         self.blocks = {id: update(value, total, self.step) for id, value in self.blocks.items()}
+        if (kind := world.wrong.get(self.host.address)) is not None:
+            self.blocks[self.index] ^= 1
+            self.erred[self.step] = kind
         record = StepRecord(self.step, 1.0, 1.0, 1, world.now - self.began, "")
         self.began = world.now
-        self.host.deliver(m.Stepped(self.plan.generation, record, partial_digest(self.blocks)))
+        digest, checks = partial_digest(self.blocks), self.spot_checks(self.step - 1)
+        self.host.deliver(m.Stepped(self.plan.generation, record, digest, checks))
         last = self.step == self.plan.until or bool(flags & STOP)
         if last or flags & SAVE or self.plan.saves_at(self.step):
             return self.snapshot(last)
         return self.vote()
+
+    def spot_checks(self, step):
+        """The next host checks one kind of piece of `step`, and the one after that settles it."""
+        sweep, workers = self.world.sweep, self.workers
+        if not sweep or step == self.plan.step:
+            return None
+        kind = Kind("forward", f"kernel {step % sweep}")
+        for index, peer in sorted(self.peers.items()):
+            if peer.erred.get(step) == step % sweep:
+                hosts = [(index + n) % workers for n in range(max(2, min(workers, 3)))]
+                results = [Result(host, host, 0, str(n > 0)) for n, host in enumerate(hosts)]
+                return Round(step, (kind,), workers - 1, 0, Difference(step, kind, *results))
+        first = step - sweep + 1
+        return Round(step, (kind,), workers, first * (first > self.plan.step))
 
     def snapshot(self, last):
         if self.writing:

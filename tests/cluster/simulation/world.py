@@ -48,6 +48,8 @@ class World:
         self.store_faults = Counter()  # (address or None for all, kind)
         self.excuses = set()  # the kinds of error that a host may end with
         self.sabotage = lambda ranks, step: False
+        self.sweep = 0  # the kinds of piece, of which each step checks one; 0 for no spot checks
+        self.wrong = {}  # address: the kind of piece that the machine there gets wrong
         self.promises = Promises(self)
         self.disk = Disk(self.promises)
         self.store = Mount(self.disk, lambda kind: False, self.rng).store
@@ -117,7 +119,7 @@ class Host:
         self.world, self.spec = world, spec
         self.name = f"h{len(world.hosts):03d}"
         self.address = address or f"at-{self.name}"
-        me = m.Peer(self.name, self.address, (1,))
+        me = m.Peer(self.name, self.address, (1,), hostname=self.address)
         hash = blake3(spec).hexdigest()
         setup = Setup(
             me, spec, hash, world.steps, until, world.settings, expected, world.place, differences

@@ -12,7 +12,14 @@ import msgspec
 from samebits.cluster.events import Event, Saved, Started
 from samebits.cluster.host.process import Broken, Launch, run_agent
 from samebits.cluster.host.secret import read_secret_file
-from samebits.cluster.protocol.messages import Committed, Failure, GenerationPlan, Notice, Outcome
+from samebits.cluster.protocol.messages import (
+    Committed,
+    Failure,
+    GenerationPlan,
+    Notice,
+    Outcome,
+    Voided,
+)
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.job import Job
@@ -209,6 +216,8 @@ class News:
                     self._on_event(Saved(news.saved))
             case Notice() if news.text not in self._notices:
                 self._notices.add(news.text)
+                if isinstance(news, Voided):
+                    self.step, self.saved = news.step, news.saved
                 self._on_event(news)
 
 

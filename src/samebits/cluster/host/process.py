@@ -138,6 +138,7 @@ class Host:
             memory=launch.memory,
             machine=machine.processor(),
             computer=machine.identity(),
+            hostname=socket.gethostname() + f"/{self._index}" * (len(launch.ranks_per_host) > 1),
         )
         setup = Setup(
             me=me,

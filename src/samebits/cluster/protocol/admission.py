@@ -44,7 +44,7 @@ class Admission:
 
     def on_log(self, state: RunState) -> None:
         self._state = state
-        hosts = state.current.hosts if state.current and state.live else ()
+        hosts = state.current.hosts if state.current and state.under_way else ()
         self._incumbents = {host.name for host in hosts}
         self._proved |= self._incumbents
         early, self._early = self._early, {}

@@ -92,6 +92,8 @@ class Agent:
                 election.vacate(sender, body)
             case m.Bye():
                 election.vacate(sender, m.Resign(f"the leader {sender} died"))
+            case m.Barred():
+                election.stand_aside()
             case m.OtherStore(url):
                 election.on_other_store(sender, url)
         if election.same_protocol or isinstance(body, m.Dismiss):

@@ -9,6 +9,8 @@ from samebits.cluster.protocol import messages as m
 from samebits.errors import Diverged
 from samebits.state.digest import finish
 from samebits.state.record import StepRecord
+from samebits.store.entries import Steps
+from samebits.store.faults import Passed
 from samebits.store.retention import SHORTEST_INTERVAL, save_interval
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
@@ -39,12 +41,15 @@ class CommitTracker:
         self.steps: list[StepRecord] = []  # whole, but not in the log yet
         self.digests: dict[int, str] = {}
         self.failure: m.Failure | None = None
+        self.differing: m.Finding | None = None  # a redone step, if that is the failure
         self.stopping = False
         self.stopped = False
         self.moved_at = self.saved_at = now
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
+        self._passed = Passed(0)  # with `steps`
+        self._cleared = 0
         self._costs = costs
         self._streaks = streaks or (0,)
         self._trained = 0.0  # seconds
@@ -90,6 +95,13 @@ class CommitTracker:
                 parts[host] = report
                 if len(parts) == len(self.workers) and report.record.step == self.whole_step + 1:
                     self._complete(self._stepped.pop(report.record.step))
+
+    def take_steps(self) -> Steps:
+        """The entry for the steps that are whole."""
+        passed = self._passed if self._passed != Passed(0) else None
+        entry = Steps(self.plan.generation, tuple(self.steps), passed)
+        self.steps, self._passed = [], Passed(0)
+        return entry
 
     def in_touch(self, pong: m.Pong) -> bool:
         """Whether a host is running this generation, and all that it has reported has arrived."""
@@ -154,9 +166,13 @@ class CommitTracker:
         record = replace(parts[self.workers[0]].record, digest=digest)
         logged = self._logged.pop(record.step, digest)
         if logged != digest:
-            self.failure = m.Failure(
+            text = (
                 f"Step {record.step} was redone with digest {digest[:16]}, but the log has"
-                f" {logged[:16]}. That means bad hardware or a bug. To see which is right, run"
+                f" {logged[:16]}."
+            )
+            self.differing = m.Finding(self.plan.generation, record.step, (), text)
+            self.failure = m.Failure(
+                f"{text} That means bad hardware or a bug. To see which is right, run"
                 f" `samebits replay RUN --from {record.step} --to {record.step}` on a machine that"
                 " you trust. If the log is wrong, go on after"
                 f" `samebits rewind RUN --to {record.step - 1}`.",
@@ -167,3 +183,8 @@ class CommitTracker:
         self._trained += record.seconds
         self.digests[record.step] = digest
         self.steps.append(record)
+        if checks := parts[self.workers[0]].spot_checks:
+            # A fault may have begun within the step of a sweep's first check, just after the piece.
+            cleared = checks.cleared - 1 if checks.cleared > self._cleared else self._passed.cleared
+            self._passed = Passed(self._passed.pieces + checks.agreed, cleared)
+            self._cleared = checks.cleared

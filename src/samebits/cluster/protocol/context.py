@@ -131,7 +131,7 @@ class Context:
             )
         if other_spec is not None:
             return self.setup.refusal(other_spec, self.setup.spec)
-        ended = state.ended
+        ended = state.ending
         if ended and ended.outcome == "failed" and ended.generation == self.generation:
             return m.Failure(ended.cause, ended.exit_code)
         return None

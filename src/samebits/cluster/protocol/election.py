@@ -11,7 +11,7 @@ from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.leader import Leader
 from samebits.cluster.protocol.requests import ReadLease, ReadLog, WriteLease
 from samebits.cluster.protocol.terms import conflicts, refusal
-from samebits.errors import Refused, Unavailable
+from samebits.errors import Diverged, Refused, Unavailable
 from samebits.store.entries import RunState
 from samebits.store.lease import Lease
 
@@ -35,6 +35,7 @@ class Election:
         self._hold_until = 0.0
         self._yielded_in: int | None = None  # this host's last generation when it gave way
         self._wary = False
+        self._barred_in: int | None = None  # the log's generation when it first barred this host
         self._callers: dict[str, m.Envelope] = {}
         self._held_from = 0.0  # when this lease's holder was first seen
         self.same_protocol = True  # whether the leader that this host follows speaks ours
@@ -78,6 +79,11 @@ class Election:
             )
             self.vacate(holder, m.Resign(f"the store is a copy of {url}"))
 
+    def stand_aside(self) -> None:
+        """Neither follow nor lead until the log has been read again."""
+        self._member.unfollow()
+        self._log_read_for, self._look_at = None, self._context.now + self._context.beat
+
     def look_now(self) -> None:
         self._look_at = self._context.now
 
@@ -109,7 +115,8 @@ class Election:
         elif context.asking("log") or self._member.silence <= 2 * context.beat:
             return
         elif self._log_read_for is None:
-            context.ask(ReadLog(), self._on_log)
+            if context.now >= self._look_at:
+                context.ask(ReadLog(), self._on_log)
         elif context.now >= self._look_at:
             news_due = context.timeout < self._member.silence < 2 * context.timeout
             self._look_at = context.now + context.beat * (0.9 if news_due else 2)
@@ -123,6 +130,28 @@ class Election:
         outcome = context.setup.release(state, context.setup.last_step)
         if result := context.failure_in(state, other_spec) or outcome:
             context.finish(result)
+        elif fault := state.checks.against(context.name, context.setup.me.hostname, confirmed=True):
+            self._on_barred(f"{fault.text} {fault.advice}", state)
+        else:
+            self._barred_in = None
+
+    def _on_barred(self, text: str, state: RunState) -> None:
+        """A host that computes wrongly watches the log until it is readmitted, or the job ends.
+
+        If it exited, a scheduler would start it again and again, or take that for the job's end.
+        """
+        context, ending = self._context, state.ending
+        text = f"This host takes no part in the job. {text}"
+        if not context.setup.joining:  # Any hosts that were launched with it go on.
+            kind = Diverged if context.setup.expected == 1 else Unavailable
+            context.finish(m.Failure(text, kind.exit_code))
+        elif self._barred_in is None:
+            self._barred_in = state.generation
+            context.actions.append(m.Show(m.Notice(text)))
+        elif ending and ending.outcome == "failed" and ending.generation > self._barred_in:
+            context.finish(m.Failure(ending.cause, ending.exit_code))
+        self.stand_aside()
+        self._look_at = context.now + context.timeout / 3
 
     def _on_lease(self, lease: Lease) -> None:
         context = self._context

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.requests import WriteProof
+from samebits.cluster.protocol.wrong_hosts import finding_of
 
 
 class Follower:
@@ -24,6 +25,8 @@ class Follower:
         self._has_ranks = False
         self._orders = m.Orders(0)
         self._trouble: m.Trouble | None = None
+        self._plan: m.GenerationPlan | None = None
+        self._finding: m.Finding | None = None
         self._greeted = False
         self.leaving = False
         self.step = 0
@@ -86,14 +89,22 @@ class Follower:
                 text = f"Host {context.name} is left out for {seconds:.0f} s: {reason}"
                 context.actions.append(m.Show(m.Notice(text)))
             case m.Notice():
+                if isinstance(message, m.Voided):
+                    self.step, self.saved = message.step, message.saved
                 context.actions.append(m.Show(message))
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
                 context.finish(verdict)
 
     def on_ranks(self, event: m.Ready | m.Stepped | m.Written | m.Trouble) -> None:
-        if event.generation != self._running:
+        if self._finding and self._finding.generation == event.generation:
+            return  # Nothing that follows a wrong result may be committed.
+        checks, plan = event.spot_checks if isinstance(event, m.Stepped) else None, self._plan
+        if checks and checks.difference and plan and plan.generation == event.generation:
+            self._finding = finding_of(plan, checks.difference)
+            self._answer()
+        elif event.generation != self._running:
             return
-        if not isinstance(event, m.Trouble):
+        elif not isinstance(event, m.Trouble):
             self._reports += 1
             self.tell(event)
         elif self._trouble is None or event.order < self._trouble.order:
@@ -145,7 +156,7 @@ class Follower:
     def _begin(self, plan: m.GenerationPlan) -> None:
         self.halt()
         self._running = self._context.generation = plan.generation
-        self._reports, self._trouble = 0, None
+        self._plan, self._reports, self._trouble = plan, 0, None
         self._orders = m.Orders(plan.step)
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(m.Show(plan))
@@ -175,5 +186,6 @@ class Follower:
                 self._trouble,
                 None if self._ping.spec == setup.spec_hash else setup.spec,
                 waited=self._waited,
+                finding=self._finding,
             )
         )

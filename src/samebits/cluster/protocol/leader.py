@@ -8,15 +8,16 @@ from collections.abc import Mapping
 from functools import partial
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol import requests
+from samebits.cluster.protocol import requests, wrong_hosts
 from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
-from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.failure_policy import FailurePolicy, summary
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose
+from samebits.errors import Diverged
 from samebits.store import entries as log
 from samebits.store.checkpoints import Manifest
 from samebits.store.retention import in_force, retention_for, streaks_after
@@ -60,6 +61,9 @@ class Leader:
         match envelope.body:
             case m.Hello() as hello:
                 self._admission.on_hello(name, envelope.address, hello)
+            case m.Pong(host=host) if self._is_barred(host):
+                self._context.send(name, envelope.address, m.Barred())
+                self.membership.remove(name, "computes wrongly")
             case m.Pong() as pong:
                 self.membership.on_pong(name, pong)
                 if pong.spec and self._log.state.start and name in self.membership.members:
@@ -84,6 +88,12 @@ class Leader:
         if self.resignation:
             return
         self._admission.review()
+        pongs = (member.pong for member in membership.members.values())
+        if not (self._log.busy or self.result) and (
+            finding := wrong_hosts.unrecorded(pongs, self._log.state)
+        ):
+            self._void(wrong_hosts.void_for_finding(finding, self._log.state))
+            return
         membership.beat(*(monitor.heartbeat if monitor else m.HALT))
         if monitor and monitor.running:
             monitor.advance(self._log.state)
@@ -112,14 +122,17 @@ class Leader:
             self.result = failure
             self.resign(self._cause)
             return
-        if state.current and state.live:
+        if self._is_barred(self._setup.me):
+            self.resign(self._cause)
+            return
+        if state.current and state.under_way:
             # The reference has no address.
-            hosts = [host for host in state.current.hosts if host.address]
+            hosts = [h for h in state.current.hosts if h.address and not self._is_barred(h)]
             self.membership.expect(
                 (host.name, host.address) for host in hosts if host.name != deposed
             )
             self._policy.quarantine.restore(state.current.quarantined)
-            self._cause = self._cause or "resumed"
+            self._cause = summary(state.fault.text) if state.fault else self._cause or "resumed"
             self._log.sweep_later()  # If the last step is saved, no generation will sweep.
         else:
             self._cause = "resumed" if state.generation else "started"
@@ -132,7 +145,13 @@ class Leader:
         progressed = monitor.tracker.committed > monitor.tracker.plan.step
         self._fruitless = 0 if progressed else self._fruitless + 1
         self._start_at = self._context.now + self._context.beat * (self._fruitless > QUICK_RETRIES)
-        verdict = monitor.finding(self._log.state)
+        tracker, state = monitor.tracker, self._log.state
+        if tracker.differing and (
+            entry := wrong_hosts.void_for_redo(tracker.differing, tracker.plan, state)
+        ):
+            self._void(entry)
+            return
+        verdict = monitor.finding(state)
         if verdict.end:
             self._end(verdict.end)
             return
@@ -163,7 +182,12 @@ class Leader:
         resizing = returning or any(pong.veteran for pong in pongs)
         outnumbered = len(membership.absent) > len(pongs)
         needed = self._setup.settings.cluster.min_hosts
-        quiet = context.now - membership.last_arrival
+        quiet, short = context.now - membership.last_arrival, ""
+        if doubt := wrong_hosts.doubt_among([pong.host for pong in pongs], self._log.state):
+            needed, short = max(needed, wrong_hosts.JUDGES), f" {doubt.text} {doubt.advice}"
+            if not self._setup.joining and self._setup.expected < wrong_hosts.JUDGES:
+                self._end(m.Failure.of(Diverged(short.strip())))
+                return
         if len(pongs) < needed or (not resizing and len(pongs) < self._setup.expected):
             patience = context.timeout
         elif outnumbered:
@@ -171,7 +195,7 @@ class Leader:
         else:
             patience = 2 * context.beat if membership.absent else 0.0
         if len(pongs) < needed and quiet > 2 * context.beat:
-            self._wait_for(f"{len(pongs)} of the {needed} that the job needs are here.")
+            self._wait_for(f"{len(pongs)} of the {needed} that the job needs are here.{short}")
         if quiet < patience or context.now < self._start_at:
             return
         if any(pong.spec for pong in pongs):
@@ -227,7 +251,11 @@ class Leader:
             cause,
             settings.trace,
         )
-        named = tuple(log.Host(h.name, len(h.ports), h.address, h.machine) for h in hosts)
+        checked = plan.workers
+        named = tuple(
+            log.Host(h.name, len(h.ports), h.address, h.machine, h.hostname * (h.name in checked))
+            for h in hosts
+        )
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])
         entry = log.Generation(
             number,
@@ -275,6 +303,36 @@ class Leader:
             self._context.actions.append(m.Show(notice))
             for name in sorted(self.membership.members.keys() - {self._context.name}):
                 self.membership.tell(name, notice)
+
+    # Wrong results.
+
+    def _is_barred(self, host: m.Peer | log.Host) -> bool:
+        return bool(self._log.state.checks.against(host.name, host.hostname, confirmed=True))
+
+    def _void(self, entry: log.Rewound) -> None:
+        """One entry voids the steps and bars the host, so a crash can't come between the two."""
+        self._monitor = None
+        self.membership.ping(*m.HALT)
+        self._log.append(entry, self._on_void)
+
+    def _on_void(self) -> None:
+        state, membership = self._log.state, self.membership
+        fault = state.checks.faults[-1]
+        self._cause = summary(fault.text)
+        self._log.sweep_later()
+        advice = f" {fault.advice}" * (bool(fault.hosts) and not fault.stops)
+        notice = m.Voided(fault.text + advice, fault.kept, state.latest.step if state.latest else 0)
+        self._context.actions.append(m.Show(notice))  # This host may be about to stand aside.
+        membership.tell_all(notice)
+        if ending := state.ending:
+            self._end(m.Failure(ending.cause, ending.exit_code))
+        elif self._is_barred(self._setup.me):
+            self.resign(self._cause)
+        else:
+            for name, member in list(membership.members.items()):
+                if self._is_barred(member.pong.host):
+                    membership.tell(name, m.Barred())
+                    membership.remove(name, "computes wrongly")
 
     # Ending.
 
@@ -359,8 +417,7 @@ class Leader:
                 lost=partial(self._on_lost_save, monitor, step),
             )
         elif tracker.steps and (now >= self._log_at or tracker.urgent or not monitor.running):
-            entry = log.Steps(generation, tuple(tracker.steps))
-            tracker.steps, self._log_at = [], now + self._context.beat / 2
+            entry, self._log_at = tracker.take_steps(), now + self._context.beat / 2
             self._log.append(entry, lambda: self._on_steps(tracker, entry))
         return self._log.busy
 

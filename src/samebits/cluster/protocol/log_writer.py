@@ -27,7 +27,7 @@ class LogWriter:
 
     def commit(self, manifest: Manifest, saved: Callable[[], None], lost: Then) -> None:
         """Run the commit protocol. `saved` is called at its commit point, or else `lost`."""
-        protocol = commit_protocol(manifest)
+        protocol = commit_protocol(manifest, manifest.step == self._context.setup.steps)
 
         def appended(entry: Entry) -> None:
             if isinstance(entry, Saved):

@@ -9,7 +9,9 @@ from msgspec import Struct
 from samebits import errors
 from samebits.config import Checkpoints, Evaluation, Trace
 from samebits.state.record import StepRecord
+from samebits.state.spot_checks import Round
 from samebits.store.entries import Checkpoint
+from samebits.store.faults import Suspect
 from samebits.store.retention import save_due
 from samebits.store.shards import Shard
 
@@ -19,7 +21,7 @@ _KINDS = (errors.Refused, errors.Damaged, errors.Diverged, errors.NonFinite, err
 class Peer(Struct, frozen=True):
     """A host. `name` is new at every start, and `ports` has one entry for each rank it offers.
 
-    Hosts with the same `computer` share their cores and memory.
+    Hosts with the same `computer` share their cores and memory. `hostname` outlasts a restart.
     """
 
     name: str
@@ -29,6 +31,7 @@ class Peer(Struct, frozen=True):
     memory: int = 0
     machine: str = ""
     computer: str = ""
+    hostname: str = ""
 
 
 class Failure(Struct, frozen=True):
@@ -119,6 +122,7 @@ class Stepped(Struct, frozen=True, tag=True):
     generation: int
     record: StepRecord
     partial_digest: bytes
+    spot_checks: Round | None = None
 
 
 class Written(Struct, frozen=True, tag=True):
@@ -210,12 +214,21 @@ class Ping(Struct, frozen=True, tag=True):
     orders: Orders
 
 
+class Finding(Struct, frozen=True):
+    """A wrong result in `step`, and the hosts that may have computed it."""
+
+    generation: int
+    step: int
+    hosts: tuple[Suspect, ...]
+    text: str
+
+
 class Pong(Struct, frozen=True, tag=True):
     """A member's whole state, as of ping `serial`.
 
     It has passed on `reports` of its ranks in `generation`, so a loss on the way shows. A `veteran`
     has been in a generation. `spec` is sent only if the leader's differs. It has `waited` so
-    many seconds in all for heartbeats that were late.
+    many seconds in all for heartbeats that were late. `finding` is the last that its ranks made.
     """
 
     serial: int
@@ -228,6 +241,7 @@ class Pong(Struct, frozen=True, tag=True):
     trouble: Trouble | None = None
     spec: bytes | None = None
     waited: float = 0.0
+    finding: Finding | None = None
 
 
 class Begin(Struct, frozen=True, tag=True):
@@ -256,11 +270,22 @@ class Notice(Struct, frozen=True, tag=True):
     text: str
 
 
+class Voided(Notice, frozen=True, tag=True):
+    """A wrong result has voided the steps after `step`. The last checkpoint left is of `saved`."""
+
+    step: int
+    saved: int
+
+
 class LeftOut(Struct, frozen=True, tag=True):
     """From the leader: you are in quarantine for `seconds` more, so let others lead."""
 
     reason: str
     seconds: float
+
+
+class Barred(Struct, frozen=True, tag=True):
+    """From the leader: the log says that you compute wrongly, so stay away."""
 
 
 class Dismiss(Struct, frozen=True, tag=True):
@@ -291,7 +316,7 @@ class Bye(Struct, frozen=True, tag=True):
 
 Message = (
     Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
-    | Challenge | OtherStore | LeftOut | Ready | Stepped | Written
+    | Challenge | OtherStore | LeftOut | Barred | Voided | Ready | Stepped | Written
 )  # fmt: skip
 
 

@@ -1,0 +1,90 @@
+"""What follows from a wrong result: which steps are voided, and which hosts may go on.
+
+A spot check sees one piece, so a fault may be older than the step that showed it. All is voided
+that its host computed since a full sweep last cleared that host.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.membership import some
+from samebits.state.spot_checks import Difference
+from samebits.store.entries import Rewound, RunState
+from samebits.store.faults import Fault, Suspect
+
+JUDGES = 3  # hosts that it takes to tell which is wrong
+STEPS_TO_CATCH = 100  # within which spot checks find a core that errs in every step
+MOST_UNEXPLAINED = 2  # voids in a row that name no host, after which it is more likely a bug
+
+
+def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
+    wrong = difference.wrong
+    results = [wrong] if wrong else [difference.original, difference.checker, difference.third]
+    peers = list(dict.fromkeys(plan.hosts[result.host] for result in results if result))
+    piece = f"a spot check of {difference.kind} in step {difference.step}"
+    if wrong:
+        text = (
+            f"Host {peers[0].name} computes wrongly: in {piece}, two other hosts contradicted its"
+            f" rank {wrong.rank}, on CPU {wrong.cpu}."
+        )
+    else:
+        text = f"In {piece}, {some([peer.name for peer in peers])} gave different results."
+        text += " There are too few hosts to tell which is wrong." * (len(peers) > 1)
+
+    def suspect(peer: m.Peer) -> Suspect:
+        beside = (h.name for h in plan.hosts if h.hostname == peer.hostname and h not in peers)
+        return Suspect(peer.name, peer.hostname, wrong is not None, tuple(beside))
+
+    return m.Finding(plan.generation, difference.step, tuple(map(suspect, peers)), text)
+
+
+def unrecorded(pongs: Iterable[m.Pong], state: RunState) -> m.Finding | None:
+    """Hosts repeat a finding in every pong, so that it outlives a leader."""
+    recorded = {(f.generation, f.step) for f in state.checks.faults if f.hosts}
+    findings = (pong.finding for pong in pongs if pong.finding)
+    return next((f for f in findings if (f.generation, f.step) not in recorded), None)
+
+
+def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
+    marks = (state.checks.machines.get(host.hostname, state.step) for host in finding.hosts)
+    stops = not finding.hosts[0].confirmed
+    return _void(finding, min(finding.step - 1, *marks), stops, state)
+
+
+def void_for_redo(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -> Rewound | None:
+    """A redone step differs from the log. None means that a person must look into it."""
+    checks = state.checks
+    recent = checks.faults[-MOST_UNEXPLAINED:]
+    if not checks.machines or sum(not fault.hosts for fault in recent) == MOST_UNEXPLAINED:
+        return None
+    if recent and recent[-1].kept == state.step and not recent[-1].stops:
+        # The host that was just left out erred earlier too, and passed some checks by luck. So the
+        # checkpoint goes as well, and the steps before it are redone and compared in turn.
+        return _void(finding, plan.step - 1, False, state)
+    # Either try may be the wrong one. With no step left to compare, a bad host that is still here
+    # trains on until a spot check names it, so there must be the hosts and the steps for that.
+    last = min(checks.cleared, plan.step)
+    kept = max((c.step for c in state.checkpoints if c.step <= last), default=0)
+    if len(plan.workers) < JUDGES or plan.until - kept <= STEPS_TO_CATCH:
+        return None
+    return _void(finding, kept, False, state)
+
+
+def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewound:
+    kept, text = max(state.first_step, min(kept, state.step)), finding.text
+    if state.origin and kept < (first := min(c.step for c in state.checkpoints)):
+        text += f" This fork has lost its checkpoints before step {first}, so fork it again."
+        kept, stops = first, True
+    if kept < state.step:
+        steps = f"Steps {kept + 1} to {state.step} are" if state.step - kept > 1 else ""
+        text += f" {steps or f'Step {state.step} is'} voided."
+    gone = tuple((c.step, c.generation) for c in state.checkpoints if c.step > kept)
+    generation, step, hosts = finding.generation, finding.step, finding.hosts
+    fault = Fault(generation, step, hosts, text, kept, state.step, gone, state.generation, stops)
+    return Rewound(kept, text, fault=fault)
+
+
+def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
+    """The unsettled difference that keeps so few hosts from training, if there is one."""
+    found = (state.checks.against(h.name, h.hostname, confirmed=False) for h in hosts)
+    return next(filter(None, found), None) if len(hosts) < JUDGES else None
