@@ -251,7 +251,7 @@ class Leader:
             cause,
             settings.trace,
         )
-        checked = plan.workers
+        checked = plan.workers if settings.cluster.spot_checks else []
         named = tuple(
             log.Host(h.name, len(h.ports), h.address, h.machine, h.hostname * (h.name in checked))
             for h in hosts

@@ -55,7 +55,8 @@ def void_for_redo(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -
     """A redone step differs from the log. None means that a person must look into it."""
     checks = state.checks
     recent = checks.faults[-MOST_UNEXPLAINED:]
-    if not checks.machines or sum(not fault.hosts for fault in recent) == MOST_UNEXPLAINED:
+    unexplained = sum(not fault.hosts for fault in recent)
+    if not (checks.machines and checks.passed) or unexplained == MOST_UNEXPLAINED:
         return None
     if recent and recent[-1].kept == state.step and not recent[-1].stops:
         # The host that was just left out erred earlier too, and passed some checks by luck. So the
