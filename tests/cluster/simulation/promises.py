@@ -62,14 +62,12 @@ class Promises:
                 self.kept = [c for c in self.kept if c not in checkpoints]
                 require(self.kept or not checkpoints, "no checkpoint remains")
                 self.barred -= set(entry.readmitted)
-            case Rewound():
+            case Rewound() if entry.fault:
                 self._on_void(entry.step, entry.fault)
 
     def _on_void(self, kept, fault):
         self.kept = [c for c in self.kept if c.step <= kept]
         self.digests = {step: digest for step, digest in self.digests.items() if step <= kept}
-        if fault is None:
-            return
         self.faults.append(fault)
         confirmed = {host.hostname for host in fault.hosts if host.confirmed}
         require(confirmed <= self.world.wrong.keys(), "a sound host was barred")
