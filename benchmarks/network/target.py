@@ -1,16 +1,22 @@
 """The 2B job on real hosts. Run the same line on each, with nothing else running there.
 
-It prints one JSON line for each event, with this host's bytes sent and memory in use, and a
-summary. It uses only the public API, so that any release can be put first on PYTHONPATH.
+It prints a JSON line for each event as it comes, with this host's bytes sent and its peak memory
+since the line before, and one for each generation. It uses only the public API, so that any release
+can be put first on PYTHONPATH.
+
+To time a recovery, give --min-hosts one less than there are hosts, and --die on one of them.
 """
 
 import json
+import math
+import os
+import signal
 import statistics
 import tempfile
 import threading
 import time
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 import click
@@ -46,18 +52,20 @@ class MemoryGauge:
             self._least = min(self._least, available_gib())
             time.sleep(0.2)
 
-    @property
-    def peak_gib(self) -> float:
-        return round(self._before - self._least, 2)
+    def take_gib(self) -> float:
+        """The peak since the last call."""
+        now = available_gib()
+        least, self._least = min(self._least, now), now
+        return round(self._before - least, 2)
 
 
-def solo(ranks: int, overrides: Sequence[str]) -> dict[str, object]:
+def solo(config: Path, ranks: int, overrides: Sequence[str]) -> dict[str, object]:
     """This host's time for one row with no network: a few layers, scaled up by their FLOP."""
     small = [*overrides, f"model.layers={SOLO_LAYERS}", f"train.batch={SOLO_ROWS}"]
     records: list[samebits.StepRecord] = []
     with tempfile.TemporaryDirectory() as folder:
         samebits.train(
-            TARGET,
+            config,
             folder,
             ranks=ranks,
             tp=ranks,
@@ -65,50 +73,113 @@ def solo(ranks: int, overrides: Sequence[str]) -> dict[str, object]:
             overrides=[*small, "checkpoint.seconds=1e6"],
             on_step=records.append,
         )
-    whole, part = (load(TARGET, each)[0].graph.flops for each in (overrides, small))
+    whole, part = (load(config, each)[0].graph.flops for each in (overrides, small))
     seconds = statistics.median(record.compute[0] for record in records[1:]) / SOLO_ROWS
     return {"row_seconds": round(seconds * whole / part, 2), "digest": records[-1].digest[:16]}
 
 
-def join(run: str, interface: str, overrides: Sequence[str], **arguments) -> dict[str, object]:
-    gauge, began = MemoryGauge(), time.time()
-    steps: list[tuple[samebits.StepRecord, int]] = []
+class Generation:
+    """What one host saw of it. `saved` is when the last save before it was committed."""
 
-    def show(event: msgspec.Struct) -> None:
-        sent = sent_by(interface)
-        line = {"event": type(event).__name__, "at": round(time.time() - began, 1), "sent": sent}
-        print(json.dumps(line | {"gib": gauge.peak_gib} | msgspec.to_builtins(event)), flush=True)
+    def __init__(self, started, saved: float | None, parameters: int) -> None:
+        self.started, self._saved, self._parameters = started, saved, parameters
+        self._began = time.time()
+        self._steps: list[tuple[samebits.StepRecord, float, int]] = []
+        self._saves: dict[int, float] = {}
+        self._peak_gib = 0.0
+
+    def add(self, event: msgspec.Struct, sent: int, gib: float) -> None:
+        self._peak_gib = max(self._peak_gib, gib)
         if isinstance(event, samebits.StepRecord):
-            steps.append((event, sent))
+            self._steps.append((event, time.time(), sent))
+        elif type(event).__name__ == "Saved":
+            self._saves[event.step] = time.time()
 
-    samebits.join(TARGET, run, address=interface, overrides=overrides, on_event=show, **arguments)
-    # The first step also connects the ranks and faults their memory in.
-    seconds = [record.seconds for record, _ in steps[1:]]
-    sent = [after - before for (_, before), (_, after) in pairwise(steps)]
-    parameters = sum(info.real_size for info in load(TARGET, overrides)[0].graph.parameters)
-    return {
-        "median_seconds": round(statistics.median(seconds), 2),
-        "slowest_seconds": round(max(seconds), 2),
-        "bytes_a_parameter": round(statistics.median(sent) / parameters, 2),
-        "peak_gib": gauge.peak_gib,
-        "step": steps[-1][0].step,
-        "digest": steps[-1][0].digest[:16],
-    }
+    def summary(self) -> dict[str, object]:
+        found = {"generation": self.started.generation, "hosts": len(self.started.hosts)}
+        found["peak_gib"] = self._peak_gib
+        if not self._steps:
+            return found
+        records, heard, sent = zip(*self._steps, strict=True)
+        seconds = [record.seconds for record in records]
+        ends = list(accumulate(seconds))
+        # A busy store delays the news of a step, so the least delayed says when the first began.
+        running = min(at - end for at, end in zip(heard, ends, strict=True))
+        found["start_and_load_seconds"] = round(running - self._began, 1)
+        if self._saved:  # which is when a host with --die went
+            found["last_save_to_start_seconds"] = round(self._began - self._saved, 1)
+            found["last_save_to_steps_seconds"] = round(running - self._saved, 1)
+        found["steps"] = {r.step: [round(r.seconds, 2), r.digest[:16]] for r in records}
+        found["save_seconds"] = {
+            record.step: round(self._saves[record.step] - running - end, 1)
+            for record, end in zip(records, ends, strict=True)
+            if record.step in self._saves
+        }
+        if later := seconds[1:]:  # The first also connects the ranks and faults their memory in.
+            each = statistics.median(after - before for before, after in pairwise(sent))
+            found["median_seconds"] = round(statistics.median(later), 2)
+            found["slowest_seconds"] = round(max(later), 2)
+            found["bytes_a_parameter"] = round(each / self._parameters, 2)
+        return found
+
+
+class Observer:
+    """With `dies_above`, this host is killed at the first save of more hosts than that."""
+
+    def __init__(self, interface: str, parameters: int, dies_above: int | None) -> None:
+        self._interface, self._parameters, self._dies_above = interface, parameters, dies_above
+        self._gauge, self._began, self._sent = MemoryGauge(), time.time(), sent_by(interface)
+        self._saved: float | None = None
+        self.generations: list[Generation] = []
+
+    def __call__(self, event: msgspec.Struct) -> None:
+        kind, gib = type(event).__name__, self._gauge.take_gib()
+        sent = sent_by(self._interface) - self._sent
+        self._print(kind, {"sent": sent, "gib": gib} | msgspec.to_builtins(event))
+        if kind == "Started":
+            self.generations.append(Generation(event, self._saved, self._parameters))
+        elif kind == "Saved":
+            self._saved = time.time()
+        for generation in self.generations[-1:]:
+            generation.add(event, sent, gib)
+            if kind in ("StepRecord", "Saved"):
+                self._print("So far", generation.summary())
+            if kind == "Saved" and len(generation.started.hosts) > (self._dies_above or math.inf):
+                self._print("Killed", {})
+                os.kill(os.getpid(), signal.SIGKILL)  # and each process dies with its parent
+
+    def _print(self, kind: str, facts: dict[str, object]) -> None:
+        at = round(time.time() - self._began, 1)
+        print(json.dumps({"event": kind, "at": at} | facts), flush=True)
+
+
+def join(config: Path, run: str, interface: str, die: bool, overrides, **arguments) -> None:
+    parameters = sum(info.real_size for info in load(config, overrides)[0].graph.parameters)
+    observer = Observer(interface, parameters, arguments["min_hosts"] if die else None)
+    try:
+        samebits.join(
+            config, run, address=interface, overrides=overrides, on_event=observer, **arguments
+        )
+    finally:
+        for generation in observer.generations:
+            print(json.dumps({"event": "Summary"} | generation.summary()), flush=True)
 
 
 @click.command(help=__doc__)
 @click.option("--run", metavar="STORE", help="Without it, this host is timed alone.")
+@click.option("--config", type=Path, default=TARGET, help="Another Llama, to rehearse with.")
 @click.option("--interface", default="eth0", help="The one that reaches the other hosts.")
 @click.option("--ranks", default=8)
 @click.option("--min-hosts", default=16)
 @click.option("--until", default=5)
+@click.option("--die", is_flag=True, help="Kill this host at the first save with a host to spare.")
 @click.option("--set", "overrides", multiple=True, metavar="KEY=VALUE")
-def main(run: str | None, ranks: int, overrides: Sequence[str], **arguments) -> None:
+def main(run: str | None, config: Path, ranks: int, overrides: Sequence[str], **arguments) -> None:
     overrides = ["train.precision=bf16", "train.batch=30", *overrides]
     if run is None:
-        print(json.dumps(solo(ranks, overrides)))
+        print(json.dumps(solo(config, ranks, overrides)))
     else:
-        print(json.dumps(join(run, overrides=overrides, ranks=ranks, **arguments)))
+        join(config, run, overrides=overrides, ranks=ranks, **arguments)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""A recovery reads from memory what its hosts still hold of the checkpoint, if they have room."""
+"""A recovery reads from its hosts what they still hold of the checkpoint."""
 
 import os
 from pathlib import Path
@@ -14,6 +14,7 @@ from samebits.layout.costs import checkpoint_bytes
 from samebits.layout.layout import Layout
 from samebits.store import Checkpoint, Generation, open_store
 from samebits.store.held import HeldFiles
+from samebits.system import local_disk, processes
 from tests.cluster.real import CONFIG, kill, ranks_of
 
 
@@ -44,7 +45,7 @@ def test_a_copy_that_changed_in_memory_is_read_from_the_store(run):
     def flip(checkpoint, rank):
         flipped = 0
         for link in Path(f"/proc/{rank}/fd").iterdir():
-            if "memfd:" in os.readlink(link) and (data := link.read_bytes()).startswith(
+            if os.readlink(link).endswith("(deleted)") and (data := link.read_bytes()).startswith(
                 f"{checkpoint.folder}/rank".encode()
             ):
                 with link.open("r+b") as file:
@@ -54,17 +55,69 @@ def test_a_copy_that_changed_in_memory_is_read_from_the_store(run):
     restart_in_a_save(run, flip)
 
 
-@pytest.mark.parametrize(("room", "held"), [(0.9, set()), (1.5, {3}), (2.5, {2, 3})])
-def test_a_host_holds_only_the_saves_that_it_has_room_for(tmp_path, monkeypatch, room, held):
-    spec, store = jobs.load(CONFIG)[0].spec, open_store(tmp_path)
-    layout, part = Layout((1, 1), 1, (1, 1), 1), checkpoint_bytes(spec) // 2
-    monkeypatch.setattr(holding, "_unused_memory", lambda *_: room * part)
-    folders = {step: Checkpoint(step, 1, "", "").folder for step in (1, 2, 3)}
-    peers = (Peer("a", "", (1,)), Peer("b", "", (1,)))
-    saving = None, 9, Checkpoints(), Evaluation()
-    plan = GenerationPlan(1, peers, (1, 1), msgspec.to_builtins(layout), *saving, "")
-    slots = [HeldFiles(), HeldFiles()]
-    ours = holding.Holding(slots, spec, plan, layout, 0)
-    for folder in folders.values():
-        ours.for_next_save(store).create(f"{folder}/shard", [bytes(part)])
-    assert {slot.folder for slot in slots} - {""} == {folders[step] for step in held}
+class Host:
+    """One of two, whose layout leaves `memory` and whose disk has `disk`, both in its parts."""
+
+    def __init__(self, folder, monkeypatch, memory, disk=None):
+        self.spec, self.store = jobs.load(CONFIG)[0].spec, open_store(folder)
+        self.part, self.memory = checkpoint_bytes(self.spec) // 2, memory
+        monkeypatch.setattr(holding, "_unused_memory", lambda *_: self.memory * self.part)
+        monkeypatch.setattr(local_disk, "free_bytes", lambda _: disk * self.part)
+        monkeypatch.setattr(local_disk, "unnamed_file", lambda: disk and processes.memory_file())
+        self.slots = [HeldFiles(), HeldFiles()]
+
+    def start(self, step=None):
+        layout, peers = Layout((1, 1), 1, (1, 1), 1), (Peer("a", "", (1,)), Peer("b", "", (1,)))
+        saving = step and Checkpoint(step, 1, "", ""), 9, Checkpoints(), Evaluation()
+        plan = GenerationPlan(1, peers, (1, 1), msgspec.to_builtins(layout), *saving, "")
+        self.holding = holding.Holding(self.slots, self.spec, plan, layout, 0)
+
+    def save(self, *steps):
+        for step in steps:
+            name = f"{Checkpoint(step, 1, '', '').folder}/shard"
+            self.holding.for_next_save(self.store).create(name, [bytes(self.part)])
+
+    @property
+    def steps(self):
+        return {int(slot.folder.split("-")[1]) for slot in self.slots if slot.folder}
+
+
+@pytest.mark.parametrize(
+    ("memory", "disk", "held"),
+    [
+        (0.9, None, set()),
+        (1.5, None, {3}),
+        (2.5, None, {2, 3}),
+        (0, 5, {2, 3}),
+        (0, 3, {3}),
+        (0, 1.8, set()),
+    ],
+)
+def test_a_host_holds_only_the_saves_that_it_has_room_for(
+    tmp_path, monkeypatch, memory, disk, held
+):
+    host = Host(tmp_path, monkeypatch, memory, disk)
+    host.start()
+    host.save(1, 2, 3)
+    assert host.steps == held
+
+
+def test_copies_serve_the_load_of_a_layout_that_has_no_room_for_them(tmp_path, monkeypatch):
+    host = Host(tmp_path, monkeypatch, memory=1.5)
+    host.start()
+    host.save(1)
+    host.memory = 0
+    host.start(1)
+    assert host.steps == {1}
+    host.holding.after_load()
+    assert not host.steps
+
+
+def test_the_loaded_checkpoint_outlasts_the_next_save(tmp_path, monkeypatch):
+    host = Host(tmp_path, monkeypatch, memory=0, disk=5)
+    host.start()
+    host.save(1, 2)
+    host.start(1)
+    host.holding.after_load()
+    host.save(3)
+    assert host.steps == {1, 3}

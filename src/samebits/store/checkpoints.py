@@ -24,9 +24,12 @@ class Manifest(Struct, frozen=True):
 
 
 def read_manifest(store: Store, checkpoint: Checkpoint) -> Manifest:
-    name = manifest_name(checkpoint)
-    where = f"The manifest {store.path(name)}"
-    manifest, hash = decode_hashed(store.read(name), Manifest, where)
+    return decode_manifest(store, checkpoint, store.read(manifest_name(checkpoint)))
+
+
+def decode_manifest(store: Store, checkpoint: Checkpoint, data: bytes | None) -> Manifest:
+    where = f"The manifest {store.path(manifest_name(checkpoint))}"
+    manifest, hash = decode_hashed(data, Manifest, where)
     if Checkpoint(manifest.step, manifest.generation, manifest.digest, hash) != checkpoint:
         raise Damaged(f"{where} is not the one that the log committed.")
     if problem := problem_with(manifest, None):

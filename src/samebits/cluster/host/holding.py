@@ -1,6 +1,10 @@
 """What a host keeps of its last saves, so that a recovery reads from the store only the rest."""
 
+import os
+import weakref
+from collections import defaultdict
 from itertools import cycle
+from typing import NamedTuple
 
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import GenerationPlan
@@ -8,49 +12,90 @@ from samebits.layout.choose import HEADROOM
 from samebits.layout.costs import CostModel, checkpoint_bytes
 from samebits.layout.layout import Layout
 from samebits.spec import Spec
-from samebits.store import Checkpoint, Manifest, Store, read_manifest
-from samebits.store.checkpoints import manifest_name
-from samebits.store.held import HeldFiles, HoldingStore
+from samebits.store import Checkpoint, Manifest, Store
+from samebits.store.checkpoints import decode_manifest, manifest_name
+from samebits.store.held import Extent, HeldFiles, HoldingStore
+from samebits.store.shards import located
+from samebits.system import local_disk, processes
 from samebits.system.shared import Barriers
+
+DISK_SHARE = 0.5  # of the free space, at most
+
+
+class Place(NamedTuple):
+    """Where a block lies in a `HeldFiles`."""
+
+    start: int
+    size: int
 
 
 class Holding:
     """One generation's use of the fork server's two `slots`, which its ranks inherit.
 
     Saves take turns in them, so the last committed one stays whole while the next is written. With
-    memory for only one they replace it, and with none nothing is held. `loaded` has what this host
-    holds of the checkpoint that the generation starts from.
+    room for only one they replace it, and with none nothing is held. `loaded` has what this host
+    holds of the checkpoint that the generation starts from. That serves the load, room or not.
     """
 
     def __init__(
         self, slots: list[HeldFiles], spec: Spec, plan: GenerationPlan, layout: Layout, host: int
     ) -> None:
-        room = 0  # a lone host's loss takes its memory too
-        if len(plan.workers) > 1:
-            room = _unused_memory(spec, layout, host, host_shapes(plan.hosts)[host].memory)
-        part = checkpoint_bytes(spec) * layout.ranks[host] // layout.size
         folder = plan.checkpoint and plan.checkpoint.folder
         other, self.loaded = sorted(slots, key=lambda slot: slot.folder == folder)
-        other.clear()
-        if self.loaded.folder != folder or self.loaded.nbytes > room:
-            self.loaded.clear()
+        # Read before the ranks add to it, and cut so that they don't add behind a torn extent.
+        self._extents = list(self.loaded.extents()) if self.loaded.folder == folder else []
+        self.loaded.truncate(max((each.start + each.size for each in self._extents), default=0))
+        other.truncate()
+
+        if len(plan.workers) == 1:  # a lone host's loss takes its copies too
+            room = 0
+        elif all(slot.on_disk for slot in slots):
+            room = int(DISK_SHARE * (local_disk.free_bytes(other.fd) + self.loaded.nbytes))
+        else:
+            room = _unused_memory(spec, layout, host, host_shapes(plan.hosts)[host].memory)
+        part = checkpoint_bytes(spec) * layout.ranks[host] // layout.size
         both_fit = max(self.loaded.nbytes, part) + part <= room
         self._turns = cycle([other] * both_fit + [self.loaded] * (part <= room))
-        self._manifest, self._manifest_read = HeldFiles(), Barriers([1])
+        self._most_loaded = room - part * both_fit
+
+        self._manifest, self._manifest_read = processes.memory_file(), Barriers([1])
+        weakref.finalize(self, os.close, self._manifest)
 
     def manifest(self, store: Store, checkpoint: Checkpoint, first: bool) -> Manifest:
         """It has megabytes for a large model, so only the host's `first` rank asks the store."""
         if first:
-            name = manifest_name(checkpoint)
-            if data := store.read(name):
-                self._manifest.add(name, [data])
+            os.pwrite(self._manifest, store.read(manifest_name(checkpoint)) or b"", 0)
             self._manifest_read.arrive()
         self._manifest_read.wait(0, 1)
-        return read_manifest(HoldingStore(store, self._manifest), checkpoint)
+        data = os.pread(self._manifest, os.fstat(self._manifest).st_size, 0)
+        return decode_manifest(store, checkpoint, data or store.read(manifest_name(checkpoint)))
+
+    def blocks(self, manifest: Manifest) -> dict[int, Place]:
+        """Those that are in `loaded`, by id. Of two copies, the later was read for a reason."""
+        extents: dict[str, list[Extent]] = defaultdict(list)
+        for extent in self._extents:
+            extents[extent.name].append(extent)
+        return {
+            block.id: Place(extent.start + offset - extent.offset, block.size)
+            for shard in manifest.shards
+            for extent in extents.get(shard.name, ())
+            for offset, block in located(shard)
+            if extent.offset <= offset <= extent.offset + extent.size - block.size
+        }
+
+    def for_load(self, store: Store) -> Store:
+        """What only the store had is held from now on, for a second loss before the next save."""
+        return HoldingStore(store, self.loaded, self._most_loaded)
+
+    def after_load(self) -> None:
+        """For one rank, once every rank of the job has loaded, and before the first step."""
+        os.ftruncate(self._manifest, 0)
+        if self.loaded.nbytes > self._most_loaded:
+            self.loaded.truncate()
 
     def for_next_save(self, store: Store) -> Store:
         slot = next(self._turns, None)
-        return HoldingStore(store, slot, reading=False) if slot else store
+        return HoldingStore(store, slot) if slot else store
 
 
 def _unused_memory(spec: Spec, layout: Layout, host: int, memory: int) -> int:

@@ -27,7 +27,8 @@ from samebits.config import Cluster
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.store import Store
+from samebits.store import Checkpoint, Store
+from samebits.store.loading import Loading
 from samebits.system import machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
@@ -137,12 +138,7 @@ class Rank:
             worker = Worker(context.job, context.layout, self._rank, context.memory, mesh)
         if plan.checkpoint:
             try:
-                with span("manifest"):
-                    first = self._rank == context.layout.ranks_on(context.host).start
-                    manifest = context.holding.manifest(context.store, plan.checkpoint, first)
-                owners = context.memory.relayed[self._rank]
-                exchange = ShardExchange(worker, owners, context.holding.loaded)
-                worker.load(context.store, manifest, exchange.read)
+                self._load(worker, plan.checkpoint)
             except Damaged as error:
                 self._report(self._trouble(error, "damaged"))
                 return
@@ -171,6 +167,21 @@ class Rank:
                 snapped = step
             if last:
                 return
+
+    def _load(self, worker: Worker, checkpoint: Checkpoint) -> Loading:
+        """The manifest takes tens of megabytes in each rank, so nothing keeps it past this call."""
+        context, holding = self._context, self._context.holding
+        first = self._rank == context.layout.ranks_on(context.host).start
+        set_up = time.perf_counter() - context.began
+        with self._span("manifest"):
+            manifest = holding.manifest(context.store, checkpoint, first)
+        decoded = time.perf_counter() - context.began
+        exchange = ShardExchange(worker, context.memory.relayed[self._rank], holding, context.began)
+        worker.load(context.store, manifest, exchange.read)
+        if first:
+            holding.after_load()
+        checked = time.perf_counter() - context.began
+        return Loading(set_up, decoded, exchange.own, exchange.peers, exchange.store, checked)
 
     def _save(self, worker: Worker, step: int, last: bool) -> None:
         """There is one snapshot at a time, so slow saves slow the training and never pile up."""

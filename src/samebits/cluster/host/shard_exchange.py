@@ -1,88 +1,121 @@
 """Loading a checkpoint from the copies that all hosts hold, and only the rest from the store.
 
-An owner tells its relay on every other host which blocks it lacks. The relay answers with those of
-them that its host holds, and then sends them. Hosts' links add up, and the store's don't.
+An owner tells its relay on every other host which blocks it lacks, and each says which of them its
+host holds. The owner asks one of them for each block. Hosts' links add up, and the store's don't.
 """
 
-import mmap
-from collections.abc import Iterator, Mapping, Sequence
+import time
+from collections import deque
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
-from samebits.errors import Damaged
+from samebits.cluster.host.holding import Holding, Place
 from samebits.store import Manifest, Store, read_blocks
-from samebits.store.files import Buffer
-from samebits.store.held import HeldFiles, HoldingStore
-from samebits.store.shards import batches, is_intact, located, size_of
+from samebits.store.files import Buffer, in_threads
+from samebits.store.loading import Source
+from samebits.store.shards import batches, is_intact, size_of
 from samebits.training.worker import Worker
 from samebits.transport.mesh import Transfer
 from samebits.zero.partition import relay_for
 
 FRAME_BYTES = 2 << 20
+FRAMES_AHEAD = 4  # read from the copies, and not yet sent
 
 Wanted = Mapping[int, Sequence[Buffer]]
 
 
 class ShardExchange:
-    """Every rank of a generation must `read` once. `owners` are those that this one relays for."""
+    """Every rank of a generation must `read` once. `owners` are those that this one relays for.
 
-    def __init__(self, worker: Worker, owners: list[int], held: HeldFiles) -> None:
-        self._mesh, self._owners, self._held = worker.mesh, owners, held
+    `own`, `peers` and `store` then say what came from where, and by how long after `began`.
+    """
+
+    def __init__(self, worker: Worker, owners: list[int], holding: Holding, began: float) -> None:
+        self._mesh, self._owners, self._holding, self._began = worker.mesh, owners, holding, began
         layout, rank = worker.layout, worker.rank
         others = layout.hosts_after(layout.host_of(rank))
         self._relays = [relay_for(layout, rank, host) for host in others]
+        self.own = self.peers = self.store = Source()
 
     def read(self, store: Store, manifest: Manifest, wanted: Wanted) -> None:
         """Like `read_blocks`. Only the store's own bytes can show that a checkpoint is damaged."""
-        mesh, step, here = self._mesh, manifest.step, self._blocks_here(manifest)
+        step, here = manifest.step, self._holding.blocks(manifest)
+        stored = {b.id: b for shard in manifest.shards for b in shard.blocks if b.id in wanted}
+        own = [id for id in wanted if id in here]
         # A new host reads its small part from the store, and so shows that it can.
-        lacking = [id for id in wanted if id not in here] if here else []
+        lacking = {id for id in wanted if id not in here} if here else set()
+        arriving = self._ask(step, wanted, lacking, here)
+        offered = [id for _, ids in arriving for id in ids]
+        store = self._holding.for_load(store)
+        wrong: list[int] = []
+
+        def from_own() -> None:
+            for id in own:
+                self._holding.loaded.read_into(here[id].start, wanted[id])
+            self.own = self._source(wanted, check(own))
+
+        def from_peers() -> None:
+            intact: list[int] = []
+            for transfer, ids in arriving:
+                transfer.wait()
+                intact += check(ids)
+            self.peers = self._source(wanted, intact)
+
+        def from_store(ids: Collection[int]) -> None:
+            read_blocks(store, manifest, {id: wanted[id] for id in ids})
+            self.store += self._source(wanted, ids)
+
+        def check(ids: list[int]) -> set[int]:
+            intact = {id for id in ids if is_intact(stored[id], wanted[id])}
+            wrong.extend(set(ids) - intact)
+            return intact
+
+        rest = wanted.keys() - own - set(offered)
+        jobs = [lambda: from_store(rest), lambda: self._serve(step, here), from_own, from_peers]
+        in_threads(lambda job: job(), jobs)
+        if wrong:
+            from_store(wrong)
+
+    def _ask(
+        self, step: int, wanted: Wanted, lacking: set[int], here: Mapping[int, Place]
+    ) -> list[tuple[Transfer, list[int]]]:
+        """The frames that will come, each with its blocks."""
         relays = self._relays if wanted else []
         for relay in relays:
-            mesh.send(relay, step, "blocks lacking", [np.array(lacking, "<u4")])
+            self._send_ids(relay, step, "blocks lacking", lacking)
         for owner in self._owners:
-            self._serve(owner, step, here)
-
-        offered: list[int] = []
-        arriving: list[Transfer] = []
+            ids = self._ids_from(owner, step, "blocks lacking")
+            self._send_ids(owner, step, "blocks held", [id for id in ids if id in here])
+        arriving = []
         for relay in relays:
-            ids = self._ids_from(relay, step, "blocks held")
-            offered += ids
+            ids = [id for id in self._ids_from(relay, step, "blocks held") if id in lacking]
+            lacking = lacking.difference(ids)
             for op, run in _frames(ids, [size_of(wanted[id]) for id in ids]):
-                arriving.append(
-                    mesh.receive(relay, step, op, [a for id in run for a in wanted[id]])
-                )
+                arrays = [array for id in run for array in wanted[id]]
+                arriving.append((self._mesh.receive(relay, step, op, arrays), run))
+            self._send_ids(relay, step, "blocks wanted", ids)
+        return arriving
 
-        rest = {id: wanted[id] for id in wanted.keys() - offered}
-        try:
-            read_blocks(HoldingStore(store, self._held), manifest, rest)
-        except Damaged:
-            if not here:
-                raise
-            read_blocks(store, manifest, rest)
+    def _serve(self, step: int, here: Mapping[int, Place]) -> None:
+        """Frames are copies, so that the mesh's thread never waits for a disk."""
+        leaving: deque[Transfer] = deque()
+        for owner in self._owners:
+            ids = self._ids_from(owner, step, "blocks wanted")
+            for op, run in _frames(ids, [here[id].size for id in ids]):
+                if len(leaving) == FRAMES_AHEAD:
+                    leaving.popleft().wait()
+                blocks = [bytearray(here[id].size) for id in run]
+                for id, block in zip(run, blocks, strict=True):
+                    self._holding.loaded.read_into(here[id].start, [block])
+                leaving.append(self._mesh.send(owner, step, op, blocks, bulk=True))
 
-        for transfer in arriving:
-            transfer.wait()
-        stored = {block.id: block for shard in manifest.shards for block in shard.blocks}
-        if wrong := {id: wanted[id] for id in offered if not is_intact(stored[id], wanted[id])}:
-            read_blocks(store, manifest, wrong)
+    def _source(self, wanted: Wanted, ids: Collection[int]) -> Source:
+        seconds = time.perf_counter() - self._began if ids else 0.0
+        return Source(sum(size_of(wanted[id]) for id in ids), seconds)
 
-    def _blocks_here(self, manifest: Manifest) -> dict[int, memoryview]:
-        if not (places := dict(self._held.places())):
-            return {}
-        memory = memoryview(mmap.mmap(self._held.fd, 0, prot=mmap.PROT_READ))
-        return {
-            block.id: memory[place.start + offset :][: block.size]
-            for shard in manifest.shards
-            if len(place := places.get(shard.name, range(0))) == shard.size
-            for offset, block in located(shard)
-        }
-
-    def _serve(self, owner: int, step: int, here: Mapping[int, memoryview]) -> None:
-        ids = [id for id in self._ids_from(owner, step, "blocks lacking") if id in here]
-        self._mesh.send(owner, step, "blocks held", [np.array(ids, "<u4")])
-        for op, run in _frames(ids, [len(here[id]) for id in ids]):
-            self._mesh.send(owner, step, op, [here[id] for id in run], bulk=True)
+    def _send_ids(self, peer: int, step: int, op: str, ids: Iterable[int]) -> None:
+        self._mesh.send(peer, step, op, [np.array(sorted(ids), "<u4")])
 
     def _ids_from(self, peer: int, step: int, op: str) -> list[int]:
         ids: list[int] = np.frombuffer(self._mesh.receive(peer, step, op).wait(), "<u4").tolist()

@@ -1,0 +1,56 @@
+"""Where a generation's ranks got their checkpoint from, and how long each part took."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from samebits import text
+
+
+class Source(Struct, frozen=True):
+    """`nbytes` had all come from it `seconds` after their ranks were told to start."""
+
+    nbytes: int = 0
+    seconds: float = 0.0
+
+    def __add__(self, other: "Source") -> "Source":
+        return Source(self.nbytes + other.nbytes, max(self.seconds, other.seconds))
+
+
+class Loading(Struct, frozen=True):
+    """Every time runs from when a host began to start its ranks, until the last rank was done.
+
+    `own` is what ranks' own hosts held, and `peers` what other hosts did. The sources are read at
+    once. `checked` is when all had agreed on the digest.
+    """
+
+    set_up: float = 0.0
+    manifest: float = 0.0
+    own: Source = Source()
+    peers: Source = Source()
+    store: Source = Source()
+    checked: float = 0.0
+
+    @staticmethod
+    def of_all(parts: Sequence["Loading"]) -> "Loading":
+        return Loading(
+            max(part.set_up for part in parts),
+            max(part.manifest for part in parts),
+            sum((part.own for part in parts), Source()),
+            sum((part.peers for part in parts), Source()),
+            sum((part.store for part in parts), Source()),
+            max(part.checked for part in parts),
+        )
+
+    def describe(self) -> str:
+        sources = {"own copies": self.own, "other hosts": self.peers, "the store": self.store}
+        read = (
+            f"{text.size(each.nbytes)} from {name} by {each.seconds:.1f} s"
+            if each.nbytes
+            else f"nothing from {name}"
+            for name, each in sources.items()
+        )
+        return (
+            f"ranks set up by {self.set_up:.1f} s, the manifest by {self.manifest:.1f} s, "
+            f"{', '.join(read)}, checked by {self.checked:.1f} s"
+        )
