@@ -153,9 +153,12 @@ INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room)
     }
 }
 
-// One block of a tile: each sum becomes fma(its dot product, a's scale * b's scale, its `start`).
-// Moves the panels past the block.
-INLINE void int8_kernel(Line *sums, const Line *start, Panels *p, long words) {
+// So many rows of a tile's sums stay in spare registers from one block to the next.
+enum { INT8_HELD_ROWS = LANES == 16 ? 5 : 0 };
+
+// One block of a tile: each sum becomes fma(its dot product, a's scale * b's scale, the last sum).
+// The rows that aren't held are read from `last`. Moves the panels past the block.
+INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
     const float *a_scales = p->a;
     const UnalignedFloats *b_scales = (const UnalignedFloats *)p->b;
     Mask dots[TILE_ROWS][TILE_VECTORS];
@@ -163,7 +166,6 @@ INLINE void int8_kernel(Line *sums, const Line *start, Panels *p, long words) {
     p->a += HEADER * TILE_ROWS;
     p->b += HEADER * TILE_COLUMNS;
     ask_ahead(p, HEADER);
-    words -= HEADER;
     do {
         ask_ahead(p, 4);
         UNROLLED(k, 4) {
@@ -174,10 +176,16 @@ INLINE void int8_kernel(Line *sums, const Line *start, Panels *p, long words) {
             p->a += TILE_ROWS;
             p->b += TILE_COLUMNS;
         }
-    } while ((words -= 4) > 0);
-    OPAQUE(start); // or GCC loads these before the loop, and spills
+        OPAQUE(p->a); // or GCC multiplies to find where the loop left these
+        OPAQUE(p->b);
+        UNROLLED(i, p->streams) OPAQUE(p->upcoming[i].at);
+    } while ((words -= 4) > HEADER);
+    OPAQUE(last); // or GCC loads these before the loop, and spills
+    OPAQUE(a_scales);
+    OPAQUE(b_scales);
     CELLS(i, j, TILE_ROWS) {
         const Floats scale = splat(a_scales[i]) * b_scales[j];
-        sums[i].at[j] = fmadd(converted(dots[i][j], Floats), scale, start[i].at[j]);
+        const Floats sum = (i < INT8_HELD_ROWS ? sums : last)[i].at[j];
+        sums[i].at[j] = fmadd(converted(dots[i][j], Floats), scale, sum);
     }
 }

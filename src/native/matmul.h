@@ -8,11 +8,11 @@
 #include "panels.h"
 
 enum {
-    CHUNK_WORDS = 1024,
+    CHUNK_WORDS = 1280,
     LEFT_WORDS = 524288,
     RIGHT_WORDS = 131072,
     PACKED_RIGHT_WORDS = 98304, // leaves room for the next block to arrive
-    STACK_SIDE = 1024, // with several chunks, every tile of a block keeps its stack between them
+    STACK_SIDE = 1024, // with several chunks, every tile of a block saves its sums between them
     STREAMS = LANES == 16 ? 2 : 0, // narrower tiles have no loads to spare for prefetching
     HELD_ROWS = LANES == 16 ? 6 : 0,
     THIN_ROWS = LANES == 16 ? 16 : 4,
@@ -63,55 +63,73 @@ INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p) {
     static const Line zeros[TILE_ROWS];
     for (const Stretch *s = chunk->stretch, *end = s + chunk->stretches; s < end; s++) {
         Line sums[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
-        const Line *start = s->resumes ? top : zeros;
-        if (s->words) {
-            int8_kernel(sums, start, &p, s->words);
-        } else { // only empty slices were left of the leaf
-            CELLS(i, j, TILE_ROWS) sums[i].at[j] = start[i].at[j];
+        const Line *last = s->resumes ? top : zeros;
+        if (!s->words) { // only empty slices were left of the leaf
+            CELLS(i, j, TILE_ROWS) sums[i].at[j] = last[i].at[j];
+        } else {
+            CELLS(i, j, INT8_HELD_ROWS) sums[i].at[j] = last[i].at[j];
+            for (;; s++, last = top) {
+                int8_kernel(sums, last, &p, s->words);
+                if (s + 1 == end || !s[1].resumes) break;
+                CELLS(i, j, TILE_ROWS) if (i >= INT8_HELD_ROWS) top[i].at[j] = sums[i].at[j];
+            }
         }
         merge(top, sums, s->merges, chunk->rounds);
     }
 }
 
 // Not inlined, so that the accumulators have the registers to themselves.
-static __attribute__((noinline)) void run_tile(Line *stack, const Chunk *chunk, const float *a,
-                                               const float *b, Upcoming next_a,
-                                               Upcoming next_b, Mode mode) {
-    const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS, STREAMS, {next_a, next_b}};
-    if (mode == INT8) follow_blocks(stack, chunk, panels);
-    else if (paired(mode)) follow_schedule(stack, chunk, panels, BF16_PAIRS);
-    else follow_schedule(stack, chunk, panels, AS_IS);
-}
+#define TILE_RUNNER(name, follow, ...)                                                             \
+    static __attribute__((noinline)) void name(Line *stack, const Chunk *chunk, const float *a,    \
+                                               const float *b, Upcoming next_a, Upcoming next_b) { \
+        const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS, STREAMS, {next_a, next_b}};          \
+        follow(stack, chunk, panels, ##__VA_ARGS__);                                               \
+    }
+TILE_RUNNER(float_tile, follow_schedule, AS_IS)
+TILE_RUNNER(paired_tile, follow_schedule, BF16_PAIRS)
+TILE_RUNNER(int8_tile, follow_blocks)
 
 // Asks for a tile's output and addends, which arrive while its chains run.
 INLINE void prefetch_tile(const Job *job, long row, long column) {
     for (const Array *x = job->array; x < job->array + job->arrays; x += 3)
-        for (long j = 0; x->at && j < TILE_COLUMNS; j += 16 << x->half)
-            UNROLLED(i, TILE_ROWS) prefetch(row_of(x, row + i, column + j, 0).at);
+        for (long j = 0; x->at && j < TILE_COLUMNS; j += 16 << x->half) {
+            const char *at = row_of(x, row, column + j, 0).at;
+            UNROLLED(i, TILE_ROWS) prefetch(at + i * x->step[0]);
+        }
 }
 
-// Adds the addends in order and then +0, and writes the sums out. Their rows are `width` apart.
-INLINE void epilogue(const Job *job, float *sums, long width, long row, long rows, long column,
+// Runs `body` with a `line` for each of `rows` rows of `x`. Each format gets its own copy.
+#define OUTPUT_CELLS(x, body)                                                                      \
+    UNROLLED(half, 2) if (half == (x).half) CELLS(i, j, rows) {                                    \
+        const Row line = columns((Row){(x).at + (row + i) * (x).step[0], 0, half}, column, count); \
+        body;                                                                                      \
+    }
+
+// Adds the addends in order and then +0, and writes out `count` columns of each row of sums.
+INLINE void epilogue(const Job *job, const Line *from, int rows, long row, long column,
                      long count) {
     const int rounds = rounds_sums(job);
-    for (const Array *x = job->array + FIRST_ADDEND; x < job->array + job->arrays; x += 3)
-        for (long i = 0; x->at && i < rows; i++) {
-            Row addend = row_of(x, row + i, column, count);
-            VECTORS(j, count) {
-                Floats *sum = (Floats *)(sums + i * width + j), term = load(addend, j);
-                *sum = rounds ? to_bf16(*sum) + to_bf16(term) : *sum + term;
-            }
+    Line sums[TILE_ROWS];
+    CELLS(i, j, rows) sums[i].at[j] = from[i].at[j];
+    for (const Array *x = job->array + FIRST_ADDEND; x < job->array + job->arrays; x += 3) {
+        if (x->at && rounds) {
+            CELLS(i, j, rows) sums[i].at[j] = to_bf16(sums[i].at[j]);
+            OUTPUT_CELLS(*x, sums[i].at[j] += to_bf16(load(line, j * LANES)))
+        } else if (x->at) {
+            OUTPUT_CELLS(*x, sums[i].at[j] += load(line, j * LANES))
         }
-    const Array out = *job->array;
-    for (long i = 0; rounds && !out.half && i < rows; i++)
-        VECTORS(j, count) {
-            Floats *sum = (Floats *)(sums + i * width + j);
-            *sum = to_bf16(*sum);
-        }
-    for (long i = 0; i < rows; i++) {
-        Row to = row_of(&out, row + i, column, count);
-        VECTORS(j, count) store(to, j, *(Floats *)(sums + i * width + j) + 0.0f);
     }
+    const Array out = *job->array;
+    if (rounds && !out.half) CELLS(i, j, rows) sums[i].at[j] = to_bf16(sums[i].at[j]);
+    OUTPUT_CELLS(out, store(line, j * LANES, sums[i].at[j] + 0.0f))
+}
+
+// The same for sums of any size, whose rows are `width` apart.
+static void ragged_epilogue(const Job *job, const float *sums, long width, long row, long rows,
+                            long column, long count) {
+    for (long i = 0; i < rows; i++)
+        for (long j = 0; j < count; j += TILE_COLUMNS)
+            epilogue(job, (const Line *)(sums + i * width + j), 1, row + i, column + j, count - j);
 }
 
 // A block of the result, with its panels of one chunk.
@@ -119,38 +137,54 @@ typedef struct {
     const float *a, *b;
     long a_stride, b_stride, row, rows, column, columns;
     long next_columns; // of B, that lie packed after these
-    long stack_step;   // from one tile's stack to the next one's, or 0 if they share one
     int last;          // chunk, after which the sums are written out
+    float *stack;      // of the tile that is running, which so stays in the first-level cache
+    float *saved;      // the next tile's sums that wait for a later chunk
+    long saved_level;  // floats from one level of those to the next
 } Block;
 
+// Copies the levels from `first` up to `end` between a tile's stack and where it waits.
+INLINE void copy_levels(float *to, long to_level, const float *from, long from_level, long first,
+                        long end) {
+    for (long level = first; level < end; level++) {
+        const Line *tile = (const Line *)(from + level * from_level);
+        CELLS(i, j, TILE_ROWS) ((Line *)(to + level * to_level))[i].at[j] = tile[i].at[j];
+    }
+}
+
 // Panels may be in main memory. So each row of tiles shares the asking for the next panel of A, and
-// the last rows that for the next block of B. Returns where the next block's stacks are.
-static float *run_block(const Job *job, const Chunk *chunk, const Block *x, float *stack,
-                        Mode mode) {
+// the last rows that for the next block of B.
+static void run_block(const Job *job, const Chunk *chunk, Block *x, Mode mode) {
     const long over = ceil_div(x->columns, TILE_COLUMNS), down = ceil_div(x->rows, TILE_ROWS);
     const long a_pace = ceil_div(4 * TILE_ROWS, over);
     const long b_pace = max(4, ceil_div(4 * TILE_COLUMNS, down));
     const long next_block = over * x->b_stride;
-    // So much of the next tile's stack was left by the last chunk, and is no longer cached.
-    const long kept = (chunk->stretch->top + chunk->stretch->resumes) * TILE;
+    const long found = chunk->stretch->top + chunk->stretch->resumes;
+    const long left = x->last ? 0 : chunk->levels;
     for (long i = 0; i < down; i++) {
-        const long row = i * TILE_ROWS, b_asked = (down - 1 - i) * b_pace;
-        for (long j = 0; j < over; j++, stack += x->stack_step) {
-            const long column = j * TILE_COLUMNS;
+        const long row = x->row + i * TILE_ROWS, b_asked = (down - 1 - i) * b_pace;
+        const long rows = min(x->rows - i * TILE_ROWS, TILE_ROWS);
+        for (long j = 0; j < over; j++, x->saved += x->saved_level ? TILE : 0) {
+            const long column = x->column + j * TILE_COLUMNS;
+            const long count = min(x->columns - j * TILE_COLUMNS, TILE_COLUMNS);
             const float *a = x->a + i * x->a_stride, *b = x->b + j * x->b_stride;
             Upcoming next_a = {(char *)(a + x->a_stride) + j * a_pace * chunk->words, a_pace};
             Upcoming next_b = {(char *)b, 0};
-            if (column < x->next_columns && b_asked < 4 * TILE_COLUMNS)
+            if (j * TILE_COLUMNS < x->next_columns && b_asked < 4 * TILE_COLUMNS)
                 next_b = (Upcoming){(char *)(b + next_block) + b_asked * chunk->words, b_pace};
-            if (x->last) prefetch_tile(job, x->row + row, x->column + column);
-            for (long p = 0; p < kept; p += 16) prefetch(stack + x->stack_step + p);
-            run_tile((Line *)stack, chunk, a, b, next_a, next_b, mode);
-            if (x->last)
-                epilogue(job, stack, TILE_COLUMNS, x->row + row, min(x->rows - row, TILE_ROWS),
-                         x->column + column, min(x->columns - column, TILE_COLUMNS));
+            if (x->last) prefetch_tile(job, row, column);
+            for (long level = chunk->lowest; level < max(found, left); level++)
+                UNROLLED(p, TILE / 16) prefetch(x->saved + level * x->saved_level + TILE + 16 * p);
+            copy_levels(x->stack, TILE, x->saved, x->saved_level, chunk->lowest, found);
+            (mode == INT8 ? int8_tile : paired(mode) ? paired_tile : float_tile)(
+                (Line *)x->stack, chunk, a, b, next_a, next_b);
+            if (!x->last)
+                copy_levels(x->saved, x->saved_level, x->stack, TILE, chunk->lowest, left);
+            else if (rows == TILE_ROWS && count == TILE_COLUMNS)
+                epilogue(job, (Line *)x->stack, TILE_ROWS, row, column, TILE_COLUMNS);
+            else ragged_epilogue(job, x->stack, TILE_COLUMNS, row, rows, column, count);
         }
     }
-    return stack;
 }
 
 // The size of the fewest equal blocks, each a multiple of `unit` and about `limit` at most.
@@ -181,9 +215,20 @@ static int thin_product(const Job *job, long words, long depth, Mode mode) {
             merge_levels(top, level, job->integer[1 + leaf], rounds_sums(job));
             top -= level * job->integer[1 + leaf];
         }
-        epilogue(job, top - level, wide, 0, m, left, size);
+        ragged_epilogue(job, top - level, wide, 0, m, left, size);
     }
     return 0;
+}
+
+// Chunks end with whole subtrees if they can, so that few sums have to wait for the next one.
+INLINE long chunk_words(long words, long leaves, Mode mode) {
+    if (words <= CHUNK_WORDS) return round_up(max(words, 1), LANES);
+    long subtree = words / leaves;
+    // A chunk of int8 ends between blocks, so it may need up to one more than its share.
+    if (subtree > CHUNK_WORDS)
+        return block_size(subtree, CHUNK_WORDS, LANES) + (mode == INT8) * int8_words(INT8_BLOCK);
+    while (2 * subtree <= CHUNK_WORDS) subtree *= 2;
+    return subtree;
 }
 
 static int matmul(const Job *job) {
@@ -204,9 +249,7 @@ static int matmul(const Job *job) {
 
     Chunk chunk;
     Cursor at = {0};
-    // A chunk of int8 ends between blocks, so it may need up to one more than its share.
-    const long spare = mode == INT8 && words > CHUNK_WORDS ? int8_words(INT8_BLOCK) : 0;
-    const long kc = block_size(max(words, 1), CHUNK_WORDS, LANES) + spare;
+    const long kc = chunk_words(words, leaves, mode);
     next_chunk(job, &at, &chunk, kc, mode);
     const int whole = at.leaf == leaves;
     const long wide = whole ? n : block_size(n, STACK_SIDE, TILE_COLUMNS);
@@ -221,7 +264,7 @@ static int matmul(const Job *job) {
     Side a = {NULL, stride_for(kc, TILE_ROWS)}, b = {NULL, stride_for(kc, TILE_COLUMNS)};
     const long a_room = packed_a->at ? 0 : ceil_div(mc + LANES, TILE_ROWS) * a.stride;
     const long b_room = packed_b->at ? 0 : nc / TILE_COLUMNS * b.stride;
-    const long stack_room = depth * (whole ? TILE : mc * wide);
+    const long saved_level = whole ? 0 : mc * wide, stack_room = depth * (TILE + saved_level);
     if (!(a.at = scratch(4 * (a_room + b_room + stack_room + (mode == INT8) * INT8_ROOM))))
         return -1;
     b.at = a.at + a_room;
@@ -229,7 +272,9 @@ static int matmul(const Job *job) {
     if (packed_a->at) a = packed_side(packed_a, 0, job->start['M' - 'A'], m, words);
     if (packed_b->at) b = packed_side(packed_b, 1, job->start['N' - 'A'], n, words);
     if (!a.at || !b.at) return -1;
-    Block block = {.a_stride = a.stride, .b_stride = b.stride, .stack_step = !whole * depth * TILE};
+    Block block = {.a_stride = a.stride, .b_stride = b.stride};
+    block.stack = stacks;
+    block.saved_level = saved_level;
 
     for (long left = 0; left < n; left += wide) {
         for (long row = 0; row < m; row += mc) {
@@ -237,7 +282,7 @@ static int matmul(const Job *job) {
             block.row = row;
             block.rows = min(mc, m - row);
             for (at = (Cursor){0}; at.leaf < leaves;) {
-                float *stack = stacks;
+                block.saved = stacks + depth * TILE;
                 next_chunk(job, &at, &chunk, kc, mode);
                 block.last = at.leaf == leaves;
                 block.a = panels_of(a, &chunk, 0, row, block.rows, mode, room);
@@ -246,7 +291,7 @@ static int matmul(const Job *job) {
                     block.next_columns = b.packed ? right - block.column - block.columns : 0;
                     if (!one_b_block || row == 0)
                         block.b = panels_of(b, &chunk, 1, block.column, block.columns, mode, room);
-                    stack = run_block(job, &chunk, &block, stack, mode);
+                    run_block(job, &chunk, &block, mode);
                 }
             }
         }

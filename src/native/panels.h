@@ -30,6 +30,7 @@ typedef struct {
 typedef struct {
     long first_word, words;
     int slices, stretches, rounds;
+    int lowest, levels; // of the stack: the lowest that it changes, and how many it leaves
     Slice slice[CHUNK_SLICES];
     Stretch stretch[CHUNK_SLICES];
 } Chunk;
@@ -56,6 +57,7 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long kc, Mode m
     chunk->slices = chunk->stretches = 0;
     chunk->first_word = at->words;
     chunk->rounds = rounds_sums(job);
+    chunk->lowest = at->top;
     while (at->leaf < leaves && max(chunk->slices, chunk->stretches) < CHUNK_SLICES) {
         const Array *a = &job->array[FIRST_A + 3 * at->pair];
         long size = a->size[1] / leaves, depth = next_depth(size - at->k, kc, mode);
@@ -83,8 +85,10 @@ static void next_chunk(const Job *job, Cursor *at, Chunk *chunk, long kc, Mode m
         if (++at->pair < pairs) continue;
         open->merges = job->integer[1 + at->leaf];
         *at = (Cursor){.leaf = at->leaf + 1, .words = at->words, .top = at->top + 1 - open->merges};
+        chunk->lowest = min(chunk->lowest, at->top - 1);
         open = NULL;
     }
+    chunk->levels = at->top + at->started;
     chunk->words = at->words - chunk->first_word;
 }
 
