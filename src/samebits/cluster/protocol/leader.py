@@ -196,7 +196,8 @@ class Leader:
             patience = 2 * context.beat if membership.absent else 0.0
         if len(pongs) < needed and quiet > 2 * context.beat:
             self._wait_for(f"{len(pongs)} of the {needed} that the job needs are here.{short}")
-        if quiet < patience or context.now < self._start_at:
+        arriving = self._setup.joining and membership.still_arriving(needed)
+        if arriving or quiet < patience or context.now < self._start_at:
             return
         if any(pong.spec for pong in pongs):
             if self._log.state.start is None:  # Otherwise each is refused alone, at its next pong.

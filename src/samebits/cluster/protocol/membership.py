@@ -97,6 +97,20 @@ class Membership:
     def answered(self, name: str) -> bool:
         return self.members[name].pong.serial >= self._roll_call
 
+    def still_arriving(self, needed: int) -> bool:
+        """Whether newcomers made up the `needed` hosts so lately that others may be on their way.
+
+        A host that misses the start costs a save and a restart. The longer the newcomers took to
+        arrive, the longer the next may take.
+        """
+        context, members = self._context, self.members.values()
+        new = sorted(member.arrived for member in members if not member.pong.veteran)
+        missing = needed - (len(members) - len(new))
+        if not 0 < missing <= len(new):
+            return False
+        patience = min(max(2 * (new[-1] - new[0]), 2 * context.beat), context.timeout / 3)
+        return context.now < min(new[-1] + patience, new[missing - 1] + context.timeout)
+
     def beat(self, generation: int, orders: m.Orders) -> None:
         """Drop the silent, and send a heartbeat if one is due."""
         context = self._context
