@@ -1,4 +1,5 @@
 from functools import cache
+from pathlib import Path
 
 import pytest
 from hypothesis import given, settings
@@ -6,6 +7,7 @@ from hypothesis import strategies as st
 
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
+from samebits.job import resolve
 from samebits.layout.choose import choose_layout
 from samebits.layout.costs import CostModel
 from samebits.layout.layout import HostShape
@@ -98,3 +100,24 @@ def test_between_hosts_the_largest_pass_is_taken_unless_it_fills_memory_to_the_b
     assert roomy.micro_batch == 16
     needed = CostModel(spec, roomy).memory(0).total
     assert choose_layout(spec, hosts_of(1, 1, memory=needed + 1), wishes).micro_batch == 8
+
+
+@cache
+def target(batch):
+    settings = [f"train.batch={batch}", "train.precision=int8", "train.gradients=bf16"]
+    return resolve(Path(__file__).parents[2] / "benchmarks/target.toml", settings)[0].draft
+
+
+def test_a_little_more_memory_does_not_buy_a_much_larger_layout_that_is_no_faster():
+    for gib in 29, 33:
+        hosts = hosts_of(*[8] * 15, memory=gib * GIB)
+        layout = choose_layout(target(48), hosts, ANYTHING, resizing=True)
+        assert (layout.tp, layout.micro_batch) == (8, 3)
+
+
+@pytest.mark.parametrize("gib", [14.5, 15, 17])
+def test_all_that_a_host_may_take_fits_in_it(gib):
+    layout = choose_layout(target(60), hosts_of(*[16] * 64, memory=int(gib * GIB)), ANYTHING)
+    costs = CostModel(target(60), layout)
+    assert costs.memory(0).total < 14 * GIB and not layout.recompute
+    assert max(map(costs.most_memory, costs.hosts)) <= 0.95 * gib * GIB

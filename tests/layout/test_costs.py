@@ -9,6 +9,7 @@ import pytest
 
 from samebits.config import Optimizer
 from samebits.layout.costs import CostModel, least_traffic
+from samebits.layout.overhead import AGENT_BYTES
 from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers
 
@@ -66,10 +67,10 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
         ("bf16", layout_of([2, 2]), "muon"),
     ],
 )
-def test_memory_is_within_15_percent_of_the_estimate(precision, layout, kind):
+def test_memory_is_never_over_the_estimate_nor_far_under_it(precision, layout, kind):
     with ProcessPoolExecutor(1, get_context("spawn")) as fresh:  # or ranks inherit pytest's heap
         estimated, measured = fresh.submit(memory_of, precision, layout, kind).result()
-    assert estimated == pytest.approx(measured, rel=0.15)
+    assert measured <= estimated <= 1.25 * measured
 
 
 def memory_of(precision, layout, kind):
@@ -81,11 +82,13 @@ def memory_of(precision, layout, kind):
         worker.step(2)
         text = Path("/proc/self/smaps_rollup").read_text()
         worker.step(3)  # no rank frees anything until all have looked
-        return 1024 * int(re.search(r"Pss:\s+(\d+)", text)[1]) if snapshot else 0
+        sizes = re.findall(r"Pss_(?:Anon|Shmem):\s+(\d+)", text)  # code's pages can be dropped
+        return 1024 * sum(map(int, sizes)) if snapshot else 0
 
     measured = sum(on_workers(job, layout, work, small_buckets=False))
     estimates = CostModel(job.spec, layout)
-    return sum(estimates.memory(host).total for host in range(len(layout.ranks))), measured
+    agents = AGENT_BYTES * len(layout.ranks)  # which aren't measured
+    return sum(map(estimates.most_memory, estimates.hosts)) - agents, measured
 
 
 def test_only_the_groups_that_span_hosts_go_without_shared_memory():

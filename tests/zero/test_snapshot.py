@@ -48,7 +48,7 @@ def store(tmp_path):
     return Store(str(tmp_path), backend=Turnstile(tmp_path))
 
 
-def snapshot_of(state, check=lambda: None):
+def snapshot_of(state, check=lambda: None, room=None):
     """On a host with so many ranks that each writes one shard at a time."""
     return Snapshot(
         0,
@@ -56,6 +56,7 @@ def snapshot_of(state, check=lambda: None):
         [(id, list(each)) for id, each in enumerate(state)],
         check,
         upload_slots(1),
+        room,
     )
 
 
@@ -79,9 +80,12 @@ def test_an_update_copies_only_what_is_left_and_waits_for_no_store(state, store,
     assert loaded(store, writing.result()) == expected
 
 
-def test_without_room_for_copies_an_update_waits_for_the_writer(state, store, monkeypatch):
-    monkeypatch.setattr(snapshots.machine, "available_memory", lambda: 0)
-    expected, snapshot = state.tobytes(), snapshot_of(state)
+@pytest.mark.parametrize(("free", "room"), [(0, None), (2**40, 0)])
+def test_without_room_for_copies_an_update_waits_for_the_writer(
+    state, store, monkeypatch, free, room
+):
+    monkeypatch.setattr(snapshots.machine, "available_memory", lambda: free)
+    expected, snapshot = state.tobytes(), snapshot_of(state, room=room)
     with ThreadPoolExecutor() as pool:
         update = pool.submit(lambda: (snapshot.detach(), state.fill(-1)))
         writing = pool.submit(snapshot.write, store, 1, 1)

@@ -97,7 +97,9 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
 
 def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
     yield "layout", situation.layout.describe()
-    yield "memory", f"{text.size(sum(situation.memory.values()))} a host"
+    needed, most = text.size(sum(situation.memory.values())), text.size(situation.most_memory)
+    spare = f"; up to {most} with what it takes of the spare memory" * (most != needed)
+    yield "memory", f"{needed} a host{spare}"
     yield (
         "",
         ", ".join(f"{part} {text.size(size)}" for part, size in situation.memory.items() if size),

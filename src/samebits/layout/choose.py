@@ -10,7 +10,7 @@ from samebits.config import LayoutWishes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import evenly, leaves_in
-from samebits.layout.costs import CostModel, checkpoint_bytes, rough_seconds
+from samebits.layout.costs import CostModel, rough_seconds
 from samebits.layout.layout import HostShape, Layout
 from samebits.spec import Spec
 
@@ -50,7 +50,7 @@ def choose_layout(
         for ties in _ranked(spec, hosts, attempt, resizing):
             tried += [_fit(spec, layout, seconds, hosts) for layout, seconds in ties]
             if fitting := [fit for fit in tried if fit.room >= 0]:
-                return min(fitting, key=lambda fit: fit.cost).layout
+                return _best(fitting)
     best = max(tried, key=lambda fit: fit.room)
     has = _usable(hosts[best.host])
     raise Refused(
@@ -64,34 +64,44 @@ class _Fit(NamedTuple):
     layout: Layout
     host: int  # the one with least room
     room: int  # the bytes that it has left, negative if the layout doesn't fit
-    cost: float
+    seconds: float
+    needed: int  # by that host
+
+
+def _best(fitting: Sequence[_Fit]) -> Layout:
+    """Between hosts the pass isn't cut to save memory: it would hide less of the link."""
+    fastest: dict[tuple[object, ...], _Fit] = {}
+    for fit in sorted(fitting, key=lambda fit: fit.seconds):
+        layout = fit.layout
+        alone = max(layout.ranks) == layout.size
+        fastest.setdefault((layout.ranks, layout.tp, alone and layout), fit)
+    return min(fastest.values(), key=lambda fit: fit.seconds * fit.needed**WORTH_OF_MEMORY).layout
 
 
 def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
-    """Memory that is left over is for the host's part of a checkpoint, then for a backlog for the
+    """Memory that is left over is for a copy of the host's part of a checkpoint, then for a backlog for the
     link and for taking over others' work."""
     costs = CostModel(spec, layout)
     used = costs.hosts
     room = {host: _usable(hosts[host]) - costs.memory(host).total for host in used}
+    spare = {host: _spare(costs, host, room[host]) * (len(used) > 1) for host in used}
+    if any(room[host] < costs.save_bytes(host) for host in used):
+        layout = replace(layout, save_bytes=max(0, min(room[host] - spare[host] for host in used)))
     if len(used) > 1:
-        spare = {host: _spare(costs, host, room[host]) for host in used}
         layout = replace(
             layout,
             backlog=all(spare[host] >= costs.level_bytes(host) for host in used),
             replica_bytes=min(costs.replica_bytes(host, spare[host]) for host in used),
         )
     tightest = min(room, key=room.__getitem__)
-    # Between hosts, no speed is traded: a smaller pass hides less of a link of unknown speed.
-    needed = _usable(hosts[tightest]) - room[tightest]
-    cost = seconds * (needed**WORTH_OF_MEMORY if len(used) == 1 else 1)
-    return _Fit(layout, tightest, room[tightest], cost)
+    return _Fit(layout, tightest, room[tightest], seconds, costs.memory(tightest).total)
 
 
 def _spare(costs: CostModel, host: int, room: int) -> int:
-    held = checkpoint_bytes(costs.spec) * costs.layout.ranks[host] // costs.layout.size
+    copy = costs.save_bytes(host)
     busiest = max(costs.memory(each).activations for each in costs.hosts)
     useful = SPARE_PASSES * (busiest + costs.level_bytes(host))
-    return min(room - held if room >= held else room, useful)
+    return min(room - copy if room >= copy else room, useful)
 
 
 def _usable(host: HostShape) -> int:

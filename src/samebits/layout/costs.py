@@ -11,6 +11,7 @@ from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.assignment import BatchAssignment, leaves_in
 from samebits.layout.layout import HostShape, Layout
+from samebits.layout.overhead import process_bytes
 from samebits.layout.search import Room, even_stages, fastest
 from samebits.layout.stages import by_replica
 from samebits.layout.timing import Speeds, Workload, expected, predict
@@ -20,13 +21,10 @@ from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
 from samebits.zero import whole_matrices
 from samebits.zero.buckets import Buckets, dense_sizes
-from samebits.zero.snapshot import writers
+from samebits.zero.snapshot import shards_at_once
 
-# Measured: an interpreter with NumPy and samebits loaded, and what each fork of it comes to own.
-HOST_BYTES = 40 << 20
-RANK_BYTES = 7 << 20
-# A rank that computes also has the kernels' scratch space, its programs, and part-used huge pages.
-COMPUTING_BYTES = 7 << 20
+# An embedding's gradient has a row for each token. Summing and sending it makes so many copies.
+SPARSE_COPIES = 3
 # Backward's own values take about as much as this many segments' activations, in a stage of any
 # length. With recomputation, they take this fraction of a whole pass's.
 FIXED_SEGMENTS = 4
@@ -62,11 +60,11 @@ class Memory(NamedTuple):
 
     weights: int  # the one working copy
     state: int  # owned master weights, moments and summed gradients
-    snapshot: int  # shards being written; more are copied ahead only into memory that is free
+    snapshot: int  # shards being written; `CostModel.most_memory` has those copied ahead
     gradients: int  # the replicas' stacks and rings
     exchange: int  # weights on their way out, subtrees that wait for siblings, Muon's matrices
     activations: int
-    processes: int
+    processes: int  # interpreters, their tables and programs, sockets and page tables
 
     @property
     def total(self) -> int:
@@ -142,16 +140,17 @@ class CostModel:
         queues = whole_matrices.queues(self._homes[host], layout, host)
         exchange += 2 * sum(map(whole_matrices.scratch_elements, queues))
         exchange += self._matrix_bytes[host] + self._matrix_traffic(host)[0]
-        being_written = len(ranks) * writers(max(1, len(ranks))) * SHARD_BYTES
-        return Memory(
+        being_written = shards_at_once(len(layout.ranks)) * SHARD_BYTES
+        tensors = Memory(
             weights=self._copy_bytes(host, lambda info: info.copy_bytes),
             state=int(4 * state * owned),
             snapshot=min(int(checkpoint_bytes(spec) * owned), being_written),
             gradients=gradients,
             exchange=int(exchange),
             activations=activations,
-            processes=HOST_BYTES + RANK_BYTES * len(ranks),
+            processes=0,
         )
+        return tensors._replace(processes=process_bytes(spec.graph, layout, host, tensors.total))
 
     def _for_passes(self, assignment: BatchAssignment, host: int) -> tuple[int, int]:
         """The bytes of the host's gradients, and of its activations."""
@@ -159,11 +158,22 @@ class CostModel:
         gradients = activations = 0
         for rank in layout.ranks_on(host):
             passes = assignment.micro_batches(rank // layout.tp)
-            gradients += sum(map(len, self._buckets.written_by(passes).values()))
+            written = self._buckets.written_by(passes)
+            gradients += self._buckets.dtype.itemsize * sum(map(len, written.values()))
             if passes:
                 leaves = max(each.leaves.size for each in passes)
                 activations += self._pass_bytes(leaves, rank in local)
-        return self._buckets.dtype.itemsize * gradients, activations
+                gradients += self._sparse_bytes(sum(each.leaves.size for each in passes))
+                gradients += self._sparse_bytes(leaves) * (len(written) - 1 + SPARSE_COPIES)
+        return gradients, activations
+
+    def _sparse_bytes(self, leaves: int) -> int:
+        """One rank's part of the embeddings' gradients, if every lookup is of another row."""
+        graph = self.spec.graph
+        tokens = max((math.prod(field.shape) for field in graph.fields.values()), default=1)
+        lookups = leaves * graph.leaf_rows * tokens
+        tables = (x for use, x in zip(graph.uses, self._buckets.shapes, strict=True) if use.sparse)
+        return sum(4 * min(rows, lookups // self.layout.tp) * width for rows, width in tables)
 
     def _matrix_traffic(self, host: int) -> tuple[float, float]:
         """For Muon, the bytes that `host` sends as an owner, and those that it sends as a home."""
@@ -187,15 +197,22 @@ class CostModel:
         return max(0, (now + spare) * self.layout.tp // self.layout.ranks[host])
 
     def most_memory(self, host: int) -> int:
-        """With all that moving work between hosts may take."""
+        """With all that moving work between hosts may take, and a slow save's copies."""
         layout, memory = self.layout, self.memory(host)
         stages = layout.replica_bytes * layout.ranks[host] // layout.tp + self._beside_stages(host)
         more = stages - memory.activations - memory.gradients
-        return memory.total + max(0, more) * bool(layout.replica_bytes)
+        copies = self.save_bytes(host) if layout.save_bytes is None else layout.save_bytes
+        return memory.total + max(0, more) * bool(layout.replica_bytes) + copies
+
+    def save_bytes(self, host: int) -> int:
+        """What a copy of the host's whole part of a checkpoint would add."""
+        part = checkpoint_bytes(self.spec) * self.layout.ranks[host] // self.layout.size
+        return max(0, part - self.memory(host).snapshot)
 
     def _beside_stages(self, host: int) -> int:
         ring = self._buckets.ring_size * self._buckets.dtype.itemsize
-        return (ring + COMPUTING_BYTES) * self.layout.ranks[host]
+        sparse = self._sparse_bytes(self.layout.micro_batch) * (1 + SPARSE_COPIES)
+        return (ring + sparse) * self.layout.ranks[host]
 
     def traffic(self, host: int) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
@@ -262,7 +279,7 @@ class CostModel:
         leaves = min(layout.micro_batch, self.spec.graph.leaves)
         pooled = all(map(layout.groups_fit_on, self.hosts))
         return Room(
-            leaf=(self._pass_bytes(leaves, pooled) - COMPUTING_BYTES) * layout.tp / leaves,
+            leaf=self._pass_bytes(leaves, pooled) * layout.tp / leaves,
             fixed=FIXED_WHEN_RECOMPUTING if layout.recompute else FIXED_SEGMENTS / buckets.segments,
             level=buckets.dtype.itemsize * buckets.dense_size * layout.tp,
         )
@@ -287,7 +304,7 @@ class CostModel:
         graph, tp = self.spec.graph, self.layout.tp
         rows = leaves * graph.leaf_rows
         own, shared = activation_bytes(graph, rows, tp, self.layout.recompute, pooled)
-        return own + shared // tp + COMPUTING_BYTES
+        return own + shared // tp
 
     def _copy_bytes(self, host: int, bytes_of: Callable[[ParameterInfo], int]) -> int:
         tp_ranks = len(self._tp_ranks[host])

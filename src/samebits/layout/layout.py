@@ -30,6 +30,7 @@ class Layout(msgspec.Struct, frozen=True):
     isa: str | None = None
     replica_bytes: int = 0  # for one's activations and gradients, when work moves between hosts
     backlog: bool = False  # whether a whole gradient may wait for the link, and not just a part
+    save_bytes: int | None = None  # for a host's copies of a slow save, if not all of it fits
 
     @property
     def size(self) -> int:

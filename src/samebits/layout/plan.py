@@ -76,7 +76,8 @@ class Situation(Struct, frozen=True):
     """The job on a number of hosts. Bytes are those of the host with the most."""
 
     layout: Layout
-    memory: dict[str, int]
+    memory: dict[str, int]  # what it needs
+    most_memory: int  # with what it takes of the rest, to move layers and to copy a slow save
     traffic: int  # sent in a step
     least_traffic: int
     busiest_rows: int  # of the batch, on one replica
@@ -201,6 +202,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     return Situation(
         layout,
         max(map(costs.memory, costs.hosts), key=sum)._asdict(),
+        max(map(costs.most_memory, costs.hosts)),
         traffic,
         least_traffic(spec, len(costs.hosts)),
         balance.most * spec.graph.leaf_rows,

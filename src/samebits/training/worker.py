@@ -298,7 +298,7 @@ class Worker:
         blocks = sorted((block.id, arrays) for block, arrays in self.optimizer.blocks())
         ranks = self.layout.ranks[self._memory.host]
         check, slots = self.optimizer.check_all, self._memory.upload_slots
-        self._snapshot = Snapshot(self.rank, ranks, blocks, check, slots)
+        self._snapshot = Snapshot(self.rank, ranks, blocks, check, slots, self.layout.save_bytes)
         return self._snapshot
 
     def _detach(self) -> None:

@@ -20,9 +20,14 @@ SHARDS_A_HOST = 16  # being written at once
 SHARDS_A_JOB = 128
 
 
+def shards_at_once(hosts: int) -> int:
+    """How many each of a job's `hosts` writes at once."""
+    return min(SHARDS_A_HOST, max(2, SHARDS_A_JOB // hosts))
+
+
 def upload_slots(hosts: int) -> Semaphore:
     """What a host's ranks share, to take turns at the store. Make it before they fork."""
-    return Semaphore(min(SHARDS_A_HOST, max(2, SHARDS_A_JOB // hosts)))
+    return Semaphore(shards_at_once(hosts))
 
 
 def writers(ranks: int) -> int:
@@ -34,15 +39,21 @@ class Snapshot:
     """A rank's blocks as they were at a step's end. Call `detach` before any of them changes.
 
     `check` raises if they were corrupted. It runs after the last copy, so that whatever had changed
-    by then is found.
+    by then is found. The host's `ranks` copy ahead no more than `room` bytes in all.
     """
 
     def __init__(
-        self, rank: int, ranks: int, blocks: Blocks, check: Callable[[], None], slots: Semaphore
+        self,
+        rank: int,
+        ranks: int,
+        blocks: Blocks,
+        check: Callable[[], None],
+        slots: Semaphore,
+        room: int | None = None,
     ) -> None:
         self.stall = 0.0  # seconds that `detach` held training up
         self._rank, self._ranks, self._check = rank, ranks, check
-        self._slots = slots
+        self._slots, self._room = slots, room
         self._live = dict(enumerate(cut(blocks)))
         self._parts = len(self._live)
         self._live_bytes = sum(size_of(arrays) for _, arrays in blocks)
@@ -70,11 +81,17 @@ class Snapshot:
         began = time.perf_counter()
         while self._live:
             with self._copied:
-                if self._live and 2 * self._ranks * self._live_bytes > machine.available_memory():
+                if self._live and not self._has_room():
                     self._copied.wait()
                 elif self._live:
                     self._copy(max(self._live))
                 self.stall = time.perf_counter() - began
+
+    def _has_room(self) -> bool:
+        """Free memory alone can't tell: a later step may need what no step has touched yet."""
+        needed = self._ranks * self._live_bytes
+        allowed = self._room is None or needed <= self._room
+        return allowed and 2 * needed <= machine.available_memory()
 
     def _copy(self, part: int) -> None:
         self._drafts[part] = Draft(self._live[part])
