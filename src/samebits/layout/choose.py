@@ -79,8 +79,8 @@ def _best(fitting: Sequence[_Fit]) -> Layout:
 
 
 def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
-    """Memory that is left over is for a copy of the host's part of a checkpoint, then for a backlog for the
-    link and for taking over others' work."""
+    """Memory that is left over is for a copy of the host's part of a checkpoint, then for a
+    backlog for the link and for taking over others' work."""
     costs = CostModel(spec, layout)
     used = costs.hosts
     room = {host: _usable(hosts[host]) - costs.memory(host).total for host in used}
