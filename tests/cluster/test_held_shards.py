@@ -12,7 +12,7 @@ from samebits.cluster.protocol.messages import GenerationPlan, Peer
 from samebits.config import Checkpoints, Evaluation
 from samebits.layout.costs import checkpoint_bytes
 from samebits.layout.layout import Layout
-from samebits.store import Checkpoint, Generation, open_store
+from samebits.store import Checkpoint, Generation, Steps, open_store
 from samebits.store.held import HeldFiles
 from samebits.system import local_disk, processes
 from tests.cluster.real import CONFIG, kill, ranks_of
@@ -31,6 +31,11 @@ def restart_in_a_save(run, meanwhile):
     assert run.goes_on(2, after=1).generation == 2
     assert run.entries(Generation)[1].checkpoint == checkpoint
     run.stop()
+    (loading,) = [entry.loading for entry in run.entries(Steps) if entry.loading]
+    read = (loading.own + loading.peers + loading.store).nbytes
+    assert read == checkpoint_bytes(jobs.load(CONFIG)[0].spec)
+    assert f"Loaded step {checkpoint.step}: {loading.describe()}." in launcher.output
+    return loading
 
 
 def test_restarted_ranks_need_no_shard_from_the_store(run):
@@ -38,7 +43,7 @@ def test_restarted_ranks_need_no_shard_from_the_store(run):
         for shard in Path(run.url, checkpoint.folder).glob("*.shard"):
             shard.unlink()
 
-    restart_in_a_save(run, delete_shards)
+    assert restart_in_a_save(run, delete_shards).store.nbytes == 0
 
 
 def test_a_copy_that_changed_in_memory_is_read_from_the_store(run):
@@ -52,7 +57,7 @@ def test_a_copy_that_changed_in_memory_is_read_from_the_store(run):
                     flipped += os.pwrite(file.fileno(), bytes([data[-1] ^ 1]), len(data) - 1)
         assert flipped
 
-    restart_in_a_save(run, flip)
+    assert restart_in_a_save(run, flip).store.nbytes > 0
 
 
 class Host:

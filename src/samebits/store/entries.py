@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from samebits.errors import Diverged
 from samebits.state.record import StepRecord
 from samebits.store.faults import Checks, Fault, Passed
+from samebits.store.loading import Loading
 
 Number = Annotated[int, Meta(ge=0, lt=2**48)]
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
@@ -126,6 +127,7 @@ class Steps(Struct, frozen=True, tag="steps", omit_defaults=True):
     generation: Number
     records: tuple[StepRecord, ...]
     passed: Passed | None = None
+    loading: Loading | None = None  # in a generation's first, if several hosts loaded a checkpoint
 
     def __post_init__(self) -> None:
         for r in self.records:

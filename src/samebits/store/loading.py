@@ -1,8 +1,9 @@
 """Where a generation's ranks got their checkpoint from, and how long each part took."""
 
 from collections.abc import Sequence
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from samebits import text
 
@@ -10,7 +11,7 @@ from samebits import text
 class Source(Struct, frozen=True):
     """`nbytes` had all come from it `seconds` after their ranks were told to start."""
 
-    nbytes: int = 0
+    nbytes: Annotated[int, Meta(ge=0, lt=2**62)] = 0
     seconds: float = 0.0
 
     def __add__(self, other: "Source") -> "Source":

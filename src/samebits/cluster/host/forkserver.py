@@ -34,6 +34,7 @@ from samebits.layout.layout import Layout
 from samebits.state import digest
 from samebits.store import Store
 from samebits.store.held import HeldFiles
+from samebits.store.loading import Loading
 from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
@@ -187,6 +188,8 @@ class ForkServer:
 def merge(reports: Sequence[Report]) -> Report:
     """One report for a host, from the same one of each of its ranks."""
     first = reports[0]
+    if loadings := [one.loading for one in reports if isinstance(one, Ready) and one.loading]:
+        return msgspec.structs.replace(first, loading=Loading.of_all(loadings))
     if isinstance(first, Stepped):
         parts = (one.partial_digest for one in reports if isinstance(one, Stepped))
         return msgspec.structs.replace(first, partial_digest=digest.add_encoded(parts).tobytes())

@@ -136,15 +136,16 @@ class Rank:
         mesh.timeline.since("fork", context.began)
         with span("set up"):
             worker = Worker(context.job, context.layout, self._rank, context.memory, mesh)
+        loading = None
         if plan.checkpoint:
             try:
-                self._load(worker, plan.checkpoint)
+                loading = self._load(worker, plan.checkpoint)
             except Damaged as error:
                 self._report(self._trouble(error, "damaged"))
                 return
         else:
             worker.initialize()
-        self._report(Ready(plan.generation))
+        self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
         snapped = plan.step
 

@@ -11,6 +11,7 @@ from samebits.state.digest import finish
 from samebits.state.record import StepRecord
 from samebits.store.entries import Steps
 from samebits.store.faults import Passed
+from samebits.store.loading import Loading
 from samebits.store.retention import SHORTEST_INTERVAL, save_interval
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
@@ -57,12 +58,19 @@ class CommitTracker:
         self._gave_up = False
         self._reports: Counter[str] = Counter()
         self.loaded: set[str] = set()
+        self._loadings: list[Loading] = []
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
         self._written: dict[int, dict[str, m.Written]] = {}
 
     @property
     def ready(self) -> bool:
         return len(self.loaded) == len(self.workers)
+
+    @property
+    def loading(self) -> Loading | None:
+        """How several hosts got their checkpoint: once all have, until a log entry has said so."""
+        whole = len(self._loadings) == len(self.workers) > 1
+        return Loading.of_all(self._loadings) if whole else None
 
     @property
     def urgent(self) -> bool:
@@ -86,6 +94,7 @@ class CommitTracker:
         match report:
             case m.Ready():
                 self.loaded.add(host)
+                self._loadings += [report.loading] if report.loading else []
                 self.saved_at = now
             case m.Written():
                 self._written.setdefault(report.step, {})[host] = report
@@ -99,8 +108,8 @@ class CommitTracker:
     def take_steps(self) -> Steps:
         """The entry for the steps that are whole."""
         passed = self._passed if self._passed != Passed(0) else None
-        entry = Steps(self.plan.generation, tuple(self.steps), passed)
-        self.steps, self._passed = [], Passed(0)
+        entry = Steps(self.plan.generation, tuple(self.steps), passed, self.loading)
+        self.steps, self._passed, self._loadings = [], Passed(0), []
         return entry
 
     def in_touch(self, pong: m.Pong) -> bool:

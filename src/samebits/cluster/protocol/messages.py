@@ -12,6 +12,7 @@ from samebits.state.record import StepRecord
 from samebits.state.spot_checks import Round
 from samebits.store.entries import Checkpoint
 from samebits.store.faults import Suspect
+from samebits.store.loading import Loading
 from samebits.store.retention import save_due
 from samebits.store.shards import Shard
 
@@ -114,6 +115,7 @@ class Ready(Struct, frozen=True, tag=True):
     """The ranks hold the generation's first state, checked against its digest."""
 
     generation: int
+    loading: Loading | None = None  # of a checkpoint
 
 
 class Stepped(Struct, frozen=True, tag=True):

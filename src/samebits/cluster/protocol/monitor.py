@@ -41,7 +41,11 @@ class GenerationMonitor:
         return (self.tracker.plan.generation, self.tracker.orders) if self.running else m.HALT
 
     def on_report(self, host: str, report: m.Ready | m.Stepped | m.Written) -> None:
+        was_ready = self.tracker.ready
         self.tracker.add(host, report, self._context.now)
+        if not was_ready and (loading := self.tracker.loading):
+            text = f"Loaded step {self.tracker.plan.step}: {loading.describe()}."
+            self._membership.tell_all(m.Notice(text))
         if isinstance(report, m.Stepped) and host == self.tracker.workers[0]:
             self._stalls.on_step(report.record.seconds)
 
