@@ -53,7 +53,7 @@ class Round(msgspec.Struct, frozen=True):
     """The checks of the work of `step`, which are reported with the step after it.
 
     `agreed` counts the pieces of all ranks. `cleared` is the last step at or after which every kind
-    has been checked on every rank, with no difference, or 0 until this generation has done so.
+    has agreed three times on every rank, or 0 until this generation has done so.
     So a core that gets every call of some kernel wrong began that after `cleared`.
     Of several differences in a round, one is settled and reported.
     """

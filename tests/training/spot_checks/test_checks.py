@@ -20,7 +20,7 @@ from tests.training.harness import (
 from tests.training.spot_checks import bad_core
 
 ALWAYS = 1e9  # a budget that pays for a full round in every step, on any machine
-STEPS = 14
+STEPS = 20
 MUON = Optimizer(kind="muon", lr=3e-3)
 
 
@@ -33,7 +33,7 @@ def rounds_with(layout, faults, optimizer=None, errs=lambda step: True):
             bad_core.plant(phase, errs, names)
         worker, rounds = Worker(job, layout, rank, memory, mesh, ALWAYS), []
         worker.initialize()
-        for step in range(1, 3 * STEPS):
+        for step in range(1, 2 * STEPS):
             if checked := worker.step(step).spot_checks:
                 rounds.append(checked)
                 if checked.difference:
@@ -85,7 +85,7 @@ def test_no_step_is_cleared_from_the_first_that_a_core_got_wrong():
     rounds = rounds_with(layout_of([1, 1, 1]), faults, errs=lambda step: step >= STEPS)
     assert rounds[-1].difference.step >= STEPS
     assert rounds[0].cleared == 0
-    assert STEPS - 8 < rounds[-1].cleared < STEPS
+    assert STEPS - 12 < rounds[-1].cleared < STEPS
 
 
 @pytest.mark.parametrize(
@@ -111,6 +111,13 @@ def test_sound_hosts_agree_on_every_kind_and_no_bit_moves(layout, changes, befor
     assert {kind.phase for each in rounds for kind in each.kinds} == set(bad_core.KERNELS)
     assert rounds[-1].cleared
     assert sum(each.agreed for each in rounds) > 4 * len(rounds)
+
+
+def test_steps_that_skip_the_update_are_not_cleared_by_it():
+    job = job_of(*llama(), skip=tuple(range(3, STEPS + 1)))
+    steps = range(1, STEPS + 1)
+    results = on_workers(job, layout_of([1]), lambda w: take_steps(w, steps), spot_checks=ALWAYS)
+    assert results[0][0][-1].spot_checks.cleared == 0
 
 
 def test_a_budget_of_0_checks_nothing():

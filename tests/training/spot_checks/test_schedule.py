@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from samebits.state.spot_checks import Difference, Kind, Result
-from samebits.training.spot_checks.schedule import MOST_KINDS, Schedule
+from samebits.state.spot_checks import Kind
+from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule
 from samebits.training.spot_checks.tally import Tally
 
 KINDS = [Kind("forward", f"kernel {number}") for number in range(20)]
@@ -28,19 +28,18 @@ def test_it_spends_its_budget_and_no_more(price):
     schedule, rounds = simulate(costs, 2000)
     turns = Counter(kind for kinds in rounds for kind in kinds)
     assert 0.9 < sum(costs[kind] * count for kind, count in turns.items()) / 2000 / BUDGET < 1.05
-    assert 2000 - schedule.cleared < 2 * len(KINDS) * price / BUDGET
+    assert 2000 - min(schedule.taken.values()) < 2 * len(KINDS) * price / BUDGET
 
 
-def test_cheap_pieces_are_limited_and_clear_all_but_the_last_steps():
-    schedule, rounds = simulate(dict.fromkeys(KINDS, 1e-6), 50)
+def test_cheap_pieces_are_limited():
+    _, rounds = simulate(dict.fromkeys(KINDS, 1e-6), 50)
     assert max(map(len, rounds)) == MOST_KINDS
-    assert schedule.cleared == 47
 
 
-def test_a_round_with_a_difference_clears_nothing():
-    schedule = Schedule(BUDGET)
-    schedule.account(0, Tally(1.0, new_kinds=frozenset(KINDS[:1])))
-    assert schedule.choose(2) == KINDS[:1]
-    difference = Difference(2, KINDS[0], Result(0, 0, 0, "a"), Result(1, 1, 1, "b"))
-    schedule.account(2, Tally(1.0, 0.001, difference=difference))
-    assert schedule.cleared == 0
+def test_a_step_is_cleared_by_three_pieces_of_every_kind():
+    coverage, found = Coverage(), []
+    for step in range(1, 9):
+        coverage.add(step, [KINDS[step % 2]])
+        found.append(coverage.cleared(KINDS[:2]))
+    assert found == [0, 0, 0, 0, 0, 1, 2, 3]
+    assert coverage.cleared(KINDS[:3]) == 0

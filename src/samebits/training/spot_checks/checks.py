@@ -12,12 +12,12 @@ from msgspec.structs import replace
 
 from samebits.arithmetic import kernels
 from samebits.layout.layout import Layout
-from samebits.state.spot_checks import Difference, Phase, Result, Round
+from samebits.state.spot_checks import Difference, Kind, Phase, Result, Round
 from samebits.system import machine
 from samebits.training.spot_checks import pieces
 from samebits.training.spot_checks.pieces import Piece, Redo
 from samebits.training.spot_checks.sampler import Sampler
-from samebits.training.spot_checks.schedule import Schedule
+from samebits.training.spot_checks.schedule import Coverage, Schedule
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh
 from samebits.zero.partition import relay_for
@@ -32,20 +32,20 @@ class SpotChecks:
         self._layout, self._mesh, self._budget = layout, mesh, budget
         self._host = layout.host_of(mesh.rank)
         self._sampler, self._schedule = Sampler(self._result), Schedule(budget)
+        self._coverage, self._cleared = Coverage(), 0
         kernels.watch(self._sampler.watched if budget else None)
         # Where ranks outnumber cores, a step's wall time is mostly that of other ranks.
         self._clock = time.perf_counter if mesh.spin else time.process_time
         self._steps = 0
         self._began = self._seconds = self._cost = 0.0
-        self._round = False  # whether the step that began last has one
+        self._kinds: list[Kind] = []  # of this step's round
         self._given: list[Piece] | None = None  # in the step before, if that had a round
 
     def begin(self, step: int) -> None:
         self._steps += 1
         self._began = self._clock()
         self.enter("forward")
-        kinds = self._schedule.choose(step)
-        self._round = bool(kinds)
+        self._kinds = kinds = self._schedule.choose(step)
         if self._budget and (kinds or not self._schedule.taken):
             self._sampler.start(step, kinds)
 
@@ -72,7 +72,8 @@ class SpotChecks:
         _, held_seconds = self._mesh.held  # for which the link was the limit
         byte = max(BYTE_SECONDS, held_seconds / max(1, self._mesh.sent_bytes))
         cost = self._cost + time.thread_time() - began + nbytes * byte
-        return replace(tally, cost=cost, agreed=agreed, difference=difference)
+        cleared = self._coverage.cleared(new.union(self._schedule.taken))
+        return replace(tally, cost=cost, agreed=agreed, cleared=cleared, difference=difference)
 
     def conclude(
         self, step: int, total: Tally, all_reduce: Callable[[Tally], Tally]
@@ -83,10 +84,16 @@ class SpotChecks:
         self._given = None
         if not (kinds := self._schedule.account(step - 1, total)):
             return None
-        return Round(step - 1, tuple(kinds), total.agreed, self._schedule.cleared, difference)
+        if not difference:
+            self._cleared = max(self._cleared, total.cleared)
+        return Round(step - 1, tuple(kinds), total.agreed, self._cleared, difference)
 
-    def end(self, step: int) -> None:
-        if (sample := self._sampler.stop()) and self._round:
+    def end(self, step: int, updated: bool) -> None:
+        if (sample := self._sampler.stop()) and self._kinds:
+            # A kind that this rank no longer computes can't hold back the others. But a step that
+            # was skipped says nothing of the update.
+            due = (kind for kind in self._kinds if updated or kind.phase != "update")
+            self._coverage.add(step, (kind for kind in due if not sample.missed(kind)))
             began, self._given = time.thread_time(), list(sample.pieces)
             if (checker := self._checker(self._mesh.rank, step)) != self._mesh.rank:
                 self._mesh.send(checker, step, "pieces", pieces.encode(self._given), bulk=True)

@@ -22,6 +22,11 @@ class Sample:
         self.pieces: list[Piece] = []
         self.seconds = 0.0
 
+    def missed(self, kind: Kind) -> bool:
+        """Whether it had calls of a wanted kind, but too few to reach the one to take."""
+        key = kind.phase, kind.kernel
+        return key in self.wanted and key in self.counts
+
 
 class Sampler:
     """`phase` is that of the thread which made this. All other threads only reduce gradients."""

@@ -6,12 +6,16 @@ dearer pieces are, the rarer they get.
 """
 
 import math
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from random import Random
 
 from samebits.state.spot_checks import Kind
 from samebits.training.spot_checks.tally import Tally
 
 MOST_KINDS = 8  # in a round, which bounds the memory that pieces take
+# A piece may miss the wrong part of its call. So a step is cleared only by so many of each kind.
+SWEEPS = 3
 _MEMORY = 32  # pieces: the price is a mean over about so many, and so many can be saved for
 
 
@@ -19,7 +23,6 @@ class Schedule:
     def __init__(self, budget: float) -> None:
         self._budget = budget
         self.taken: dict[Kind, int] = {}  # the step in which each was last chosen
-        self._agreed: dict[Kind, int] = {}
         self._credit = self._income = self._cost = self._pieces = 0.0  # in seconds, but the last
         self._advances: dict[int, tuple[list[Kind], float]] = {}
 
@@ -52,10 +55,18 @@ class Schedule:
         self._cost, self._pieces = kept * self._cost + tally.cost, kept * self._pieces + len(kinds)
         if self._pieces:
             self._credit = min(self._credit, _MEMORY * self._cost / self._pieces)
-        if not tally.difference:
-            self._agreed |= dict.fromkeys(kinds, step)
         return kinds
 
-    @property
-    def cleared(self) -> int:
-        return min((self._agreed.get(kind, 0) for kind in self.taken), default=0)
+
+class Coverage:
+    """When one rank's kinds were last checked."""
+
+    def __init__(self) -> None:
+        self._steps = defaultdict[Kind, deque[int]](lambda: deque([0] * SWEEPS, SWEEPS))
+
+    def add(self, step: int, kinds: Iterable[Kind]) -> None:
+        for kind in kinds:
+            self._steps[kind].append(step)
+
+    def cleared(self, kinds: Iterable[Kind]) -> int:
+        return min((self._steps[kind][0] for kind in kinds), default=0)

@@ -13,6 +13,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     seconds: float = 0.0
     cost: float = 0.0
     agreed: int = 0
+    cleared: int = 0  # unless there is a difference
     new_kinds: frozenset[Kind] = frozenset()  # that a rank computes, and the schedule lacks
     difference: Difference | None = None
 
@@ -23,6 +24,7 @@ def merge(parts: Sequence[Tally]) -> Tally:
         max(part.seconds for part in parts),
         max(part.cost for part in parts),
         sum(part.agreed for part in parts),
+        min(part.cleared for part in parts),
         frozenset[Kind]().union(*(part.new_kinds for part in parts)),
         next((part.difference for part in parts if part.difference), None),
     )
