@@ -178,7 +178,7 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
             decision = self._decide(step, total)
 
-        self._checks.end(step)
+        self._checks.end(step, decision.applies)
         self._assign(step + 1, total.stages)
         hosts = range(len(self.layout.ranks))
         record = StepRecord(

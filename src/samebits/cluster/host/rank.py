@@ -135,7 +135,8 @@ class Rank:
         tracer = Tracer(mesh.timeline, context.store, plan, context.host, self._rank, self._fail)
         mesh.timeline.since("fork", context.began)
         with span("set up"):
-            worker = Worker(context.job, context.layout, self._rank, context.memory, mesh)
+            budget = context.cluster.spot_checks
+            worker = Worker(context.job, context.layout, self._rank, context.memory, mesh, budget)
         loading = None
         if plan.checkpoint:
             try:
@@ -157,7 +158,9 @@ class Rank:
         steps = range(plan.step + 1, plan.until + 1)
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):
             self._step = step = part.record.step
-            self._report(Stepped(plan.generation, part.record, part.partial_digest))
+            self._report(
+                Stepped(plan.generation, part.record, part.partial_digest, part.spot_checks)
+            )
             last = step == plan.until or bool(part.flags & STOP)
             tracer.after(step)
             if last:
