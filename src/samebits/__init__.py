@@ -13,7 +13,7 @@ _HOMES = {
     "api.template": ["init"],
     "api.tracking": ["TensorBoard"],
     "api.training": ["join", "train"],
-    "audit.branch": ["fork", "prune", "rewind", "skip_damaged"],
+    "audit.branch": ["fork", "prune", "readmit", "rewind", "skip_damaged"],
     "audit.diff": ["diff"],
     "audit.inputs": ["stored_job"],
     "audit.inspect": ["inspect"],

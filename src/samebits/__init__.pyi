@@ -10,6 +10,7 @@ from samebits.api.training import join as join
 from samebits.api.training import train as train
 from samebits.audit.branch import fork as fork
 from samebits.audit.branch import prune as prune
+from samebits.audit.branch import readmit as readmit
 from samebits.audit.branch import rewind as rewind
 from samebits.audit.branch import skip_damaged as skip_damaged
 from samebits.audit.diff import diff as diff

@@ -44,7 +44,7 @@ class TensorBoard:
     ) -> None:
         self._folder, self._warn = expanded(folder).absolute(), warn
         self._files = _EventFiles(self._folder)
-        self._pending: deque[StepRecord] = deque(maxlen=_MOST_PENDING)
+        self._pending: deque[StepRecord | int] = deque(maxlen=_MOST_PENDING)
         self._tried = -math.inf
         self._failing = False
         try:
@@ -56,6 +56,11 @@ class TensorBoard:
         self._pending.append(record)
         if time.monotonic() >= self._tried + _WRITE_SECONDS:
             self._try_to_write()
+
+    def void(self, step: int) -> None:
+        """Drop the steps after `step` now. It matters if the job stops before they come again."""
+        self._pending.append(step)
+        self._try_to_write()
 
     def close(self) -> None:
         deadline = time.monotonic() + _CLOSE_SECONDS
@@ -90,7 +95,10 @@ class TensorBoard:
                 except BlockingIOError:
                     return
             while self._pending:
-                self._files.add(self._pending[0].step, self._pending[0].scalars())
+                if isinstance(first := self._pending[0], int):
+                    self._files.add(first + 1, {})
+                else:
+                    self._files.add(first.step, first.scalars())
                 self._pending.popleft()
 
 
@@ -113,12 +121,14 @@ class _EventFiles:
         self._last, self._read = "", 0  # the last file, and how many of its bytes are whole events
 
     def add(self, step: int, scalars: Scalars) -> None:
+        """With no `scalars`, this only drops what is shown from `step` on."""
         whole, summary = self._catch_up(), self._encode(scalars)
         # A step that is redone takes another time, so an equal one is another host's copy.
         if self._shown.get(step) == summary.SerializeToString():
             return
         events = [*self._restart(step, scalars)] if step <= self._last_step() else []
-        events.append(self._event(wall_time=time.time(), step=step, summary=summary))
+        if scalars:
+            events.append(self._event(wall_time=time.time(), step=step, summary=summary))
         if whole:
             with suppress(PermissionError):  # It is another user's file.
                 self._append(self._last, events)

@@ -84,6 +84,27 @@ def prune(run: Run, steps: Iterable[int]) -> int:
     return len(gone)
 
 
+def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
+    """Lets hosts that a spot check found wrong, or put in doubt, train again.
+
+    Each is given by its hostname, or by its name in the log. Returns their hostnames.
+    """
+    wanted = [hosts] if isinstance(hosts, str) else list(hosts)
+
+    def entry(run_log: RunLog) -> Retired:
+        suspects = run_log.state.checks.suspects
+        known = {name: s.hostname for s in suspects for name in (s.name, s.hostname)}
+        if unknown := [name for name in wanted if name not in known]:
+            out = ", ".join(dict.fromkeys(known.values()))
+            those = f"Those that are: {out}." if out else "No host is."
+            raise Refused(printable(f"{unknown[0]} is not left out for a wrong result. {those}"))
+        return Retired((), readmitted=tuple(dict.fromkeys(known[name] for name in wanted)))
+
+    if not wanted:
+        raise Refused("Name the hosts that are to be readmitted.")
+    return interject(open_store(run), entry)[1].readmitted
+
+
 def skip_damaged(run: Run) -> list[str]:
     """Lets a run go on without its damaged log entries. Returns what was wrong with each."""
     return [flaw.problem for flaw in log.skip_damage(open_store(run))]
@@ -182,8 +203,9 @@ def _require_steps_after(checkpoint: Checkpoint, new: Spec) -> None:
 
 
 def _voided(source: RunLog, step: int | None) -> tuple[Checkpoint, str] | None:
-    """A checkpoint of `step` that only a rewind left, and a head under which it was valid."""
+    """A checkpoint of `step` that a user's rewind left, and a head under which it was valid."""
     voided = [checkpoint for checkpoint in source.state.voided if checkpoint.step == step]
+    voided = [checkpoint for checkpoint in voided if checkpoint in source.state.stored]
     if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
         return None
     if source.store.size(manifest_name(voided[-1])) is None:  # The user may delete a voided one.

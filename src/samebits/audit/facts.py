@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from samebits import text
 from samebits.audit.receipts import Audits, Replay, check
+from samebits.audit.spot_checks import SpotChecks, summarize
 from samebits.audit.status import Period, Run, describe_layout, period_of
 from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
@@ -60,6 +61,7 @@ class Report(Struct, frozen=True):
     events: tuple[Event, ...]
     steps: tuple[StepRecord, ...]
     audits: Audits
+    spot_checks: SpotChecks
 
 
 def gather(
@@ -93,6 +95,7 @@ def gather(
         events=tuple(_events(records)),
         steps=tuple(committed(records)),
         audits=check(receipts, records, start.spec, state.first_step),
+        spot_checks=summarize(records),
     )
 
 
@@ -137,6 +140,10 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
         case Ended():
             words = f"Generation {entry.generation} {entry.outcome}{_because(entry.cause)}"
             return "fault" if entry.outcome == "failed" else "end", words
+        case Retired(readmitted=hosts) if hosts:
+            return "generation", f"Readmitted {', '.join(hosts)}."
+        case Rewound(fault=fault) if fault:
+            return "rewind", fault.text
         case Rewound():
             return "rewind", f"Rewound to step {entry.step}{_because(entry.reason)}"
     return None

@@ -13,8 +13,9 @@ import msgspec
 from samebits import text
 from samebits.audit import charts
 from samebits.audit.facts import Event, Report
-from samebits.audit.receipts import Checked, in_words
+from samebits.audit.receipts import Checked, Span, in_words
 from samebits.state.record import tokens_a_second
+from samebits.store.faults import Fault
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 _KINDS = ("generation", "checkpoint", "fault", "rewind", "end")
@@ -47,6 +48,7 @@ def render(facts: Report) -> str:
         ),
         _verdict(facts),
         _audits(facts),
+        _spot_checks(facts),
         _figures(facts),
         _curves(facts),
         _metrics(facts),
@@ -100,7 +102,7 @@ def _audits(facts: Report) -> _Html:
     return _tag(
         "section",
         _tag("h2", title),
-        _coverage(facts),
+        _coverage(facts, audits.recomputed),
         _tag("p", f"Steps that no receipt covers: {in_words(audits.not_recomputed)}."),
         table,
         _tag("p", note, kind="quiet"),
@@ -108,15 +110,51 @@ def _audits(facts: Report) -> _Html:
     )
 
 
-def _coverage(facts: Report) -> _Html:
-    """A bar of the run's steps, filled where they were recomputed."""
-    if not facts.audits.recomputed:
+def _spot_checks(facts: Report) -> _Html:
+    checks = facts.spot_checks
+    if not checks.passed and not checks.faults:
+        why = _tag("p", "No piece of this run's work was redone while it trained.", kind="quiet")
+        return _tag("section", _tag("h2", "No spot checks"), why, kind="verdict partial")
+    title = f"{text.count(checks.passed, 'spot check')} passed"
+    table = _Html()
+    if checks.faults:
+        title += f", and {text.count(len(checks.faults), 'wrong result')} found"
+        heads = ("Seen at", "Host", "Voided steps", "What happened")
+        table = _table(map(_fault_row, checks.faults), heads, "receipts faults")
+    note = (
+        "A spot check redoes one kernel call on another core. A sweep of them finds a core that "
+        "errs in every step, but may miss a rarer error. Only a replay recomputes a whole step."
+    )
+    uncleared = in_words(checks.not_cleared)
+    return _tag(
+        "section",
+        _tag("h2", title),
+        _coverage(facts, checks.cleared),
+        _tag("p", f"Steps after which not all of their hosts passed a full sweep: {uncleared}."),
+        table,
+        _tag("p", note, kind="quiet"),
+        kind=f"verdict {'rewind' if checks.faults else 'generation'}",
+    )
+
+
+def _fault_row(fault: Fault) -> Sequence[object]:
+    hosts = [f"{host.hostname}{' (in doubt)' * (not host.confirmed)}" for host in fault.hosts]
+    voided = in_words([Span(fault.kept + 1, fault.last, "")] * (fault.kept < fault.last))
+    if fault.checkpoints:
+        voided += f"\nwith {text.count(len(fault.checkpoints), 'checkpoint')}"
+    seen = f"step {fault.step}\ngeneration {fault.generation}"
+    return seen, "\n".join(hosts) or "unknown", voided, fault.text
+
+
+def _coverage(facts: Report, filled: Sequence[Span]) -> _Html:
+    """A bar of the run's steps."""
+    if not filled:
         return _Html()
     first, width = facts.steps[0].step, facts.steps[-1].step - facts.steps[0].step + 1
     parts = (
         f'<i style="left:{(span.first - first) / width:.3%};'
         f'width:{(span.last - span.first + 1) / width:.3%}"></i>'
-        for span in facts.audits.recomputed
+        for span in filled
     )
     return _tag("div", *map(_Html, parts), kind="coverage")
 

@@ -12,7 +12,8 @@ import msgspec
 from msgspec import Struct
 
 from samebits import config
-from samebits.cluster.events import Event, Notice, Started
+from samebits.audit.inputs import Mismatch
+from samebits.cluster.events import Event, Notice, Saved, Started
 from samebits.cluster.host.launch import run_hosts
 from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
 from samebits.job import Job
@@ -112,24 +113,41 @@ class Hosts:
     def _train(
         self, store: Store, job: Job, done: int, last: int, on_step: Callable[[StepRecord], None]
     ) -> None:
+        # One of these hosts may be the one that is wrong. So a difference is held against the run
+        # only once spot checks have cleared its step, or the stretch has ended.
+        held: Mismatch | None = None
+
         def report(record: StepRecord) -> None:
-            nonlocal done
-            on_step(record)
-            done = record.step
+            nonlocal done, held
+            try:
+                on_step(record)
+            except Mismatch as found:
+                if not self.settings.cluster.spot_checks:
+                    raise
+                held = found
+            else:
+                done, held = record.step, None
 
         def catch_up() -> RunLog:
             """Other hosts compute steps while this one is away."""
-            log = RunLog(store)
+            nonlocal held
+            log, held = RunLog(store), None
             for record in log.steps_after(done).values():
                 report(record)
+                if held and log.state.checks.cleared >= record.step:
+                    raise held
+                if held:
+                    break
             return log
 
         def hear(event: Event) -> None:
             if isinstance(event, StepRecord):
                 if event.step == done + 1:
                     report(event)
-                elif event.step > done:
+                elif event.step > done and not held:
                     catch_up()
+            elif isinstance(event, Saved) and held:
+                catch_up()
             elif isinstance(event, Started | Notice) and self.on_event:
                 self.on_event(event)
 
@@ -149,6 +167,8 @@ class Hosts:
                 if outcome.reason == "stopped":
                     raise Unavailable(f"The replay was stopped at step {done}. Run it again.")
                 catch_up()
+            if held:
+                raise held
         finally:
             log = RunLog(store)
             for record in log.records(log.state.elections):

@@ -13,6 +13,7 @@ from samebits.spec import Spec
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import Generation, Host, Parent, Record, RunLog
 from samebits.store.entries import Quarantined
+from samebits.store.faults import Checks
 from samebits.store.records import read_record
 from samebits.text import count
 
@@ -39,6 +40,7 @@ class Status(Struct, frozen=True):
 
     `updated` is the Unix time of the last entry, and `rate` the recent steps' tokens a second.
     `compute` has each present host's median seconds of compute in them.
+    `spot_checks` has how far they have got, the wrong results, and the hosts left out for them.
     """
 
     url: str
@@ -55,6 +57,7 @@ class Status(Struct, frozen=True):
     head: str
     parent: Parent | None
     generations: tuple[Period, ...]
+    spot_checks: Checks
 
 
 def committed_steps(run: Run) -> list[StepRecord]:
@@ -65,7 +68,7 @@ def committed_steps(run: Run) -> list[StepRecord]:
 def status(run: Run) -> Status:
     """The state of a run. It reads the log's tail and its generation entries, and nothing more."""
     log = RunLog.open(run)
-    state = log.state
+    state, ending = log.state, log.state.ending
     recent = list(log.steps_after(max(state.first_step, state.step - RATE_STEPS)).values())
     periods = tuple(filter(None, map(period_of, log.records(state.elections))))
     # A step is listed as the generation that first took it logged it, maybe on other hosts.
@@ -74,8 +77,8 @@ def status(run: Run) -> Status:
     idle: Literal["new", "rewound"] = "rewound" if state.current else "new"
     return Status(
         url=log.store.url,
-        condition="open" if state.live else state.ended.outcome if state.ended else idle,
-        cause=state.ended.cause if state.ended else "",
+        condition="open" if state.under_way else ending.outcome if ending else idle,
+        cause=ending.cause if ending else "",
         step=state.step,
         steps=Spec.decode(log.spec()).train.steps,
         saved=state.latest.step if state.latest else None,
@@ -87,6 +90,7 @@ def status(run: Run) -> Status:
         head=log.head,
         parent=state.start.parent if state.start else None,
         generations=periods,
+        spot_checks=state.checks,
     )
 
 

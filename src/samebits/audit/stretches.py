@@ -27,7 +27,8 @@ class Stretch(NamedTuple):
         """Those of the run's checkpoints that hold a state of this history."""
         state, size = self.log.state, self.log.store.size
         # The user may have deleted a voided checkpoint, which is no damage.
-        voided = [c for c in state.voided if size(f"{c.folder}/manifest.json") is not None]
+        voided = [c for c in state.voided if c in state.stored]
+        voided = [c for c in voided if size(f"{c.folder}/manifest.json") is not None]
         return [
             c
             for c in (*voided, *state.checkpoints)

@@ -31,7 +31,7 @@ from samebits.store.starting import StoredWeights
 
 
 class Verification(Struct, frozen=True):
-    """`problems` is empty for a sound run. `notes` tell of past damage that the run went round."""
+    """`problems` is empty for a sound run. `notes` tell of past faults that the run went round."""
 
     problems: tuple[str, ...]
     notes: tuple[str, ...]
@@ -176,4 +176,4 @@ def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
         if isinstance(record.entry, Retired) and record.entry.damage
         for checkpoint in record.entry.checkpoints
     ]
-    return (*lost, *dropped)
+    return (*lost, *dropped, *(fault.text for fault in state.checks.faults))

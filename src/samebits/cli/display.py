@@ -4,15 +4,16 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, TextIO, cast
 
 from samebits.cli.output import Output
-from samebits.cluster.events import Event, Notice, Saved, Started
+from samebits.cluster.events import Event, Notice, Saved, Started, Voided
 from samebits.cluster.host.launch import Interrupted, Outcome
-from samebits.errors import Unavailable
+from samebits.errors import SamebitsError, Unavailable
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
+from samebits.store import RunLog
 
 if TYPE_CHECKING:
     from rich.progress import Progress
@@ -20,8 +21,11 @@ if TYPE_CHECKING:
 _REDRAW_SECONDS = 0.1
 
 
-def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None:
-    """Call `start` with the callbacks that show it, and say how it ended."""
+def show(start: Callable[..., Outcome], tensorboard: Path | None = None, run: str = "") -> None:
+    """Call `start` with the callbacks that show it, and say how it ended.
+
+    A `run` that finishes also says what its spot checks have left unchecked.
+    """
     with Output(sys.stdout) as output:
         with ExitStack() as stack:
             display, on_step = _Display(output, stack), None
@@ -29,12 +33,16 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None) -> None
                 from samebits.api.tracking import TensorBoard
 
                 on_step = stack.enter_context(TensorBoard(tensorboard, warn=display.say))
+                display.on_void = on_step.void
             try:
                 outcome = start(on_event=display, on_step=on_step)
             except Interrupted as interrupted:
                 outcome = interrupted.outcome
         saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
         if outcome.reason == "finished":
+            with suppress(SamebitsError):  # The run is done, whatever the store does now.
+                if run and (checks := RunLog.open(run).state.checks).passed:
+                    output.write(f"Spot checks: {checks.in_words(outcome.step)}.\n")
             output.write(f"Finished at step {outcome.step}. {saved}\n")
         else:
             output.write(
@@ -61,6 +69,7 @@ class _Display:
         self._saved = 0
         self._bar: Progress | None = None
         self._drawn = 0.0
+        self.on_void: Callable[[int], None] = lambda step: None
 
     def __call__(self, event: Event) -> None:
         match event:
@@ -78,6 +87,8 @@ class _Display:
                 )
             case Notice():
                 self.say(event.text)
+                if isinstance(event, Voided):
+                    self.on_void(event.step)
 
     def _step(self, record: StepRecord) -> None:
         rate = tokens_a_second(self._recent) or 0

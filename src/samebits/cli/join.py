@@ -29,4 +29,4 @@ from samebits.system.signals import last_job
 def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
     """Add this host to a job. Run the same line on every host."""
     with last_job():
-        show(partial(join, config, **arguments), tensorboard)
+        show(partial(join, config, **arguments), tensorboard, arguments["run"])

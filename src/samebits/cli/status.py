@@ -1,5 +1,6 @@
 """samebits status"""
 
+import shlex
 import time
 from collections.abc import Iterator
 
@@ -51,6 +52,7 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
             if any(host.name == out.name for host in current.hosts):
                 term = "but in use, as the job can't train without it"
             yield "" if index else "left out", f"{out.name}, {term}: {out.reason}"
+    yield from _spot_checks(run)
     for index, period in enumerate(run.generations):
         cause = period.cause and f": {period.cause}"
         redone = f", {text.count(period.redone, 'step')} to redo" if period.redone else ""
@@ -62,3 +64,17 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
             ),
         )
     yield "head", run.head
+
+
+def _spot_checks(run: Status) -> Iterator[tuple[str, str]]:
+    checks = run.spot_checks
+    if checks.passed:
+        yield "spot checks", checks.in_words(run.step)
+    for index, fault in enumerate(checks.faults):
+        yield "" if index else "wrong", f"in generation {fault.generation}: {fault.text}"
+    for index, host in enumerate(checks.suspects):
+        term = (
+            "left out" if host.confirmed else "in doubt: it trains only among three hosts or more"
+        )
+        undo = shlex.join(["samebits", "readmit", run.url, host.hostname])
+        yield "" if index else "barred", f"{host.hostname}, {term}, until `{undo}`"

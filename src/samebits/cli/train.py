@@ -23,4 +23,4 @@ from samebits.system.signals import last_job
 def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
     """Train on this machine. The same command resumes the run."""
     with last_job():
-        show(partial(train, config, **arguments), tensorboard)
+        show(partial(train, config, **arguments), tensorboard, arguments["run"])

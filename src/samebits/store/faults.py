@@ -124,6 +124,13 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         found = (s for s in self.suspects if s.confirmed == confirmed and s.means(name, hostname))
         return next((f for s in found for f in reversed(self.faults) if s in f.hosts), None)
 
+    def in_words(self, last: int) -> str:
+        """For a run whose last step is `last`."""
+        first = self.cleared + 1
+        steps = f"steps {first} to {last}" if first < last else f"step {last}"
+        rest = f"; no full sweep has followed {steps}" if first <= last else ""
+        return f"{self.passed:,} passed{rest}"
+
     def discarded(self, step: int, generation: int) -> bool:
         """Whether a fault voided this checkpoint. It is deleted, so that no release can load it."""
         return any((step, generation) in fault.checkpoints for fault in self.faults)

@@ -47,8 +47,10 @@ def unrecorded(pongs: Iterable[m.Pong], state: RunState) -> m.Finding | None:
 
 def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
     marks = (state.checks.machines.get(host.hostname, state.step) for host in finding.hosts)
-    stops = not finding.hosts[0].confirmed
-    return _void(finding, min(finding.step - 1, *marks), stops, state)
+    kept = min(finding.step - 1, *marks)
+    if finding.hosts[0].confirmed:
+        return _void(finding, kept, False, state)
+    return _void(finding, _saved_by(kept, state), True, state)
 
 
 def void_for_redo(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -> Rewound | None:
@@ -62,13 +64,20 @@ def void_for_redo(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -
         # The host that was just left out erred earlier too, and passed some checks by luck. So the
         # checkpoint goes as well, and the steps before it are redone and compared in turn.
         return _void(finding, plan.step - 1, False, state)
-    # Either try may be the wrong one. With no step left to compare, a bad host that is still here
-    # trains on until a spot check names it, so there must be the hosts and the steps for that.
-    last = min(checks.cleared, plan.step)
-    kept = max((c.step for c in state.checkpoints if c.step <= last), default=0)
+    # Either try may be the wrong one, so there must be the hosts and the steps to catch a bad host.
+    kept = _saved_by(min(checks.cleared, plan.step), state)
     if len(plan.workers) < JUDGES or plan.until - kept <= STEPS_TO_CATCH:
         return None
     return _void(finding, kept, False, state)
+
+
+def _saved_by(step: int, state: RunState) -> int:
+    """A void back to a checkpoint leaves no step to be compared with the log.
+
+    A bad host that is still in the job then trains on until a spot check names it. Otherwise its
+    first redone step would differ, which names nobody.
+    """
+    return max((c.step for c in state.checkpoints if c.step <= step), default=0)
 
 
 def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewound:

@@ -1,0 +1,127 @@
+"""Every reader honours the steps and checkpoints that a wrong result has voided."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+import samebits
+from samebits.audit.facts import gather
+from samebits.audit.page import render
+from samebits.cluster.protocol.messages import Finding
+from samebits.cluster.protocol.wrong_hosts import void_for_finding
+from samebits.store import Generation, Host, RunLog, Steps, sweep
+from samebits.store.faults import Passed, Suspect
+from tests import jobs
+from tests.audit.runs import command
+from tests.audit.test_report import HOSTILE
+
+
+def go_on(log, hostnames, steps, cleared=None):
+    """A generation of these hosts logs `steps`, with a sweep that clears up to `cleared`."""
+    hosts = tuple(Host(f"{name}-1", 1, hostname=name) for name in hostnames)
+    number = log.state.generation + 1
+    assert log.append(Generation(number, hosts[0].name, hosts, log.state.latest))
+    assert log.append(Steps(number, tuple(steps), Passed(10, cleared)))
+
+
+def void(log, step, *hostnames):
+    hosts = tuple(Suspect(f"{name}-1", name, len(hostnames) == 1) for name in hostnames)
+    finding = Finding(log.state.generation, step, hosts, f"Blame {' '.join(hostnames)}.")
+    assert log.append(void_for_finding(finding, log.state))
+
+
+@pytest.fixture
+def job():
+    return jobs.small_job()
+
+
+@pytest.fixture
+def log(job, tmp_path):
+    """Twelve steps, saved every second one, of which host b was last cleared at step 5."""
+    run, saving = tmp_path / "run", {"checkpoint.keep_every": 2}
+    samebits.train_reference(job, run, overrides=saving)
+    log = RunLog.open(run)
+    hosts = tuple(Host(f"{name}-1", 1, hostname=name) for name in "abc")
+    assert log.append(Generation(2, "a-1", hosts, log.checkpoint(2), retention=log.state.retention))
+    assert log.append(Steps(2, tuple(log.steps()[2:]), Passed(30, 5)))
+    return log
+
+
+@pytest.mark.parametrize("swept", [False, True])
+def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, swept):
+    run, steps = log.store.url, log.steps()
+    void(log, 11, "b")
+    if swept:
+        sweep(log.store, log.state)
+    assert len(log.store.list("checkpoints")) == (2 if swept else 6)
+    assert samebits.committed_steps(run) == steps[:5]
+    for read in (
+        lambda: samebits.fork(run, job, tmp_path / "fork", step=8),
+        lambda: samebits.state_dict(run, step=8),
+        lambda: samebits.export(run, tmp_path / "out", step=8),
+        lambda: samebits.inspect(run, 8),
+        lambda: samebits.replay(run, 7, 8),
+    ):
+        with pytest.raises(samebits.Refused, match="step"):
+            read()
+    assert samebits.fork(run, job, tmp_path / "fork")[0].step == 4
+    found = samebits.verify(run)
+    assert found.ok and found.checkpoints == (2, 4)
+    assert found.notes == ("Blame b. Steps 6 to 12 are voided.",)
+    redone = []
+    samebits.train_reference(job, run, on_step=redone.append)
+    assert [r.digest for r in redone] == [r.digest for r in steps[4:]]
+    assert samebits.replay(run, job=job, ranks=1).ok and samebits.verify(run).ok
+
+
+def test_a_step_may_differ_from_its_voided_try(log):
+    steps = log.steps()
+    void(log, 11, "b")
+    other = replace(steps[5], digest="0" * 64)
+    go_on(log, "acd", [steps[4], other])
+    assert log.steps() == [*steps[:5], other] == list(log.steps_after(0).values())
+    assert samebits.verify(log.store.url).ok
+
+
+def test_status_names_the_host_until_it_is_readmitted(log):
+    run = log.store.url
+    void(log, 11, "b")
+    shown = command("status", run).stdout
+    assert "Blame b. Steps 6 to 12 are voided." in shown and "30 passed" in shown
+    assert f"b, left out, until `samebits readmit {run} b`" in shown
+    refused = command("readmit", run, "a")
+    assert refused.returncode == 2 and "Those that are: b." in refused.stderr
+    assert command("readmit", run, "b-1").stdout == "Readmitted b.\n"
+    checks = json.loads(command("status", run, "--json").stdout)["spot_checks"]
+    assert "suspects" not in checks and len(checks["faults"]) == 1
+
+
+def test_a_difference_that_nobody_can_settle_shows_as_a_failure(log):
+    void(log, 11, "a", "b")
+    found = samebits.status(log.store.url)
+    assert (found.condition, found.step, found.saved) == ("failed", 5, 4)
+    assert "at least three hosts" in found.cause
+
+
+def test_the_report_clears_a_step_only_once_all_its_hosts_have_passed(job, tmp_path):
+    steps = []
+    samebits.train_reference(job, tmp_path / "whole", on_step=steps.append)
+    log = RunLog(samebits.store.open_store(tmp_path / "run"))
+    log.start(job.spec.encode())
+
+    def spans():
+        checks = gather(log.store.url).spot_checks
+        return [[(s.first, s.last) for s in each] for each in (checks.cleared, checks.not_cleared)]
+
+    go_on(log, ["a", "b", HOSTILE], steps[:4], cleared=2)
+    assert spans() == [[(1, 2)], [(3, 4)]]
+    go_on(log, ["a", HOSTILE], steps[:9], cleared=7)
+    assert spans() == [[(1, 2), (5, 7)], [(3, 4), (8, 9)]]
+    void(log, 9, HOSTILE)
+    assert spans() == [[(1, 2), (5, 7)], [(3, 4)]]
+    go_on(log, "ab", steps, cleared=10)
+    assert spans() == [[(1, 10)], [(11, 12)]]
+    page = render(gather(log.store.url))
+    assert "30 spot checks passed, and 1 wrong result found" in page and "8 to 9" in page
+    assert "<script>" not in page
