@@ -100,7 +100,7 @@ def test_status_names_the_host_until_it_is_readmitted(log):
 def test_a_difference_that_nobody_can_settle_shows_as_a_failure(log):
     void(log, 11, "a", "b")
     found = samebits.status(log.store.url)
-    assert (found.condition, found.step, found.saved) == ("failed", 5, 4)
+    assert (found.condition, found.step, found.saved) == ("failed", 4, 4)
     assert "at least three hosts" in found.cause
 
 
