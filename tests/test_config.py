@@ -63,6 +63,7 @@ def test_a_malformed_override_is_refused(tmp_path, setting, message):
         ({"weight_deacy": 0}, "optimizer.weight_deacy. Did you mean weight_decay"),
         ({"groups": [{"match": "a", "zzz": 0}]}, r"groups\[0\].zzz. Known keys: lr, match, we"),
         ({"groups": [{"match": "a"}]}, "optimizer.groups: .a. needs a weight_decay or an lr"),
+        ({"groups": [{"lr": 0.1}]}, r"needs optimizer.groups\[0\].match"),
         ({"lr": -1}, "optimizer.lr"),
         ({"lr": float("inf")}, "optimizer.lr: inf is not a finite"),
         ({"lr": object()}, "optimizer"),

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 
-@pytest.mark.parametrize("seed", [6101, 6200, 6201])
+@pytest.mark.parametrize("seed", [2100, 2200, 2300, 6101, 6200, 6201])
 def test_combined_features_keep_their_bits_through_a_runs_life(tmp_path, seed):
     command = [sys.executable, "-m", "tests.combinations.sweep", str(tmp_path), str(seed)]
     done = subprocess.run(command, capture_output=True, text=True, check=False)

@@ -99,6 +99,7 @@ def test_steps_are_as_close_to_float64_as_pytorchs_on_the_same_gradients():
         [np.linalg.norm(x - exact[name]) for x in (ours.arrays[name][0], peer_weights, start[name])]
         for name, peer_weights in ((name, each.detach().numpy()) for name, each in theirs.items())
     ]
+    assert all(ours < 1.25 * theirs for ours, theirs, _ in distances)  # a sum would hide one
     our_error, their_error, moved = np.sum(distances, axis=0)
     assert our_error < 1.25 * their_error < 0.1 * moved
 

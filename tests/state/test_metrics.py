@@ -91,6 +91,21 @@ def test_the_numbers_are_what_they_say():
     assert not any("norm" in name for name in reference.step().metrics)
 
 
+def test_a_metric_is_the_mean_of_what_its_mask_keeps():
+    class Probed(Model):
+        def forward(self, batch):
+            nn.metric("all", batch["inputs"])
+            nn.metric("kept", batch["inputs"], batch["mask"])
+            return super().forward(batch)
+
+    batch = {name: rows[:12] for name, rows in DATA.items()}
+    probed = job_of(Probed(), batch, Optimizer(), batch=12)
+    inputs, kept = batch["inputs"], batch["mask"].astype(bool)
+    found = Reference(probed).step().metrics
+    assert found["train/all"] == np.float32(inputs.mean()) != found["train/kept"]
+    assert found["train/kept"] == np.float32(inputs[kept].mean())
+
+
 def test_the_plain_interpreter_agrees():
     assert steps_of(Reference(job(), plain=True)) == steps_of(Reference(job()))
 
