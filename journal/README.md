@@ -73,6 +73,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [What hosts prove to each other](what-hosts-prove.md)
 - [One failure policy: does the failure follow the host, or the work?](failure-policy.md)
 - [False alarms on starved cores](starvation.md)
+- [A late rank, or a cut](late-or-cut.md)
+- [Waiting for the last hosts](gathering-hosts.md)
+- [The memory of `samebits trace`](trace-memory.md)
 - [The simulator, and what it found](simulator.md)
 - [Checking the promises from the outside](promise-check.md)
 - [Sweeping combinations of features](combinations.md)
