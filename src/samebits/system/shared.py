@@ -100,6 +100,14 @@ def will_use(part: NDArray[Any], index: int = 0, count: int = 1) -> None:
             _system("madvise", memory[first:last], _COLLAPSE)
 
 
+def is_resident(memory: NDArray[np.uint8]) -> bool:
+    """Whether most of an `array`'s pages have been touched, by any process."""
+    states = np.zeros(-(-len(memory) // mmap.PAGESIZE), np.uint8)
+    with suppress(OSError):
+        _system("mincore", memory, states.ctypes.data)
+    return bool((states & 1).mean() > 0.5)
+
+
 def release(part: NDArray[Any]) -> None:
     """Give back the whole pages in a contiguous `part`, shared or private. They become zeros."""
     memory = part.reshape(-1).view(np.uint8)[-part.ctypes.data % mmap.PAGESIZE :]

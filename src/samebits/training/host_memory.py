@@ -6,12 +6,13 @@ from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.layout.stages import MOST_LANES
 from samebits.runtime.program import PassBytes, activation_bytes
+from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
 from samebits.state import metrics
 from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
-from samebits.training.activations import Activations
+from samebits.training.kept_memory import KeptMemory
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.snapshot import upload_slots
 from samebits.zero.whole_matrices import MatrixMemory
@@ -41,7 +42,7 @@ class HostMemory(ZeroMemory):
         layout: Layout,
         host: int,
         speeds: RememberedSpeeds | None = None,
-        activations: Activations | None = None,
+        kept: KeptMemory | None = None,
     ) -> None:
         graph, ranks = spec.graph, layout.ranks_on(host)
         rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
@@ -51,21 +52,22 @@ class HostMemory(ZeroMemory):
         )
         passes = MOST_PASSES_OPEN if layout.replica_bytes else 1
         own = max(sizes.own, min(passes * sizes.own, layout.replica_bytes // layout.tp))
-        activations = activations or Activations()
+        kept = kept or KeptMemory()
         # One for whole passes, those of pipelines, and one in which a group agrees which is next.
         self.lanes = 2 + MOST_LANES if layout.replica_bytes else 1
         self.speeds = (speeds or RememberedSpeeds()).values
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
-            super().__init__(graph, layout, host, spec.ramp_leaves)
+            weights = kept.weights(copy_bytes(graph), whole=len(ranks) >= layout.tp)
+            super().__init__(graph, layout, host, weights, spec.ramp_leaves)
             # The room doesn't depend on the number of hosts, so that a resize can keep it.
             least = min((self._rows_at_once(graph, rank // layout.tp) for rank in ranks), default=0)
             needed = PassBytes(*(size * least // rows for size in sizes))
             addresses = PassBytes(*(size * passes for size in sizes))
-            activations.prepare(len(ranks), len(firsts), addresses, needed)
-            regions = zip(firsts, activations.regions, strict=True)
+            kept.prepare(len(ranks), len(firsts), addresses, needed)
+            regions = zip(firsts, kept.regions, strict=True)
             self.groups = {first: GroupMemory(layout.tp, x, self.lanes) for first, x in regions}
-            self.arenas = {rank: x[:own] for rank, x in zip(ranks, activations.arenas, strict=True)}
+            self.arenas = {rank: x[:own] for rank, x in zip(ranks, kept.arenas, strict=True)}
             self.matrices = MatrixMemory(spec, layout, self)
         self.spec_hash = spec.hash
 

@@ -10,7 +10,7 @@ from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, MicroBatch
 from samebits.layout.layout import Layout
 from samebits.layout.stages import SPARE_LEVELS
-from samebits.runtime.weights import copy_bytes, lay_out
+from samebits.runtime.weights import lay_out
 from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.zero.buckets import Buckets, sparse_header
@@ -80,10 +80,13 @@ class GradientBuffers:
 class ZeroMemory:
     """Each set of barriers has one for each bucket. There is a queue for each `tp_rank`.
 
-    `ramp` has the counts of leaves that some steps have in place of the graph's.
+    `weight_bytes` are shared zeros for the working copy. `ramp` has the counts of leaves that some
+    steps have in place of the graph's.
     """
 
-    def __init__(self, graph: Graph, layout: Layout, host: int, ramp: Iterable[int] = ()) -> None:
+    def __init__(
+        self, graph: Graph, layout: Layout, host: int, weight_bytes: Array, ramp: Iterable[int] = ()
+    ) -> None:
         graph.check_degree(layout.tp)
         ranks = layout.ranks_on(host)
         self.host = host
@@ -100,7 +103,7 @@ class ZeroMemory:
                 self.relayed[relay_for(layout, owner, host)].append(owner)
 
         # A host touches only the slices of its own ranks' `tp_rank`s.
-        self.weight_bytes = shared.array(copy_bytes(graph), np.uint8)
+        self.weight_bytes = weight_bytes
         self.weights = lay_out(graph, self.weight_bytes)
         self.weights_arrived = Barriers(
             [

@@ -39,8 +39,8 @@ from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor, Pipe
-from samebits.training.activations import Activations
 from samebits.training.host_memory import HostMemory, RememberedSpeeds
+from samebits.training.kept_memory import KeptMemory
 
 Report = Ready | Stepped | Stopping | Written
 
@@ -94,7 +94,7 @@ class ForkServer:
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
         self._step = 0
         self._speeds = RememberedSpeeds()
-        self._activations = Activations()
+        self._kept = KeptMemory()
         self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
@@ -127,7 +127,7 @@ class ForkServer:
         self._orders = SharedOrders()
         self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
-        memory = HostMemory(self._job.spec, layout, start.host, self._speeds, self._activations)
+        memory = HostMemory(self._job.spec, layout, start.host, self._speeds, self._kept)
         context = RankContext(
             self._job,
             self._store,

@@ -1,9 +1,9 @@
-"""The memory for activations passes from one generation of ranks to the next."""
+"""The memory for activations and weights passes from one generation of ranks to the next."""
 
 from samebits.state import digest
 from samebits.training import spawn
-from samebits.training.activations import Activations
 from samebits.training.host_memory import HostMemory
+from samebits.training.kept_memory import KeptMemory
 from samebits.training.worker import Worker
 from tests.training.harness import job_of, layout_of, llama
 
@@ -13,8 +13,9 @@ def everything(memory):
 
 
 def dirtied(spec, layout):
-    kept = Activations()
-    for array in everything(HostMemory(spec, layout, 0, None, kept)):
+    kept = KeptMemory()
+    memory = HostMemory(spec, layout, 0, None, kept)
+    for array in [*everything(memory), memory.weight_bytes]:
         array[...] = 0xFF
     return kept
 
@@ -31,6 +32,17 @@ def test_a_resize_keeps_only_the_pages_that_the_host_needs_again():
     assert kept_after(layout_of([2], tp=1, micro_batch=4)) == [0] * 2
 
 
+def test_the_weights_pages_are_kept_as_zeros_if_they_were_used_and_will_be():
+    kept, size = KeptMemory(), 1 << 20
+    unused = kept.weights(size, whole=True)
+    used = kept.weights(size, whole=True)
+    assert used is not unused
+    used[...] = 0xFF
+    assert kept.weights(size, whole=True) is used
+    assert not used.any()
+    assert kept.weights(size, whole=False) is not used
+
+
 def test_what_the_last_generation_left_changes_no_bit():
     job, layout = job_of(*llama(seq=16), batch=4), layout_of([2], tp=2, micro_batch=2)
 
@@ -45,4 +57,4 @@ def test_what_the_last_generation_left_changes_no_bit():
         parts = spawn.run_ranks([2], lambda _: HostMemory(job.spec, layout, 0, None, kept()), work)
         return digest.finish(digest.add_encoded(parts))
 
-    assert step(lambda: dirtied(job.spec, layout)) == step(Activations)
+    assert step(lambda: dirtied(job.spec, layout)) == step(KeptMemory)

@@ -1,4 +1,4 @@
-"""A host's memory for activations, which can outlive a generation of ranks.
+"""A host's memory for activations and for its copy of the weights, which outlives generations.
 
 A virtual machine may hand freed pages back to its host, and then take 2 s for each GiB that it
 touches again. Activations are half of a host's memory, and no pass reads what it hasn't written.
@@ -9,16 +9,29 @@ from samebits.runtime.program import PassBytes
 from samebits.system import shared
 
 
-class Activations:
-    """An arena for each of the host's ranks, and a region for each of its TP groups."""
+class KeptMemory:
+    """The weights, an arena for each of the host's ranks, and a region for each TP group.
+
+    Ask for them only once the last generation's ranks have ended.
+    """
 
     def __init__(self) -> None:
         self.arenas: list[Array] = []
         self.regions: list[shared.Region] = []
         self._shape: tuple[int, int, PassBytes] | None = None
+        self._weights: Array | None = None
+
+    def weights(self, nbytes: int, whole: bool) -> Array:
+        """Zeros. Pages are kept only by a host that had the `whole` copy, and will again."""
+        if whole and self._weights is not None and shared.is_resident(self._weights):
+            self._weights.fill(0)
+            shared.record(self._weights)
+        else:
+            self._weights = shared.array(nbytes, "u1")
+        return self._weights
 
     def prepare(self, ranks: int, groups: int, room: PassBytes, needed: PassBytes) -> None:
-        """Once the last ranks have ended. Only the pages that are `needed` again are kept."""
+        """Only the activations' pages that are `needed` again are kept."""
         if self._shape != (ranks, groups, room):
             self._shape = ranks, groups, room
             self.arenas = [shared.array(room.own, "u1") for _ in range(ranks)]
