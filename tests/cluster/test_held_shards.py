@@ -5,8 +5,11 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from click.testing import CliRunner
 
+import samebits
 from samebits import job as jobs
+from samebits.cli import status
 from samebits.cluster.host import holding
 from samebits.cluster.protocol.messages import GenerationPlan, Peer
 from samebits.config import Checkpoints, Evaluation
@@ -35,6 +38,8 @@ def restart_in_a_save(run, meanwhile):
     read = (loading.own + loading.peers + loading.store).nbytes
     assert read == checkpoint_bytes(jobs.load(CONFIG)[0].spec)
     assert f"Loaded step {checkpoint.step}: {loading.describe()}." in launcher.output
+    assert samebits.status(run.url).loading == loading
+    assert f"last load   {loading.describe()}" in CliRunner().invoke(status.command, run.url).output
     return loading
 
 

@@ -1,6 +1,7 @@
 """Where a run stands and what it has committed, from its log alone."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from os import PathLike
 from statistics import median
 from typing import Any, Literal
@@ -8,12 +9,14 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
+from samebits.errors import Damaged
 from samebits.layout.layout import Layout
 from samebits.spec import Spec
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
-from samebits.store import Generation, Host, Parent, Record, RunLog
+from samebits.store import Generation, Host, Parent, Record, RunLog, Steps
 from samebits.store.entries import Quarantined
 from samebits.store.faults import Checks
+from samebits.store.loading import Loading
 from samebits.store.records import read_record
 from samebits.text import count
 
@@ -41,6 +44,7 @@ class Status(Struct, frozen=True):
     `updated` is the Unix time of the last entry, and `rate` the recent steps' tokens a second.
     `compute` has each present host's median seconds of compute in them.
     `spot_checks` has how far they have got, the wrong results, and the hosts left out for them.
+    `loading` says where the last generation's hosts got their checkpoint from.
     """
 
     url: str
@@ -58,6 +62,7 @@ class Status(Struct, frozen=True):
     parent: Parent | None
     generations: tuple[Period, ...]
     spot_checks: Checks
+    loading: Loading | None
 
 
 def committed_steps(run: Run) -> list[StepRecord]:
@@ -91,7 +96,18 @@ def status(run: Run) -> Status:
         parent=state.start.parent if state.start else None,
         generations=periods,
         spot_checks=state.checks,
+        loading=_loading(log),
     )
+
+
+def _loading(log: RunLog) -> Loading | None:
+    """It is in the generation's first steps, which only a damaged checkpoint's entry precedes."""
+    state = log.state
+    after = range(state.elections[-1] + 1, state.entries)[:2] if state.elections else ()
+    with suppress(Damaged):  # which is for `verify` to report
+        entries = (record.entry for record in log.records(after))
+        return next((entry.loading for entry in entries if isinstance(entry, Steps)), None)
+    return None
 
 
 def period_of(record: Record) -> Period | None:

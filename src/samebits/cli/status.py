@@ -63,6 +63,8 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
                 f"{text.count(len(period.hosts), 'host')}{redone}{cause}"
             ),
         )
+    if run.loading:
+        yield "last load", run.loading.describe()
     yield "head", run.head
 
 
