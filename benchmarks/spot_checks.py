@@ -27,7 +27,7 @@ WARM_UP = 3
 
 class Block(NamedTuple):
     seconds: float
-    processor_seconds: float
+    background_seconds: float  # of processor time in the threads that move frames
     sent_bytes: int
 
 
@@ -76,7 +76,8 @@ def main(
         for step in range(1, WARM_UP + 2 * pairs * block + 1):
             worker.step(step)
             if step >= WARM_UP and (step - WARM_UP) % block == 0:
-                marks.append((time.perf_counter(), time.process_time(), mesh.sent_bytes))
+                background = time.process_time() - time.thread_time()
+                marks.append((time.perf_counter(), background, mesh.sent_bytes))
         worker.close()
         blocks = [Block(*(b - a for a, b in zip(*each, strict=True))) for each in pairwise(marks)]
         return blocks, schedule
@@ -87,15 +88,17 @@ def main(
     on, off, schedule, steps = blocks[::2], blocks[1::2], results[0][1], pairs * block
 
     def more(field: str) -> str:
-        ratios = [getattr(a, field) / getattr(b, field) - 1 for a, b in zip(on, off, strict=True)]
+        """As a part of the step."""
+        paired = zip(on, off, strict=True)
+        ratios = [(getattr(a, field) - getattr(b, field)) / b.seconds for a, b in paired]
         error = statistics.stdev(ratios) / len(ratios) ** 0.5
-        return f"{statistics.mean(ratios):+.1%} ± {error:.1%}"
+        return f"{statistics.mean(ratios):+.2%} ± {error:.2%}"
 
     sent = [ranks * sum(each.sent_bytes for each in some) / steps / 1e6 for some in (on, off)]
     click.echo(
         f"{config.stem}, {layout.describe()}\n"
         f"step {sum(each.seconds for each in off) / steps:.3f} s; with checks {more('seconds')}, "
-        f"processor time {more('processor_seconds')}\n"
+        f"in other threads {more('background_seconds')}\n"
         f"charged {schedule.charged / schedule.earning:.2%}, "
         f"{1e3 * schedule.charged / schedule.pieces:.2f} ms a piece\n"
         f"a host sends {sent[0] - sent[1]:.2f} MB a step more than {sent[1]:.1f} MB\n"
