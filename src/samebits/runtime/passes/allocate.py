@@ -2,6 +2,9 @@
 
 import bisect
 from collections.abc import Sequence
+from itertools import accumulate
+
+import numpy as np
 
 from samebits.graph.nodes import padded_size
 from samebits.runtime.builder import Call, accesses
@@ -18,10 +21,43 @@ def arena_lives(calls: Sequence[Call]) -> Lives:
 
 
 def side_by_side(lives: Lives) -> tuple[dict[Buffer, int], int]:
-    return reusing(dict.fromkeys(lives, (0, 0)))
+    return _first_fit(dict.fromkeys(lives, (0, 0)))
 
 
 def reusing(lives: Lives) -> tuple[dict[Buffer, int], int]:
+    """Each buffer's offset, and the bytes of them all."""
+    return min(_first_fit(lives), _from_both_ends(lives), key=lambda placed: placed[1])
+
+
+def _from_both_ends(lives: Lives) -> tuple[dict[Buffer, int], int]:
+    """What is needed at the fullest moment is stacked with no holes, the longest-lived lowest.
+
+    The rest, mostly temporaries, comes down from the top, and so reuses memory that is in cache.
+    """
+    if not lives:
+        return {}, 0
+    change = np.zeros(max(last for _, last in lives.values()) + 2, np.int64)
+    for buffer, (first, last) in lives.items():
+        change[first] += _room(buffer)
+        change[last + 1] -= _room(buffer)
+    fullest = change.cumsum().argmax()
+    kept = {x: life for x, life in lives.items() if life[0] <= fullest <= life[1]}
+    stack = sorted(kept, key=lambda x: kept[x][0] - kept[x][1])
+    low = dict(zip(stack, accumulate(map(_room, stack), initial=0), strict=False))
+    high, _ = _first_fit({x: life for x, life in lives.items() if x not in kept})
+    depths = np.zeros((2, len(change)), np.int64)
+    for depth, offsets in zip(depths, (low, high), strict=True):
+        for buffer in sorted(offsets, key=lambda x: offsets[x] + _room(x)):
+            depth[lives[buffer][0] : lives[buffer][1] + 1] = offsets[buffer] + _room(buffer)
+    top = int(depths.sum(0).max())
+    return low | {x: top - offset - _room(x) for x, offset in high.items()}, top
+
+
+def _room(buffer: Buffer) -> int:
+    return padded_size(buffer.nbytes, _LINE) + _GAP
+
+
+def _first_fit(lives: Lives) -> tuple[dict[Buffer, int], int]:
     """Each buffer gets the lowest place that is free from its first moment to its last."""
     starts = [(first, False, buffer) for buffer, (first, _) in lives.items()]
     ends = [(last, True, buffer) for buffer, (_, last) in lives.items()]
@@ -32,7 +68,7 @@ def reusing(lives: Lives) -> tuple[dict[Buffer, int], int]:
         if ending:
             del taken[bisect.bisect_left(taken, (offsets[buffer], 0))]
             continue
-        size, offset = padded_size(buffer.nbytes, _LINE) + _GAP, 0
+        size, offset = _room(buffer), 0
         for start, stop in taken:
             if start - offset >= size:
                 break
