@@ -21,7 +21,7 @@ SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dr
     [("fp32", layout_of([2, 2, 2, 2], tp=2)), ("bf16", layout_of([4, 4], micro_batch=1))],
 )
 def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout, monkeypatch):
-    monkeypatch.setattr("samebits.layout.costs.WEIGHT_DIFFERENCES", 1)
+    monkeypatch.setattr("samebits.zero.all_gather.WEIGHT_DIFFERENCES", 1)
     job = job_of(*llama(**SHAPE), batch=16, precision=precision)
 
     def work(worker):

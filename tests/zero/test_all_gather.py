@@ -6,6 +6,7 @@ import pytest
 from samebits import nn
 from samebits.errors import Diverged, NonFinite
 from samebits.store import open_store
+from samebits.zero.all_gather import MESSAGE_BYTES, runs_of_buckets
 from tests.training.harness import (
     gather,
     job_of,
@@ -40,6 +41,31 @@ def test_ten_hosts_send_in_bulk_what_is_needed_first_each_to_its_next_host_first
         assert min(map(len, sent.values())) > 2 * hosts
         assert sent["weights"] == sorted(sent["weights"], key=lambda each: (-each[0], each[1]))
         assert sent["gradients"] == sorted(sent["gradients"])
+
+
+def test_small_buckets_share_a_message_once_forward_has_work_to_go_on_with():
+    def lengths(bucket_bytes, owners):
+        runs = runs_of_buckets([bucket_bytes] * 48, owners)
+        assert [bucket for run in runs for bucket in run] == list(reversed(range(48)))
+        return list(map(len, runs))
+
+    assert lengths(1000, 4) == [1, 1, 1, 1, 2, 3, 4, 6, 6, 6, 6, 6, 5]
+    assert lengths(2 * MESSAGE_BYTES, 4) == [1, 1, 1, 1] + [2] * 22
+    assert lengths(4 * MESSAGE_BYTES, 4) == [1] * 48
+    assert runs_of_buckets([], 4) == []
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def test_weights_that_share_messages_change_no_bit(precision):
+    """Host 0 has only one `tp_rank`, so it needs other pieces than the rest."""
+    job = job_of(*llama(layers=12, dim=48), precision=precision, batch=4)
+
+    def work(worker):
+        messages = [message for each in worker._all_gather._receives for _, message in each]
+        return take_steps(worker, [1, 2, 3]), {len(each.buckets) for each in messages}
+
+    results, lengths = zip(*on_workers(job, layout_of([1, 3, 2], tp=2), work), strict=True)
+    assert gather(results) == reference(job, 3) and max(lengths[0]) > 1
 
 
 def flip(worker, name, row, mask=1):

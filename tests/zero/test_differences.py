@@ -7,6 +7,7 @@ import pytest
 
 from samebits.arithmetic._native import add_differences, pack_differences
 from samebits.errors import Diverged
+from samebits.zero import all_gather
 from samebits.zero.differences import Decoder, Encoder
 from tests.training.harness import (
     gather,
@@ -102,12 +103,12 @@ def test_a_wrong_difference_fails_the_owners_checksum():
         weight_bytes(wide_job(), layout_of([1, 1]), wrong)
 
 
-def test_weights_never_pile_up_behind_a_decoder_that_gets_no_core(monkeypatch):
-    monkeypatch.setattr("samebits.zero.all_gather.MOST_UNDECODED_BYTES", 1)
+def test_weights_never_pile_up_behind_a_decoder_that_gets_no_core():
     job = wide_job()
 
     def work(worker):
         worker.weights()  # the initial ones have all come
+        all_gather.MOST_UNDECODED_BYTES = 1  # here, since ranks may not be forks of this process
         decoding, stuck = worker._all_gather._decoding, threading.Event()
         decoding._thread.submit(stuck.wait)
         submit, arrived, queued = decoding._thread.submit, decoding._arrived, []

@@ -20,6 +20,7 @@ from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
 from samebits.zero import whole_matrices
+from samebits.zero.all_gather import sent_bytes
 from samebits.zero.buckets import Buckets, dense_sizes
 from samebits.zero.snapshot import shards_at_once
 
@@ -29,8 +30,6 @@ SPARSE_COPIES = 3
 # length. With recomputation, they take this fraction of a whole pass's.
 FIXED_SEGMENTS = 4
 FIXED_WHEN_RECOMPUTING = 0.6
-# What is sent of a bfloat16 weight's 16 bits, as a difference from the last step's.
-WEIGHT_DIFFERENCES = 0.2
 # Of a host's cores, for each byte that it sends, with the one that it receives and adds. Fitted on
 # virtual machines whose network runs on their own cores.
 CORE_SECONDS_A_BYTE = 3.5e-9
@@ -226,7 +225,7 @@ class CostModel:
 
     @cached_property
     def _weights_received(self) -> list[int]:
-        return [self._copy_bytes(host, _sent_bytes) for host in range(len(self.layout.ranks))]
+        return [self._copy_bytes(host, sent_bytes) for host in range(len(self.layout.ranks))]
 
     def balance(self) -> Balance:
         replicas = self.layout.replicas
@@ -252,9 +251,7 @@ class CostModel:
         """For simulating a step. Nothing hides the embeddings, or one bucket of weights."""
         graph, buckets = self.spec.graph, self._buckets
         away = 1 - 1 / len(self.hosts)
-        copies = {
-            info.name: _sent_bytes(info) * away for info in graph.parameters if info.trainable
-        }
+        copies = {info.name: sent_bytes(info) * away for info in graph.parameters if info.trainable}
         weights, count = sum(copies.values()), max(1, len(buckets.buckets))
         embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
         element = buckets.dtype.itemsize * self.layout.tp * away
@@ -371,11 +368,6 @@ def least_traffic(spec: Spec, hosts: int) -> int:
 
 def checkpoint_bytes(spec: Spec) -> int:
     return sum(4 * _size(info) * optimizer.slots(spec, info) for info in spec.graph.parameters)
-
-
-def _sent_bytes(info: ParameterInfo) -> int:
-    """Of its weights, to each host in each step."""
-    return info.trainable * int(info.copy_bytes * (WEIGHT_DIFFERENCES if info.downcast else 1))
 
 
 def _size(info: ParameterInfo) -> int:

@@ -1,9 +1,11 @@
 """The all-gather of the weights into each host's working copy, and the checks on that copy.
 
 An owner writes its shard in place, and sends it to one relay rank on every other host. Those
-hosts hold the last step's copy, so for bfloat16 weights it sends only the differences.
+hosts hold the last step's copy, so for bfloat16 weights it sends only the differences. Where
+an owner has little of each bucket, one message carries a run of them.
 """
 
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -12,16 +14,54 @@ from xxhash import xxh3_64_intdigest
 
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
+from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
 from samebits.transport.mesh import Mesh, Transfer
 from samebits.zero.differences import Decoder, Encoder
 from samebits.zero.memory import ZeroMemory
-from samebits.zero.partition import Piece, relay_for
+from samebits.zero.partition import Partition, Piece, relay_for
 
 # Coding fewer weights than this in a message would take longer than sending them.
 FEWEST_CODED = 1 << 12
 # A rank stops reading while it has this much to decode, or it could get a second copy.
 MOST_UNDECODED_BYTES = 2 << 20
+# What is sent of a bfloat16 weight's 16 bits, as a difference from the last step's.
+WEIGHT_DIFFERENCES = 0.2
+# A message takes 0.2 ms of the cores at its ends, so buckets share one up to this size. Forward
+# can't begin on a run before its end has come, so a run is at most this part of the model.
+MESSAGE_BYTES = 256 << 10
+FEWEST_RUNS = 8
+
+
+def sent_bytes(info: ParameterInfo) -> int:
+    """About what each host gets of a parameter in each step."""
+    return info.trainable * int(info.copy_bytes * (WEIGHT_DIFFERENCES if info.downcast else 1))
+
+
+def runs_of_buckets(sizes: Sequence[float], owners: int) -> list[list[int]]:
+    """The buckets that travel together, in forward's order, given the bytes of each.
+
+    A run is at most half of what has gone before it, which forward works on meanwhile.
+    """
+    most = min(MESSAGE_BYTES * owners, sum(sizes) / FEWEST_RUNS)
+    runs: list[list[int]] = []
+    before = filled = 0.0
+    for bucket in reversed(range(len(sizes))):
+        if not runs or filled + sizes[bucket] > min(most, before / 2):
+            runs.append([])
+            before, filled = before + filled, 0.0
+        runs[-1].append(bucket)
+        filled += sizes[bucket]
+    return runs
+
+
+def _bucket_bytes(partition: Partition) -> list[float]:
+    """But for the frozen parameters' bucket."""
+    infos = (
+        {piece.info.name: piece.info for run in runs.values() for piece in run.values()}
+        for runs in partition.runs[:-1]
+    )
+    return [sum(map(sent_bytes, each.values())) for each in infos]
 
 
 class Checksum:
@@ -64,16 +104,22 @@ class WeightShard:
 
 
 class Message:
-    """The pieces of a shard that some host needs, as they cross a link.
+    """The pieces of an owner's shards that some host needs, as they cross a link.
 
     A message shorter than `size` has `plain` as it is, and then the differences of `words`. One of
     that size has both as they are. Float32 weights are plain: their differences take 17 to 21 bits.
     """
 
-    __slots__ = ("plain", "size", "words")
+    __slots__ = ("buckets", "plain", "size", "words")
 
-    def __init__(self, shard: WeightShard, pieces: list[Piece]) -> None:
-        buffers = [buffer for piece in pieces for buffer in shard.buffers[piece.info.name]]
+    def __init__(self, needed: dict[int, list[Piece]], shards: Mapping[int, WeightShard]) -> None:
+        self.buckets = tuple(needed)
+        buffers = [
+            buffer
+            for bucket, pieces in needed.items()
+            for piece in pieces
+            for buffer in shards[bucket].buffers[piece.info.name]
+        ]
         words = [buffer for buffer in buffers if buffer.itemsize == 2]
         self.words = words if sum(each.size for each in words) >= FEWEST_CODED else []
         self.plain = [buffer for buffer in buffers if not self.words or buffer.itemsize != 2]
@@ -93,6 +139,14 @@ class Message:
         if coded:
             decoder.apply(rest, self.words)
 
+    @property
+    def op(self) -> str:
+        return f"weights {self.buckets[-1]}"
+
+    def arrive(self, memory: ZeroMemory) -> None:
+        for bucket in self.buckets:
+            memory.weights_arrived.arrive(bucket)
+
 
 class _Decoding:
     """Decodes messages as they come: in a thread of its own, so that the mesh's goes on reading."""
@@ -104,28 +158,28 @@ class _Decoding:
         self._arriving: dict[Message, Transfer] = {}
         self._queued = self._decoded = 0  # bytes; each has one thread that writes it
 
-    def expect(self, owner: int, step: int, bucket: int, message: Message) -> None:
+    def expect(self, owner: int, step: int, message: Message) -> None:
         """Before the message can have been sent."""
-        then = partial(self._arrived, bucket, message)
-        self._arriving[message] = self._mesh.receive(owner, step, f"weights {bucket}", then=then)
+        then = partial(self._arrived, message)
+        self._arriving[message] = self._mesh.receive(owner, step, message.op, then=then)
 
-    def _arrived(self, bucket: int, message: Message) -> None:
+    def _arrived(self, message: Message) -> None:
         data = self._arriving.pop(message).data
         if self._queued - self._decoded >= MOST_UNDECODED_BYTES:
-            self._decode(self._at_once, bucket, message, data)
+            self._decode(self._at_once, message, data)
         else:
             self._queued += len(data)
-            self._thread.submit(self._decode_behind, bucket, message, data)
+            self._thread.submit(self._decode_behind, message, data)
 
-    def _decode_behind(self, bucket: int, message: Message, data: bytearray) -> None:
-        self._decode(self._behind, bucket, message, data)
+    def _decode_behind(self, message: Message, data: bytearray) -> None:
+        self._decode(self._behind, message, data)
         self._decoded += len(data)
 
-    def _decode(self, decoder: Decoder, bucket: int, message: Message, data: bytearray) -> None:
+    def _decode(self, decoder: Decoder, message: Message, data: bytearray) -> None:
         try:
-            with self._mesh.timeline.span("decode", bucket=bucket, bytes=len(data)):
+            with self._mesh.timeline.span("decode", bucket=message.buckets[-1], bytes=len(data)):
                 message.decode(decoder, data)
-            self._memory.weights_arrived.arrive(bucket)
+            message.arrive(self._memory)
         except BaseException as error:
             self._mesh.fail(error)  # forward is waiting for these, and would never ask
 
@@ -139,31 +193,35 @@ class WeightAllGather:
         self._awaited: set[int] = set()
         self._encoder, self._decoding = Encoder(), _Decoding(memory, mesh)
         partition = memory.partition
-        self.own: list[WeightShard] = []
-        self._sends: list[list[tuple[int, Message]]] = []
-        self._receives: list[list[tuple[int, Message]]] = []
+        self.own = [WeightShard(list(x.get(rank, {}).values()), memory) for x in partition.runs]
+        # Each message is listed under the last bucket of its run.
+        self._sends: list[list[tuple[int, Message]]] = [[] for _ in self.own]
+        self._receives: list[list[tuple[int, Message]]] = [[] for _ in self.own]
         self._old: dict[Message, list[Array]] = {}
         self._received: list[Checksum] = []
+        own = dict(enumerate(self.own))
         owns = any(rank in runs for runs in partition.runs)
         others = layout.hosts_after(memory.host) if owns else []
         relays = {host: relay_for(layout, rank, host) for host in others}
-        for bucket, runs in enumerate(partition.runs):
-            self.own.append(WeightShard(list(runs.get(rank, {}).values()), memory))
-            self._sends.append([])
-            self._receives.append([])
+
+        def needed_on(host: int, run: list[int], owner: int) -> dict[int, list[Piece]]:
+            return {at: pieces for at in run if (pieces := partition.needed_on(host, at, owner))}
+
+        frozen = [len(self.own) - 1]
+        for run in (frozen, *runs_of_buckets(_bucket_bytes(partition), layout.size)):
             messages: dict[tuple[str, ...], Message] = {}  # hosts that need the same share one
             for host, relay in relays.items():
-                if pieces := partition.needed_on(host, bucket, rank):
-                    names = tuple(piece.info.name for piece in pieces)
+                if needed := needed_on(host, run, rank):
+                    names = tuple(piece.info.name for each in needed.values() for piece in each)
                     if names not in messages:
-                        messages[names] = Message(self.own[bucket], pieces)
-                    self._sends[bucket].append((relay, messages[names]))
+                        messages[names] = Message(needed, own)
+                    self._sends[run[-1]].append((relay, messages[names]))
             # The host before this one sends here first, and the one after it last.
             for owner in reversed(memory.relayed[rank]):
-                if pieces := partition.needed_on(memory.host, bucket, owner):
-                    shard = WeightShard(pieces, memory)
-                    self._receives[bucket].append((owner, Message(shard, pieces)))
-                    self._received += shard.checksums
+                if needed := needed_on(memory.host, run, owner):
+                    shards = {at: WeightShard(pieces, memory) for at, pieces in needed.items()}
+                    self._receives[run[-1]].append((owner, Message(needed, shards)))
+                    self._received += [x for shard in shards.values() for x in shard.checksums]
 
     def expect(self, step: int) -> list[int]:
         """Get ready for the weights after `step`. Returns the buckets to send, in order.
@@ -180,16 +238,19 @@ class WeightAllGather:
         for bucket in buckets:
             for message in self._messages(bucket):
                 self._old[message] = [held(each) for each in message.words]
-            arrive = partial(self._memory.weights_arrived.arrive, bucket)
             for owner, message in self._receives[bucket]:
                 if message.words:
-                    self._decoding.expect(owner, step, bucket, message)
+                    self._decoding.expect(owner, step, message)
                 else:
-                    self._mesh.receive(owner, step, f"weights {bucket}", message.plain, arrive)
+                    arrive = partial(message.arrive, self._memory)
+                    self._mesh.receive(owner, step, message.op, message.plain, arrive)
         return buckets
 
     def send(self, bucket: int, step: int) -> None:
-        """Hand this rank's rows of a bucket, now written and checksummed, to every host."""
+        """Hand this rank's rows of a bucket, now written and checksummed, to every host.
+
+        They leave with the last bucket of their run.
+        """
         encoded = {
             message: message.encode(self._encoder, self._old.pop(message))
             for message in self._messages(bucket)
@@ -197,7 +258,7 @@ class WeightAllGather:
         if self.own[bucket].checksums:
             self._memory.weights_arrived.arrive(bucket)
         for relay, message in self._sends[bucket]:
-            self._mesh.send(relay, step, f"weights {bucket}", encoded[message], bulk=True)
+            self._mesh.send(relay, step, message.op, encoded[message], bulk=True)
 
     def _messages(self, bucket: int) -> set[Message]:
         return {message for _, message in self._sends[bucket]}
