@@ -21,7 +21,7 @@ from samebits.layout.layout import HostShape, Layout
 from samebits.layout.timing import Speeds
 from samebits.spec import Spec
 from samebits.store.entries import Retention, RunState
-from samebits.store.retention import retention_for, save_interval
+from samebits.store.retention import MOST_FALLBACKS, retention_for, save_interval
 from samebits.store.shards import SHARD_BYTES
 from samebits.system import machine
 
@@ -259,7 +259,11 @@ def _retention(settings: Settings) -> Retention:
 
 
 def _most_checkpoints(spec: Spec, settings: Settings) -> int:
-    """Those kept for good before the last step, the newest, and one that is being written."""
+    """Those kept for good before the last step, the newest, and one that is being written.
+
+    Spot checks keep some more, to go back to.
+    """
     retention = _retention(settings)
     lasting = (spec.train.steps - 1) // retention.keep_every if retention.keep_every else 0
-    return min(spec.train.steps, lasting + retention.keep + 1)
+    fallbacks = MOST_FALLBACKS if settings.cluster.spot_checks else 0
+    return min(spec.train.steps, lasting + retention.keep + 1 + fallbacks)

@@ -1,0 +1,70 @@
+"""A core that computes wrongly, on real processes: its host is named, and no wrong step is left."""
+
+import socket
+import sys
+
+import samebits
+from samebits.store import Steps
+from tests.cluster.real import CONFIG, agent_of, reference_digest
+from tests.processes import descendants
+
+OFTEN = "--set=cluster.spot_checks=1"
+BAD_CORE = [sys.executable, "-m", "tests.training.spot_checks.bad_core", "backward"]
+ALONE = ["--ranks=1", "--address=127.0.0.1"]
+
+
+def bad_host(run, first_step, *arguments):
+    line = [*BAD_CORE, str(first_step), "join", str(CONFIG), "--run", run.url, *ALONE, OFTEN]
+    return run.adopt([*line, *arguments])
+
+
+def wrong_steps(records):
+    return [record.step for record in records if record.digest != reference_digest(record.step)]
+
+
+def test_the_host_is_left_out_until_it_is_readmitted_and_the_run_equals_the_reference(run):
+    sound = [run.join(1, OFTEN, "--min-hosts=3") for _ in range(3)]
+    run.goes_on(3)
+    bad = bad_host(run, 1)
+    (fault,) = run.wait(lambda: run.state.checks.faults, "a wrong result")
+    (host,) = fault.hosts
+    assert host.confirmed and agent_of(host.name) in descendants(bad.pid)
+    run.goes_on(3, after=fault.ended)
+    run.wait(lambda: "takes no part" in bad.output, "the host to stand aside")
+    assert all(f"Host {host.name} computes wrongly" in each.output for each in (*sound, bad))
+    bad.terminate()
+    bad.ends_with(75)
+    mended = run.join(1, OFTEN)
+    run.wait(lambda: "takes no part" in mended.output, "its machine to be kept out")
+    assert samebits.readmit(run.url, [socket.gethostname()])
+    run.goes_on(4, after=run.state.generation)
+    for each in (*sound, mended):
+        each.terminate()
+    for each in (*sound, mended):
+        each.ends_with(75)
+    assert not wrong_steps(samebits.committed_steps(run.url)) and samebits.verify(run.url).ok
+
+
+def test_two_hosts_stop_and_keep_no_doubtful_step(run):
+    hosts = run.join(1, OFTEN, "--min-hosts=2"), bad_host(run, 12, "--min-hosts=2")
+    assert all("too few hosts to tell which is wrong" in each.ends_with(4) for each in hosts)
+    assert not wrong_steps(samebits.committed_steps(run.url))
+    assert samebits.status(run.url).condition == "failed"
+    before = run.entries(Steps)
+    assert "at least three hosts" in run.train(1, 1).ends_with(4) and run.entries(Steps) == before
+
+
+def test_an_auditors_wrong_host_accuses_no_run(run, tmp_path):
+    samebits.train_reference(CONFIG, run.url, until=200)
+    line = [
+        "replay",
+        run.url,
+        "--scratch",
+        str(tmp_path / "scratch"),
+        "--min-hosts=2",
+        *ALONE,
+        OFTEN,
+    ]
+    sound = run.adopt([sys.executable, "-m", "samebits", *line])
+    run.adopt([*BAD_CORE, "1", *line])
+    assert "The replay's own hosts don't agree" in sound.ends_with(4)
