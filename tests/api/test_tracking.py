@@ -49,6 +49,15 @@ def test_redone_steps_replace_the_first_ones(tmp_path):
     assert curves(tmp_path)["train/loss"] == [(1, 9), (2, 8), (3, 5)]
 
 
+def test_voided_steps_go_even_if_they_never_come_again(tmp_path):
+    for _ in range(2):  # Each host is told.
+        with TensorBoard(tmp_path) as board:
+            for step in range(1, 5):
+                board(record(step, step))
+            board.void(2)
+        assert curves(tmp_path)["train/loss"] == [(1, 1), (2, 2)]
+
+
 def test_writers_opened_within_a_second_keep_their_order(tmp_path):
     for first in (1, 2, 3):
         with TensorBoard(tmp_path) as board:

@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -10,8 +11,10 @@ from samebits.audit.facts import gather
 from samebits.audit.page import render
 from samebits.cluster.protocol.messages import Finding
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
-from samebits.store import Generation, Host, RunLog, Steps, sweep
+from samebits.store import Generation, Host, Record, RunLog, Steps, sweep
 from samebits.store.faults import Passed, Suspect
+from samebits.store.hashed import encode_hashed
+from samebits.store.records import entry_name
 from tests import jobs
 from tests.audit.runs import command
 from tests.audit.test_report import HOSTILE
@@ -82,6 +85,21 @@ def test_a_step_may_differ_from_its_voided_try(log):
     go_on(log, "acd", [steps[4], other])
     assert log.steps() == [*steps[:5], other] == list(log.steps_after(0).values())
     assert samebits.verify(log.store.url).ok
+
+
+def test_release_0_1_0_may_write_after_a_void_and_leave_no_damage(log):
+    """It knows nothing of spot checks, and drops them from the state."""
+    void(log, 11, "b")
+    samebits.rewind(log.store.url, 4)
+    name = entry_name(log.state.entries)
+    plain = json.loads(log.store.read(name))
+    del plain["hash"], plain["format"], plain["state"]["checks"]
+    for key in "retention", "quarantined", "streaks":
+        del plain["state"]["current"][key]
+    for host in plain["state"]["current"]["hosts"]:
+        del host["hostname"]
+    log.store.replace(name, encode_hashed(msgspec.convert(plain, Record))[0])
+    assert samebits.verify(log.store.url).ok and samebits.status(log.store.url).step == 4
 
 
 def test_status_names_the_host_until_it_is_readmitted(log):

@@ -161,4 +161,4 @@ def test_the_target_writes_little_when_failures_are_rare_and_keeps_its_time_when
     assert rare.requests_a_day == pytest.approx(
         2048 * rare.bytes_a_day / found.checkpoint_bytes, abs=1
     )
-    assert found.stored_bytes == (99 + 3 + 1) * found.checkpoint_bytes
+    assert found.stored_bytes == (99 + 3 + 1 + 2) * found.checkpoint_bytes

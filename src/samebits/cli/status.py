@@ -74,7 +74,7 @@ def _spot_checks(run: Status) -> Iterator[tuple[str, str]]:
         yield "spot checks", checks.in_words(run.step)
     for index, fault in enumerate(checks.faults):
         yield "" if index else "wrong", f"in generation {fault.generation}: {fault.text}"
-    for index, host in enumerate(checks.suspects):
+    for index, host in enumerate({host.hostname: host for host in checks.suspects}.values()):
         term = (
             "left out" if host.confirmed else "in doubt: it trains only among three hosts or more"
         )

@@ -15,7 +15,7 @@ from samebits import config
 from samebits.config import Count, Decay, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
-from samebits.layout.choose import HEADROOM, choose_layout
+from samebits.layout.choose import choose_layout
 from samebits.layout.costs import CostModel, checkpoint_bytes, leaf_seconds, least_traffic, slowdown
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.timing import Speeds
@@ -241,7 +241,7 @@ def _saving(
         intervals.append(keep_every * step)
     interval = max(min(intervals), step, move)
     hosts, load = len(now.layout.ranks), move
-    if hosts > 1 and sum(now.memory.values()) + size / hosts <= (1 - HEADROOM) * host.memory:
+    if hosts > 1:
         # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
         link = (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
         load = max(move, size / link) / hosts

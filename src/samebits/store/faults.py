@@ -62,6 +62,12 @@ class Fault(Struct, frozen=True):
     stops: bool = False
 
     @property
+    def cause(self) -> str:
+        """In short, for the next generation."""
+        wrong = [host.name for host in self.hosts if host.confirmed]
+        return f"host {wrong[0]} computes wrongly" if wrong else f"step {self.step} had two results"
+
+    @property
     def advice(self) -> str:
         """What a user can do about its hosts, if it has any."""
         names = " ".join(dict.fromkeys(shlex.quote(host.hostname) for host in self.hosts))

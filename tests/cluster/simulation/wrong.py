@@ -43,7 +43,8 @@ def kill_all(world, host):
 
 
 def restart(world, address):
-    if address not in world.listening:
+    destroyed = (address, address, "drop") in world.cuts
+    if address not in world.listening and not destroyed:
         Host(world, address=address, joining=True)
 
 

@@ -12,15 +12,14 @@ from samebits.cluster.protocol import requests, wrong_hosts
 from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
-from samebits.cluster.protocol.failure_policy import FailurePolicy, summary
+from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
-from samebits.cluster.protocol.placement import Placement, choose
+from samebits.cluster.protocol.placement import Placement, choose, next_generation
 from samebits.errors import Diverged
 from samebits.store import entries as log
 from samebits.store.checkpoints import Manifest
-from samebits.store.retention import in_force, retention_for, streaks_after
 
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 
@@ -132,7 +131,7 @@ class Leader:
                 (host.name, host.address) for host in hosts if host.name != deposed
             )
             self._policy.quarantine.restore(state.current.quarantined)
-            self._cause = summary(state.fault.text) if state.fault else self._cause or "resumed"
+            self._cause = state.fault.cause if state.fault else self._cause or "resumed"
             self._log.sweep_later()  # If the last step is saved, no generation will sweep.
         else:
             self._cause = "resumed" if state.generation else "started"
@@ -220,7 +219,7 @@ class Leader:
         self.resign(cause if missing else self._cause, hold)
 
     def _start(self, pongs: list[m.Pong], resizing: bool, placed: Placement | m.Failure) -> None:
-        setup, state, cause = self._setup, self._log.state, self._cause
+        state = self._log.state
         if isinstance(placed, m.Failure):
             if resizing:
                 self._wait_for(placed.text)
@@ -235,40 +234,11 @@ class Leader:
         if state.start is None:
             self._log.write(requests.StartRun(), partial(self._start, pongs, resizing, placed))
             return
-        number, checkpoint = state.generation + 1, self._policy.checkpoint(state)
-        hosts, layout, ranks = placed
-        self._policy.on_placed((pong.host for pong in pongs), hosts)
-        until, settings = min(pong.until for pong in pongs if pong.host in hosts), setup.settings
-        retention = retention_for(state, settings.checkpoint, until)
-        plan = m.GenerationPlan(
-            number,
-            hosts,
-            ranks,
-            layout,
-            checkpoint,
-            until,
-            in_force(settings.checkpoint, retention),
-            settings.eval,
-            cause,
-            settings.trace,
-        )
-        checked = plan.workers if settings.cluster.spot_checks else []
-        named = tuple(
-            log.Host(h.name, len(h.ports), h.address, h.machine, h.hostname * (h.name in checked))
-            for h in hosts
-        )
+        self._policy.on_placed((pong.host for pong in pongs), placed.hosts)
+        until = min(pong.until for pong in pongs if pong.host in placed.hosts)
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])
-        entry = log.Generation(
-            number,
-            setup.me.name,
-            named,
-            checkpoint,
-            layout,
-            cause,
-            setup.versions,
-            retention,
-            out,
-            streaks_after(state),
+        plan, entry = next_generation(
+            self._setup, state, placed, self._policy.checkpoint(state), until, self._cause, out
         )
         begin = m.Begin(plan, self._admission.given())
         self._log.ask(
@@ -319,7 +289,7 @@ class Leader:
     def _on_void(self) -> None:
         state, membership = self._log.state, self.membership
         fault = state.checks.faults[-1]
-        self._cause = summary(fault.text)
+        self._cause = fault.cause
         self._log.sweep_later()
         advice = f" {fault.advice}" * (bool(fault.hosts) and not fault.stops)
         notice = m.Voided(fault.text + advice, fault.kept, state.latest.step if state.latest else 0)

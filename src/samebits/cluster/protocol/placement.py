@@ -1,4 +1,4 @@
-"""Which hosts a generation runs on, and in what layout."""
+"""Which hosts a generation runs on, in what layout, and how its ranks and the log are told."""
 
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -6,6 +6,8 @@ from typing import Any, NamedTuple
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Setup
 from samebits.errors import Refused
+from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
+from samebits.store.retention import in_force, retention_for, streaks_after
 
 
 class Placement(NamedTuple):
@@ -25,3 +27,47 @@ def choose(
         except Refused as error:
             failures[len(hosts)] = m.Failure.of(error)
     return failures[max(failures)]
+
+
+def next_generation(
+    setup: Setup,
+    state: RunState,
+    placed: Placement,
+    checkpoint: Checkpoint | None,
+    until: int,
+    cause: str,
+    quarantined: tuple[Quarantined, ...],
+) -> tuple[m.GenerationPlan, Generation]:
+    """The plan for its hosts, and the entry that must be in the log before they hear of it."""
+    (hosts, layout, ranks), settings, number = placed, setup.settings, state.generation + 1
+    retention = retention_for(state, settings.checkpoint, until)
+    saving = in_force(settings.checkpoint, retention)
+    plan = m.GenerationPlan(
+        number,
+        hosts,
+        ranks,
+        layout,
+        checkpoint,
+        until,
+        saving,
+        settings.eval,
+        cause,
+        settings.trace,
+    )
+    checked = plan.workers if settings.cluster.spot_checks else []
+    named = tuple(
+        Host(h.name, len(h.ports), h.address, h.machine, h.hostname * (h.name in checked))
+        for h in hosts
+    )
+    return plan, Generation(
+        number,
+        setup.me.name,
+        named,
+        checkpoint,
+        layout,
+        cause,
+        setup.versions,
+        retention,
+        quarantined,
+        streaks_after(state),
+    )
