@@ -84,11 +84,9 @@ BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24], "bulky": [4
 BATCHES["uneven"] = [7, 8, 10]
 LINKS = {"bulky": "100mbit"}
 DISKS = {None: "256m", "recipes": "512m", "uneven": "2g"}
-# Only traces show which of the mechanisms that change no bit were at work.
-TRACES = {
-    "recipes": {"trace.starts": True},
-    "uneven": {"trace.starts": True, "trace.first": 1, "trace.last": 1000000},
-}
+# Only traces show who had leaves, and which of the mechanisms that change no bit were at work.
+# Every storm traces each generation's start and first step, and these trace more.
+TRACES = {"uneven": {"trace.first": 1, "trace.last": 1000000}}
 RAMP = [[4, 1], [11, 5], [25, 2], *([25 + 15 * n, 3 + n % 4] for n in range(1, 30))]
 MUON = '[optimizer]\nkind = "muon"\n'
 # A precision and more of `[train]`, in place of the usual draw.

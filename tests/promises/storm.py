@@ -59,7 +59,7 @@ class Storm(Recorder):
         self.settings |= self.random.choice(
             [{}, {"checkpoint.every": 3}, {"checkpoint.every": 20}, {"checkpoint.seconds": 0.2}]
         )
-        self.settings |= TRACES.get(large, {})
+        self.settings |= {"trace.starts": True} | TRACES.get(large, {})
         self._shapes = HOSTS.get(large, {})
         self._undo, self._machines, self._over = [], {}, threading.Event()
         facts = {"config": self.config.read_text(), "keep": KEEP, "keep_every": keep_every}
@@ -549,7 +549,6 @@ class Storm(Recorder):
             self._ask("log")
             self._ask("entries")
             self.call("replay", "replay", self.url, "--from", max(status.step - 30, 1), "--ranks=2")
-        if self.large in TRACES:
-            self.note("traces", hosts=traced(self.url))
+        self.note("traces", hosts=traced(self.url))
         self._follow()
         self.call("reference", "log", "--json", self.folder / "reference")

@@ -156,6 +156,15 @@ def time_one_host(tp):
     return doctor
 
 
+def time_no_host_after_a_recovery(record):
+    def edit(entries):
+        for entry in entries:
+            for step in entry["records"] * (entry["generation"] > 1):
+                step["compute"] = [0] * len(step["compute"])
+
+    edit_entry("steps", edit)(record)
+
+
 def add_round(name, **job):
     def doctor(record):
         events(record, "job")[0].update(job)
@@ -249,6 +258,7 @@ DOCTORS = [
     (edit_entry("steps", lambda all: all[0]["records"][0]["compute"].pop()), TIMES, "compute"),
     (time_one_host(4), TIMES, "[0.1, 0] on ranks [2, 2], tp=4"),
     (time_one_host(2), TIMES, "[0.1, 0] on ranks [2, 2], tp=2"),
+    (time_no_host_after_a_recovery, TIMES, "against host"),
     (add_round("forget", store="bucket"), AIMS, "no shard was forgotten"),
     (forget(999), AIMS, "no generation began"),
     (forget(1), AIMS, "generation 2 didn't begin for the loss"),
