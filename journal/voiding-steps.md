@@ -1,0 +1,61 @@
+# Voiding the steps of a host that computes wrongly
+
+A spot check says that one host got one piece wrong. The job must then drop all that this host may have spoiled, keep the
+host out, and go on with nobody on call, whatever crashes meanwhile.
+
+## The entry
+
+| Option | Why not, or why |
+|---|---|
+| A new type of entry | Release 0.1.0 would call it malformed, and advise `rewind --skip-damaged`, which would undo the void. |
+| A verdict, and then a rewind | A crash between the two leaves a barred host with its steps standing, or the reverse. |
+| **One `rewound` entry with a `fault` key** | Chosen. Every reader already honoured a rewind. The same entry bars the host, and may stop the job. |
+
+Run on a voided log, 0.1.0 gave the right status, verified it, resumed from the earlier checkpoint, and replayed all 300
+steps of a repaired run. But its `fork --step` loads a voided checkpoint on purpose, to undo a rewind. So a fault's checkpoints are deleted,
+unlike a rewind's, and that fork now says that the manifest is missing. It also keeps `plan`'s disk figure true.
+
+Passed checks are two numbers on the `steps` entry that is written anyway: 4.4 kB of a 487 kB log of 300 tiny steps, with checks in every step.
+
+## A finding must outlive the leader
+
+An event sent once would die with a leader that had yet to log it, and a fault that never came again would stay in the run.
+So a finding is part of every pong, and the log says whether it is dealt with. A host that has one also passes on no later
+step or shard. Nothing after it can be committed, and a run can't finish past it.
+
+## Keeping the host out
+
+Reusing the quarantine, with an endless term, was the first plan. But a host in quarantine is still a member. It may lead, it
+trains when the job needs it, and the failure policy counts it among the hosts that must all have an error before the job ends.
+A barred host would then keep a failing job alive for ever. The quarantine also goes by the process's name, and lapses when the job stops.
+
+Making it exit was the second. The Slurm and Kubernetes examples give up on code 4, and restart without end on 75.
+
+So a barred host stays outside: it calls nobody, takes no lease, and reads the log every third of a time-out. It is known
+by hostname. A boot id doesn't outlast a reboot, and a machine id is often missing from a container or shared by clones.
+The price is that a new machine under an old name must be readmitted.
+
+## How far back
+
+The log has, for each hostname, the step after which its work is not cleared. One number for the whole job would be simpler,
+but a newcomer would then void steps that it never saw, and a host that left and came back would not answer for its earlier ones.
+
+Keeping only the last cleared checkpoint doesn't work. A sweep takes longer than three saves, so each later checkpoint is retired
+before a sweep has followed it, and the cleared one never moves. The run also keeps the first that is not yet cleared.
+
+## A redone step that differs
+
+That used to end the job. With a bad core and a preemption it is the likely first sign, since a sweep takes tens of steps.
+
+The first version voided to just before the last checkpoint, so that the steps before it were compared too. In the simulator, a bad
+host that was still in the job then spoiled the first compared step, before any spot check could name it. Three of 300 schedules
+used up both allowed voids that way, and stopped. Now such a void goes back exactly to a checkpoint, which leaves nothing to compare.
+The comparing kind is kept for after a verdict, when the bad host is gone. It traces a fault that passed some checks by luck.
+
+Near the end of a run, or with fewer than three hosts, the job still stops. It might otherwise void right steps, and finish with
+wrong ones before a check could tell.
+
+## A replay on many hosts
+
+It used to blame the audited run for the first step that differed, even if one of the auditor's own hosts was the wrong one.
+It now holds a difference until its own spot checks have cleared that step, or the stretch ends.
