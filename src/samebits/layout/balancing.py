@@ -13,12 +13,14 @@ from samebits.layout.timing import Speeds, Workload, expected, predict
 
 # A speed is the median of this many steps', so that late steps change nothing. But when the last
 # few are all this far from it on one side, and twice as far as is usual, the host has changed.
-SAMPLES = 15
+SAMPLES = 9
 LAST_FEW = 3
 SHIFT = 0.2
-# New stages must promise this much, since they cost new programs. Uneven ones must keep some of it.
-WORTHWHILE = 0.95
-WORTH_KEEPING = 0.98
+# New stages must promise to save this part of a step, since they cost new programs, and this much
+# of the hosts' jitter, since the speeds are uncertain. Uneven ones must keep some of their gain.
+LEAST_GAIN = 0.02
+GAIN_BY_JITTER = 0.5
+WORTH_KEEPING = 0.99
 # What a search takes, and making programs. Steps run for REST times as long before the next search.
 SEARCH_SECONDS_A_HOST = 0.006
 SEARCH_SECONDS_A_REPLICA = 0.002
@@ -120,10 +122,11 @@ class LoadBalancer:
             if kept < WORTH_KEEPING * seconds:
                 best, seconds = self.stages, kept
         ideal = work.leaves / sum(1 / pace for pace in work.replica_paces(speeds))
-        if ideal + uneven_gap < WORTHWHILE * seconds:
+        goal = seconds * (1 - max(LEAST_GAIN, GAIN_BY_JITTER * speeds.jitter))
+        if ideal + uneven_gap < goal:
             new, _ = fastest(work, self._room, speeds)
             promised = expected(work, new, speeds) + uneven_gap
-            if promised < WORTHWHILE * seconds and new not in (self._even, best):
+            if promised < goal and new not in (self._even, best):
                 best = new
         if best is not self.stages:
             self._adopt(best)
