@@ -22,7 +22,7 @@ from samebits.training.spawn import run_ranks
 from samebits.training.spot_checks.schedule import Schedule
 from samebits.training.worker import Worker
 
-WARM_UP = 3
+WARM_UP = 4
 
 
 class Block(NamedTuple):
@@ -32,14 +32,14 @@ class Block(NamedTuple):
 
 
 class InTurns(Schedule):
-    """Earns and checks only in even blocks. No round is left for the next block to redo."""
+    """Earns and checks only in blocks 0, 3, 4, 7, 8... No round is left for others to redo."""
 
     def __init__(self, budget: float, block: int) -> None:
         super().__init__(budget)
         self.block, self.charged, self.earning, self.pieces = block, 0.0, 0.0, 0
 
     def is_on(self, step: int) -> bool:
-        return step <= WARM_UP or (step - WARM_UP - 1) // self.block % 2 == 0
+        return step <= WARM_UP or (step - WARM_UP - 1) // self.block % 4 in (0, 3)
 
     def choose(self, step):
         return super().choose(step) if self.is_on(step) and self.is_on(step + 1) else []
@@ -85,7 +85,9 @@ def main(
     results = run_ranks(layout.ranks, lambda host: HostMemory(job.spec, layout, host), work)
     by_block = zip(*(blocks for blocks, _ in results), strict=True)
     blocks = [Block(*map(statistics.mean, zip(*each, strict=True))) for each in by_block]
-    on, off, schedule, steps = blocks[::2], blocks[1::2], results[0][1], pairs * block
+    on = [each for number, each in enumerate(blocks) if number % 4 in (0, 3)]
+    off = [each for number, each in enumerate(blocks) if number % 4 in (1, 2)]
+    schedule, steps = results[0][1], pairs * block
 
     def more(field: str) -> str:
         """As a part of the step."""

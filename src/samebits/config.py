@@ -150,7 +150,7 @@ class Cluster(Section, frozen=True):
     timeout: Positive = 15.0
     watchdog: Positive = 600.0
     min_hosts: Count = 1
-    spot_checks: Annotated[float, Meta(ge=0, le=1)] = 0.015  # the part of the time that they take
+    spot_checks: Annotated[float, Meta(ge=0, le=1)] = 0.01  # the part of the time that they take
 
 
 class Evaluation(Section, frozen=True):

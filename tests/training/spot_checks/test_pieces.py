@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic import kernels, panels
+from samebits.arithmetic.kernels import NativeCall
 from samebits.arithmetic.precision import Format
 from samebits.state.spot_checks import Kind, Result
 from samebits.training.spot_checks import pieces
@@ -20,7 +21,7 @@ def taken():
 
     def watcher(described, call):
         def captured():
-            capture = Capture(Kind("forward", described.name), described, random)
+            capture = Capture(Kind("forward", described.name), described, random, 1 << 30)
             call()
             piece = Piece(capture.recipe, Result(0, 0, 0, capture.hash()), capture.inputs)
             found.extend(pieces.decode(bytearray().join(map(bytes, pieces.encode([piece])))))
@@ -64,6 +65,16 @@ def test_a_large_product_is_cut_down_and_every_part_gets_its_turn(taken, monkeyp
         kernels.matmul(np.empty((64, 64), np.float32), a, a.T)
     assert {piece.recipe.slots[0].shape for piece in taken} == {(16, 32)}
     assert len({piece.result.hash for piece in taken}) == 8
+
+
+def test_only_a_product_takes_more_bytes_than_are_affordable():
+    x = np.zeros((512, 512), np.float32)
+    calls = [
+        NativeCall("convert", (x, x), (), ()),
+        NativeCall("matmul", (x, None, None, None, x, x), (0, 0), (0,)),
+    ]
+    made = [Capture(Kind("forward", each.name), each, Random(0), x.nbytes) for each in calls]
+    assert [each.recipe.nbytes for each in made] == [x.nbytes // 2, 2 * x.nbytes]
 
 
 def test_a_product_is_redone_without_its_panels_and_so_checks_them(taken):

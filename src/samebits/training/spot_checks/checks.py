@@ -22,7 +22,8 @@ from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh
 from samebits.zero.partition import relay_for
 
-BYTE_SECONDS = 1e-9  # to send and receive a byte, which other threads do, on a link that keeps up
+BYTE_SECONDS = 2e-9  # to send and receive a byte, which other threads do, on a link that keeps up
+STEPS_A_PIECE = 2  # whose budget its bytes may take, so that a sweep of 20 kinds stays short
 
 
 class SpotChecks:
@@ -47,7 +48,8 @@ class SpotChecks:
         self.enter("forward")
         self._kinds = kinds = self._schedule.choose(step)
         if self._budget and (kinds or not self._schedule.taken):
-            self._sampler.start(step, kinds)
+            affordable = STEPS_A_PIECE * self._schedule.income / self._byte_seconds()
+            self._sampler.start(step, kinds, affordable)
 
     def enter(self, phase: Phase) -> None:
         self._sampler.phase = phase
@@ -69,9 +71,7 @@ class SpotChecks:
                     ours = self._result(redone.hash)
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
         nbytes = max(_size(self._given), _size(received))
-        _, held_seconds = self._mesh.held  # for which the link was the limit
-        byte = max(BYTE_SECONDS, held_seconds / max(1, self._mesh.sent_bytes))
-        cost = self._cost + time.thread_time() - began + nbytes * byte
+        cost = self._cost + time.thread_time() - began + nbytes * self._byte_seconds()
         cleared = self._coverage.cleared(new.union(self._schedule.taken))
         return replace(tally, cost=cost, agreed=agreed, cleared=cleared, difference=difference)
 
@@ -100,6 +100,10 @@ class SpotChecks:
             self._cost = sample.seconds + time.thread_time() - began
         # The first step also lowers programs and touches memory, which earns no checks.
         self._seconds = self._clock() - self._began if self._steps > 1 else 0.0
+
+    def _byte_seconds(self) -> float:
+        _, held_seconds = self._mesh.held  # for which the link was the limit
+        return max(BYTE_SECONDS, held_seconds / max(1, self._mesh.sent_bytes))
 
     def _checker(self, rank: int, step: int) -> int:
         """A peer that `rank` already has on another host, or else another rank of its own."""

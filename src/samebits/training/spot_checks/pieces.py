@@ -20,6 +20,7 @@ from samebits.graph.nodes import padded_size
 from samebits.state.spot_checks import Kind, Result
 
 MOST_BYTES = 1 << 23  # of a piece's arrays, as far as its kernel can be cut
+LEAST_BYTES = 1 << 18  # below which a smaller piece is hardly cheaper
 # The outputs that a kernel also reads, by their place among its arrays.
 IN_PLACE = {"scatter_add": (0,), "cross_entropy_leaves": (1,), "adamw": (0, 1, 2), "sgd": (0, 1)}
 # Panels differ between instruction sets. A product that is redone without them checks them too.
@@ -74,11 +75,18 @@ class Piece(NamedTuple):
 
 
 class Capture:
-    """Made just before a call runs. Its `hash` is of what the call has then written."""
+    """Made just before a call runs. Its `hash` is of what the call has then written.
 
-    def __init__(self, kind: Kind, call: NativeCall, random: Random) -> None:
+    Products may take more than the `affordable` bytes, since each checks much more arithmetic.
+    """
+
+    def __init__(self, kind: Kind, call: NativeCall, random: Random, affordable: float) -> None:
+        most = (
+            MOST_BYTES if call.name == "matmul" else min(max(affordable, LEAST_BYTES), MOST_BYTES)
+        )
         arguments = list(_arguments(call))
-        window = _window([x for x in arguments if x], _native.signature(call.name)[1], random)
+        _, split = _native.signature(call.name)
+        window = _window([x for x in arguments if x], split, most, random)
         slots: list[Slot | None] = []
         nbytes, self._outputs, sources = 0, [], []
         for each in arguments:
@@ -158,7 +166,7 @@ def _arguments(call: NativeCall) -> Iterator[_Argument | None]:
         yield _Argument(array, axes[len(axes) - array.ndim :], read, "!" in flags)
 
 
-def _window(arguments: Sequence[_Argument], split: str, random: Random) -> Window:
+def _window(arguments: Sequence[_Argument], split: str, most: float, random: Random) -> Window:
     """Halve the longest axis, and keep either half, until the piece is small enough."""
     window = {
         axis: slice(0, size)
@@ -166,7 +174,7 @@ def _window(arguments: Sequence[_Argument], split: str, random: Random) -> Windo
         for axis, size in zip(each.axes, each.array.shape, strict=True)
         if axis in split and axis != _HEADS
     }
-    while window and sum(each.within(window).nbytes for each in arguments) > MOST_BYTES:
+    while window and sum(each.within(window).nbytes for each in arguments) > most:
         axis, kept = max(window.items(), key=lambda item: item[1].stop - item[1].start)
         if (middle := (kept.start + kept.stop) // 2) == kept.start:
             break

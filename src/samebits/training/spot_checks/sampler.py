@@ -16,8 +16,9 @@ Key = tuple[Phase, str]  # a `Kind` that is quick to make
 class Sample:
     """What one step's calls gave."""
 
-    def __init__(self, step: int, wanted: dict[Key, int]) -> None:
+    def __init__(self, step: int, wanted: dict[Key, int], affordable: float) -> None:
         self.step, self.wanted = step, wanted  # for some kinds, the number of the call to take
+        self.affordable = affordable
         self.counts: dict[Key, int] = {}
         self.pieces: list[Piece] = []
         self.seconds = 0.0
@@ -41,13 +42,13 @@ class Sampler:
         """For `kernels.watch`."""
         return call if described.name == PACK else partial(self._run, described, call)
 
-    def start(self, step: int, kinds: Collection[Kind]) -> None:
+    def start(self, step: int, kinds: Collection[Kind], affordable: float) -> None:
         """The ranks of a TP group take the same call, so that they all lose the same moment."""
         random, wanted = Random(step), {}
         for kind in kinds:
             key = kind.phase, kind.kernel
             wanted[key] = int(random.random() * self._counts.get(key, 0))
-        self._sample = Sample(step, wanted)
+        self._sample = Sample(step, wanted, affordable)
 
     def stop(self) -> Sample | None:
         sample, self._sample = self._sample, None
@@ -69,7 +70,7 @@ class Sampler:
         if sample.wanted.get(key) != number or sample.wanted.pop(key, None) is None:
             return call()
         began = time.thread_time()
-        capture = Capture(Kind(*key), described, Random(f"{sample.step} {key}"))
+        capture = Capture(Kind(*key), described, Random(f"{sample.step} {key}"), sample.affordable)
         seconds = time.thread_time() - began
         call()
         began = time.thread_time()

@@ -23,16 +23,17 @@ class Schedule:
     def __init__(self, budget: float) -> None:
         self._budget = budget
         self.taken: dict[Kind, int] = {}  # the step in which each was last chosen
-        self._credit = self._income = self._cost = self._pieces = 0.0  # in seconds, but the last
+        self.income = self._credit = 0.0  # the seconds that the last step earned, and those unspent
+        self._cost = self._pieces = 0.0  # of late
         self._advances: dict[int, tuple[list[Kind], float]] = {}
 
     def choose(self, step: int) -> list[Kind]:
         """Their price is paid in advance, since the cost is known only a step later."""
-        if not self.taken or not self._income:
+        if not self.taken or not self.income:
             return []
         if self._cost:
             price = self._cost / self._pieces
-            count = min(int(max(self._credit, 0) / price), math.ceil(self._income / price) + 1)
+            count = min(int(max(self._credit, 0) / price), math.ceil(self.income / price) + 1)
         else:
             price, count = 0.0, int(not self._advances)
         if not count:
@@ -49,8 +50,8 @@ class Schedule:
         """Take in the tally of `step`, and return the kinds that were chosen in it."""
         self.taken = dict.fromkeys(tally.new_kinds, 0) | self.taken
         kinds, advance = self._advances.pop(step, ([], 0.0))
-        self._income = self._budget * tally.seconds
-        self._credit += self._income + advance - tally.cost
+        self.income = self._budget * tally.seconds
+        self._credit += self.income + advance - tally.cost
         kept = (1 - 1 / _MEMORY) ** len(kinds)
         self._cost, self._pieces = kept * self._cost + tally.cost, kept * self._pieces + len(kinds)
         if self._pieces:
