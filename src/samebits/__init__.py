@@ -29,12 +29,12 @@ _HOMES = {
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
     "inference": ["evaluate", "generate", "load", "predict", "score"],
     "inference.exporting": ["export"],
-    "inference.naming": ["state_dict"],
     "inference.provenance": ["verify_export"],
     "job": ["Job"],
     "layout.plan": ["plan"],
     "models": ["LoRA", "from_torch", "pretrained"],
     "state.record": ["StepRecord"],
+    "trained.naming": ["state_dict"],
 }
 __all__ = sorted(name for names in _HOMES.values() for name in names)
 

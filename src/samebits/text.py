@@ -1,5 +1,6 @@
 """Counts, sizes and times in words, for messages, the command line and the report."""
 
+from collections.abc import Sequence
 from datetime import UTC, datetime
 
 
@@ -10,6 +11,10 @@ def printable(text: str) -> str:
 
 def count(number: int, noun: str, plural: str = "") -> str:
     return f"{number:,} {noun if number == 1 else plural or noun + 's'}"
+
+
+def first_few(names: Sequence[str], most: int) -> str:
+    return ", ".join(names if len(names) <= most else [*names[:most], "..."])
 
 
 def size(nbytes: int) -> str:

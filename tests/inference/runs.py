@@ -5,7 +5,7 @@ import numpy as np
 import samebits
 from samebits import nn
 from samebits.arithmetic import kernels
-from samebits.inference.trained import Trained
+from samebits.inference.opening import open_model
 from samebits.runtime.program import Predictor
 from samebits.tensor_parallel.group import Alone
 
@@ -29,7 +29,7 @@ def config(folder, kind="llama", precision="fp32"):
 
 def training_logits(run, tokens):
     """What the training forward pass gives for one row that starts with `tokens`."""
-    trained = Trained.open(run)
+    trained = open_model(run)
     weights = {}
     for info in trained.graph.parameters:
         rows = np.zeros(info.shape, np.float32)

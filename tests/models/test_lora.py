@@ -5,7 +5,7 @@ import pytest
 
 import samebits
 from samebits import LoRA, Refused, nn
-from samebits.inference.trained import Trained
+from samebits.inference.opening import open_model
 from tests import needs
 from tests.inference.runs import Classifier, points, training_logits
 from tests.models.folders import loaded, saved
@@ -74,7 +74,7 @@ def test_only_the_adapters_train_and_the_run_generates(tmp_path):
     before, after = samebits.state_dict(run, 0), samebits.state_dict(run)
     changed = {name for name in after if before[name].tobytes() != after[name].tobytes()}
     assert changed == {f"model.layers.{n}.self_attn.v_proj.weight" for n in (0, 1)}
-    trainable = [info.name for info in Trained.open(run).graph.parameters if info.trainable]
+    trainable = [info.name for info in open_model(run).graph.parameters if info.trainable]
     assert len(trainable) == 4 and all(".lora_" in name for name in trainable)
     (answer,) = samebits.generate(run, [PROMPT], max_tokens=1, logits=True, ranks=1)
     assert answer.logits[0].tobytes() == training_logits(run, PROMPT)[-1].tobytes()

@@ -7,7 +7,7 @@ from samebits.cli import options
 from samebits.errors import Damaged, Refused
 from samebits.inference.provenance import verify_export
 from samebits.models.hf.folder import PROVENANCE
-from samebits.store.records import entry_name
+from samebits.store.records import has_log
 from samebits.text import count, printable
 from samebits.userfiles import expanded
 
@@ -38,7 +38,7 @@ def command(run: str, head: str | None, export: str | None) -> None:
 
 
 def _is_export(run: str) -> bool:
-    return (expanded(run) / PROVENANCE).exists() and not (expanded(run) / entry_name(0)).exists()
+    return (expanded(run) / PROVENANCE).exists() and not has_log(expanded(run))
 
 
 def _tie(export: str, run: str) -> None:

@@ -9,12 +9,12 @@ import numpy as np
 
 from samebits.config import Table
 from samebits.errors import Refused
-from samebits.inference import naming
-from samebits.inference.combining import read_factors
-from samebits.inference.trained import Trained
 from samebits.models import lora
 from samebits.models.arrays import Part
 from samebits.optim.optimizer import Floats
+from samebits.trained import naming
+from samebits.trained.combining import read_factors
+from samebits.trained.model import Trained
 
 _PREFIX = "base_model.model."
 

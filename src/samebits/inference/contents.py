@@ -9,13 +9,13 @@ import numpy as np
 
 from samebits.config import Table
 from samebits.errors import Refused
-from samebits.inference import naming
 from samebits.inference.adapter import for_peft
-from samebits.inference.combining import combined
-from samebits.inference.trained import Trained
 from samebits.models import LanguageModel
 from samebits.models.arrays import Part
 from samebits.models.hf import tensors
+from samebits.trained import naming
+from samebits.trained.combining import combined
+from samebits.trained.model import Trained
 
 
 @dataclass(frozen=True)

@@ -22,8 +22,9 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import ranks as local
 from samebits.inference.runner import Runner, runner_for
-from samebits.inference.trained import Trained
 from samebits.state import held_out, metrics
+from samebits.text import first_few
+from samebits.trained.model import Trained
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
 
@@ -83,7 +84,7 @@ def evaluate(
         elif _names_files(data):
             files = find_anywhere(data)  # type: ignore[arg-type]
             paths = list(map(str, files))
-            name = ", ".join(file.name for file in files[:3]) + ", ..." * (len(paths) > 3)
+            name = first_few([file.name for file in files], 3)
             if field is not None or all(map(is_text, files)):
                 coder, out = runner.tokenizer, Path(scratch, "text.npy")
                 pack = _own_documents(trained) is True

@@ -13,14 +13,15 @@ from samebits.data import hub
 from samebits.data.tokenizer import BYTES, Named, find_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.inference.contents import lay_out
+from samebits.inference.opening import from_config
 from samebits.inference.provenance import Provenance, Step
-from samebits.inference.trained import Trained
 from samebits.models import LanguageModel
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import folder, gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import WEIGHTS
 from samebits.store import open_store
+from samebits.trained.model import Trained
 from samebits.userfiles import expanded, written
 
 
@@ -124,7 +125,7 @@ def _checkpoints(
         return [Trained.from_run(run, each) for each in sorted(average) or (step,)]
     if step or average:
         raise Refused(f"{run} is a config and not a run, so it has no step {step or average[0]}.")
-    return [Trained.from_config(expanded(run))]
+    return [from_config(expanded(run))]
 
 
 def _inputs(trained: Trained) -> Iterator[tuple[str, Path]]:

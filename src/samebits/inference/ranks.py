@@ -1,7 +1,6 @@
 """Loads a model's weights once, and forks ranks that all read that one copy."""
 
 import math
-import os
 from collections.abc import Callable, Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,13 +11,13 @@ from numpy.typing import NDArray
 from samebits.arithmetic import kernels, selftest
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.trained import Rows, Trained
 from samebits.runtime.program import Arena
 from samebits.runtime.scoring import Scorer
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import machine, processes, shared
 from samebits.tensor_parallel.group import Alone, Group
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
+from samebits.trained.model import Rows
 from samebits.training.spawn import RankMesh, run_ranks
 
 Result = TypeVar("Result")
@@ -64,12 +63,6 @@ class Member(NamedTuple):
         """The runner keeps its graphs, so no other takes this one's identity."""
         make = partial(Scorer, graph, rows, self.group, self.weights, entropy=True, metrics=metrics)
         return self.programs.get(("score", id(graph), rows, metrics), make)
-
-
-def open_model(source: str | os.PathLike[str], step: int | None) -> Trained:
-    """The caller's process traces the model and finishes the results, so it is tested too."""
-    selftest.check()
-    return Trained.open(source, step)
 
 
 def arrange(

@@ -16,6 +16,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
 from samebits.inference import ranks as local
+from samebits.inference.opening import open_model
 from samebits.inference.ranks import Result
 from samebits.tensor_parallel.group import Alone
 
@@ -35,7 +36,8 @@ class Runner:
         tp: int | None = None,
         threads: int | None = None,
     ) -> None:
-        self.trained = trained = local.open_model(source, step)
+        selftest.check()  # This process too computes: it traces the model and finishes the results.
+        self.trained = trained = open_model(source, step)
         if precision not in (None, trained.train.precision):
             graph = trained.graph_for(trained.graph.fields, precision)
             train = replace(trained.train, precision=graph.precision)

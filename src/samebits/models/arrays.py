@@ -22,6 +22,7 @@ from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.llama import Llama
 from samebits.models.vocabulary import can_grow, grown
+from samebits.text import first_few
 
 _PIECE_BYTES = 4 << 20
 
@@ -178,7 +179,7 @@ class FromArrays:
         if missing:
             warnings.warn(
                 f"{len(missing)} parameters are missing from the weights, and start from their "
-                f"initializers: {', '.join(missing[:5])}{', ...' * (len(missing) > 5)}",
+                f"initializers: {first_few(missing, 5)}",
                 stacklevel=3,
             )
         totals: dict[str, int] = {}

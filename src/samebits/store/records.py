@@ -1,7 +1,9 @@
 """How an entry is stored: numbered, hashed, chained to the one before, and found again."""
 
+import os
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -48,6 +50,11 @@ class Flaw(Struct, frozen=True):
 
 def entry_name(index: int) -> str:
     return f"log/{index // FOLDER_ENTRIES:06d}/{index:09d}.json"
+
+
+def has_log(folder: Path) -> bool:
+    """Whether a run has begun in a folder, which may hold other things too."""
+    return os.path.exists(folder / entry_name(0))
 
 
 def last_index(store: Store) -> int:

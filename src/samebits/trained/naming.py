@@ -9,15 +9,16 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.config import Table
 from samebits.errors import Refused
 from samebits.graph.nodes import Shape
-from samebits.inference.combining import combined
-from samebits.inference.trained import Trained
 from samebits.models import LanguageModel
 from samebits.models.arrays import Part, published_places
 from samebits.models.files import read_arrays
 from samebits.models.hf.tensors import transposed
-from samebits.store.records import entry_name
+from samebits.store.records import has_log
+from samebits.trained.combining import combined
+from samebits.trained.model import Trained
 
 
 class Named(NamedTuple):
@@ -83,14 +84,20 @@ def state_dict(run: str | os.PathLike[str], step: int | None = None) -> dict[str
     return _arrays(Trained.from_run(run, step))
 
 
-def starting_arrays(source: str, step: int | None) -> tuple[dict[str, NDArray[Any]], int | None]:
-    """The arrays of a safetensors file, a folder of them or a run, and the step if it is a run."""
-    if "://" in source or (Path(source) / entry_name(0)).exists():
+def starting_arrays(table: Table) -> tuple[dict[str, NDArray[Any]], Table]:
+    """The arrays that a `[model]` table names: a safetensors file, a folder of them or a run.
+
+    For a run, the table comes back with the step that gave them.
+    """
+    source, step = table["weights"], table.get("weights_step")
+    if step is not None and (type(step) is not int or step < 0):
+        raise Refused(f"model.weights_step must be a step, not {step!r}.")
+    if "://" in source or has_log(Path(source)):
         trained = Trained.from_run(source, step)
-        return _arrays(trained), trained.step
+        return _arrays(trained), table | {"weights_step": trained.step}
     if step is not None:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
-    return read_arrays(Path(source)), None
+    return read_arrays(Path(source)), table
 
 
 def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:

@@ -8,9 +8,9 @@ from functools import cached_property
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.inference.trained import Rows, Trained
 from samebits.models import lora
 from samebits.optim.optimizer import Floats
+from samebits.trained.model import Rows, Trained
 
 
 def combined(checkpoints: Sequence[Trained]) -> Trained:

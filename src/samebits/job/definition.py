@@ -1,4 +1,4 @@
-"""A job: a spec, together with the data and starting weights that its fingerprints stand for."""
+"""`Job`, which traces a model and completes its spec."""
 
 import copy
 import warnings
@@ -15,9 +15,8 @@ from numpy.typing import NDArray
 from samebits import config, models, nn
 from samebits import data as datasets
 from samebits.arithmetic.tree import Span
-from samebits.config import Evaluation, Optimizer, Schedule, Settings, Train
+from samebits.config import Evaluation, Optimizer, Schedule, Train
 from samebits.data.formats import require_apart
-from samebits.data.table import named_sets
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
@@ -28,12 +27,12 @@ from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
+from samebits.text import first_few
+from samebits.trained.naming import starting_arrays
 
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
 Recorded = Callable[[], config.Table]
-# Gives that run's spec, and its own copy of its starting weights if it has one.
-Stored = Callable[[], tuple[Spec, models.Weights | None]]
 
 
 class Job:
@@ -64,7 +63,7 @@ class Job:
         sources: dict[str, Any] | None = None,
     ) -> None:
         if isinstance(weights, str | PathLike):
-            weights = _arrays_at(models.resolve({"weights": fspath(weights)}, Path.cwd()))[0]
+            weights = starting_arrays(models.resolve({"weights": fspath(weights)}, Path.cwd()))[0]
         if isinstance(weights, Mapping):
             weights = FromArrays(weights)
         if weights is not None and not hasattr(weights, "fitted"):
@@ -103,9 +102,7 @@ class Job:
             kind = "given" if isinstance(self.weights, FromArrays) else "published"
             warnings.warn(
                 f"{len(unused)} {kind} tensors are not used, because their layers were replaced "
-                f"or the loss doesn't depend on them: {', '.join(unused[:5])}"
-                + ", ..."
-                * (len(unused) > 5),
+                f"or the loss doesn't depend on them: {first_few(unused, 5)}",
                 stacklevel=2,
             )
 
@@ -119,14 +116,22 @@ class Job:
 
     @classmethod
     def stored(
-        cls, spec: Spec, data: datasets.Dataset, weights: models.Weights | None = None
+        cls,
+        spec: Spec,
+        data: datasets.Dataset,
+        weights: models.Weights | None = None,
+        *,
+        sealed: bool = True,
     ) -> "Job":
-        """The job of a spec from a store. The caller compares the fingerprints."""
+        """The job of a spec from a store. The caller compares the fingerprints.
+
+        Unless it is `sealed`, they are computed again from `data` and `weights`.
+        """
         job = cls.__new__(cls)
         job.data, job.held_out, job.sources = data, None, {}
         job.held_out_sets = {}
         job.weights = weights and weights.fitted(spec.graph.parameters)
-        job._spec, job._sealed, job._graphs = spec, True, {}
+        job._spec, job._sealed, job._graphs = spec, sealed, {}
         return job
 
     def resuming(self, stored: Spec, sources: Callable[[], Mapping[str, Any]]) -> "Job":
@@ -210,7 +215,7 @@ class Job:
             self._sealed = True
         return self._spec
 
-    def _continuing(self, recorded: Recorded) -> "Job":
+    def continuing(self, recorded: Recorded) -> "Job":
         """This job, with its published weights found as the run first found them."""
         if self.weights is None or kept_in_the_run(self.sources):
             return self
@@ -300,117 +305,3 @@ class Job:
                     f"optimizer.groups: {group.match!r} matches no parameter. "
                     f"Their names look like {', '.join(names[:4])}."
                 )
-
-
-class _File(Settings, frozen=True, kw_only=True):
-    model: config.Table
-    data: config.Table
-    train: Train
-    optimizer: Optimizer = Optimizer()
-    schedule: Schedule = Schedule()
-    held_out: config.Table = {}  # noqa: RUF012
-    lora: models.LoRA | None = None
-
-
-def vocab_of(spec: Spec) -> int:
-    """How many tokens a run's model has, or 0 if nothing says."""
-    if spec.model is not None:
-        return int(spec.model["vocab"])
-    return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
-
-
-def _arrays_at(table: config.Table) -> tuple[dict[str, NDArray[Any]], config.Table]:
-    """The arrays that a `[model]` table names, and the table with the step that a run gave."""
-    from samebits.inference.naming import starting_arrays  # It reads runs, which hold jobs.
-
-    step = table.get("weights_step")
-    if step is not None and (type(step) is not int or step < 0):
-        raise Refused(f"model.weights_step must be a step, not {step!r}.")
-    arrays, step = starting_arrays(table["weights"], step)
-    return arrays, table if step is None else table | {"weights_step": step}
-
-
-def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
-    """Whether a run can stand in for this `[model]` table, and for what that names."""
-    if table == {"kind": "stored"}:
-        return bool(earlier)
-    first = earlier.get("model", {})
-    return kept_in_the_run(earlier) and models.as_recorded(table, first) == first
-
-
-def _with_stored_model(
-    file: _File, base: Path, sources: config.Table, spec: Spec, weights: models.Weights | None
-) -> Job:
-    if weights is None and spec.weights is not None:
-        weights = models.from_table(sources["model"], base)[1]
-    data, held_out = datasets.from_table(sources["data"], base, vocab_of(spec))
-    asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
-    spec = msgspec.structs.replace(spec, lora=file.lora)
-    job = Job.stored(msgspec.structs.replace(spec, **asked, mixture=data.shares), data, weights)
-    job.held_out, job._sealed = held_out, False
-    sets, tables = named_sets(file.held_out, sources["data"], base, vocab_of(spec))
-    job.hold_out(sets)
-    job.sources = sources | {"held_out_tables": tables}
-    return job
-
-
-def load(
-    path: str | PathLike[str],
-    overrides: config.Overrides = (),
-    recorded: Recorded = dict,
-    stored: Stored | None = None,
-) -> tuple[Job, Settings]:
-    """The job and settings of a TOML config. Paths in it are relative to its folder."""
-    file = config.convert(config.read_tables(Path(path), overrides), _File)
-    base = Path(path).absolute().parent
-    table = models.resolve(file.model, base)
-    data_table = datasets.resolve(file.data, base, table.get("pretrained"))
-    pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
-    earlier = recorded() if pinned or "weights" in table else {}
-    settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
-    if stored and _holds_the_model(earlier, table):
-        data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
-        return _with_stored_model(file, base, earlier | {"data": data_table}, *stored()), settings
-    found = models.as_recorded(table, earlier.get("model", {}))
-    model, weights = models.from_table(found, base)
-    if "weights" in table:
-        arrays, found = _arrays_at(found)
-        origin, weights = found | (weights.origin if weights else {}), FromArrays(arrays)
-        weights.origin = origin
-    sources = {"model": weights.origin if weights else table}
-    sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
-    vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
-    data, held_out = datasets.from_table(sources["data"], base, vocab)
-    sets, tables = named_sets(file.held_out, sources["data"], base, vocab)
-    job = Job(
-        model,
-        data,
-        file.train,
-        file.optimizer,
-        file.schedule,
-        weights=weights,
-        lora=file.lora,
-        held_out=held_out,
-        held_out_sets=sets,
-        sources=sources | ({"held_out_tables": tables} if tables else {}),
-    )
-    return job, settings
-
-
-def resolve(
-    job: Job | str | PathLike[str],
-    overrides: config.Overrides = (),
-    recorded: Recorded = dict,
-    stored: Stored | None = None,
-) -> tuple[Job, Settings]:
-    """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
-    if isinstance(job, str | PathLike):
-        return load(job, overrides, recorded, stored)
-    if not isinstance(job, Job):
-        raise Refused(
-            f"A job is a config's path or a Job(model, data, train), not a {type(job).__name__}."
-        )
-    tables = config.override({}, overrides)
-    if fixed := tables.keys() & set(_File.__struct_fields__) - set(Settings.__struct_fields__):
-        raise Refused(f"A Job's spec is fixed, so {min(fixed)} can't be set. Make a new Job.")
-    return job._continuing(recorded), config.convert(tables, Settings)

@@ -11,17 +11,15 @@ from typing import Protocol
 
 import msgspec
 
-from samebits import job as jobs
 from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
-from samebits.data import Memo, Zipf, token_fields, tokenizer_of
+from samebits.data import Memo, tokenizer_of
 from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field, ParameterInfo
 from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
-from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
 from samebits.models.lora import adapted, factors, with_adapters
 from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
@@ -31,12 +29,8 @@ from samebits.store import RunLog
 from samebits.store.masters import open_masters
 from samebits.store.memo import StoreMemo
 from samebits.store.reading import read_whole
-from samebits.store.records import entry_name
 from samebits.store.starting import StoredWeights, stored_weights
-from samebits.userfiles import expanded
 
-_PUBLISHED_TRAIN = Train(steps=1, batch=64)
-_PUBLISHED_SEQ = 1024
 _READ = ("inputs", "targets", "documents")  # all that a built-in model needs for its logits
 
 
@@ -64,60 +58,45 @@ class Trained:
     lora: models.LoRA | None = None
 
     @staticmethod
-    def open(source: str | os.PathLike[str], step: int | None = None) -> "Trained":
-        """A run, by its store, or a published model, by its Hugging Face name or folder."""
-        name = os.fspath(source)
-        if _holds_only_an_adapter(expanded(name)):
-            raise Refused(f"{name} holds an adapter alone. Name its run, or a merged export.")
-        if "://" in name or _holds_a_run(expanded(name)):
-            return Trained.from_run(name, step)
-        if step is not None:
-            raise Refused(f"{name} is not a run, so it has no step {step}.")
-        model, weights = models.pretrained(source)
-        if isinstance(model, Imported):
-            seq = min(_PUBLISHED_SEQ, model.positions or _PUBLISHED_SEQ)
-            rows = Zipf(seq=seq, vocab=model.vocab)  # Only their shape matters.
-            job = jobs.Job(model, rows, _PUBLISHED_TRAIN, weights=weights)
-            start = Trained._at_start(name, job.draft, job.sources, job.weights)
-            return dataclasses.replace(start, step=None)
-        seq = min(_PUBLISHED_SEQ, getattr(model.config, "positions", _PUBLISHED_SEQ))
-        graph = nn.trace(model, token_fields(seq), _PUBLISHED_TRAIN)
-        table, sources = models.to_table(model), {"model": weights.origin}
-        return Trained(name, None, _PUBLISHED_TRAIN, graph, table, sources, weights)
-
-    @staticmethod
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
         """The kept checkpoint of `step`, or the last one."""
         log = RunLog.open(run)
-        spec = Spec.decode(log.spec())
+        spec, sources = Spec.decode(log.spec()), log.sources()
         starting = stored_weights(log.store, spec.weights)
         if not log.state.first_step and (log.state.step if step is None else step) == 0:
-            sources = log.sources()
-            found = starting or _starting_weights(spec, sources)
-            return dataclasses.replace(Trained._at_start(run, spec, sources, found), spec=spec.hash)
-        checkpoint, weights = read_whole(
+            start = Trained.at_start(run, spec, sources, starting or _published(spec, sources))
+            return dataclasses.replace(start, spec=spec.hash)
+        checkpoint, masters = read_whole(
             log, step, lambda log, found: (found, open_masters(log, spec, found))
         )
-        sources = log.sources()
-        known = checkpoint.step, *_known(spec, sources)
-        memo = StoreMemo(log.store, read_only=True)
-        rest = spec.hash, checkpoint.digest, spec.lora
-        return Trained(os.fspath(run), *known, weights, spec.data, memo, starting, *rest)
+        return dataclasses.replace(
+            Trained.at_start(run, spec, sources, starting),
+            step=checkpoint.step,
+            weights=masters,
+            memo=StoreMemo(log.store, read_only=True),
+            spec=spec.hash,
+            digest=checkpoint.digest,
+        )
 
     @staticmethod
-    def from_config(path: str | os.PathLike[str]) -> "Trained":
-        """The model that a config's run would start from."""
-        job, _ = jobs.load(path)
-        return Trained._at_start(path, job.draft, job.sources, job.weights)
-
-    @staticmethod
-    def _at_start(
+    def at_start(
         name: str | os.PathLike[str], spec: Spec, sources: Table, weights: models.Weights | None
     ) -> "Trained":
-        rows = _Initial({info.name: info for info in spec.graph.parameters}, spec.train, weights)
-        known = _known(spec, sources)
-        starting = weights if isinstance(weights, StoredWeights | FromArrays) else None
-        return Trained(os.fspath(name), 0, *known, rows, spec.data, None, starting, lora=spec.lora)
+        """The model before step 1."""
+        parameters = {info.name: info for info in spec.graph.parameters}
+        begun_as = {"architecture": {"prefix": "", "model": spec.model}} if spec.model else {}
+        return Trained(
+            name=os.fspath(name),
+            step=0,
+            train=spec.train,
+            graph=spec.graph,
+            table=_built_in(spec),
+            sources=begun_as | sources,
+            weights=_Initial(parameters, spec.train, weights),
+            data=spec.data,
+            starting=weights if isinstance(weights, StoredWeights | FromArrays) else None,
+            lora=spec.lora,
+        )
 
     def model(self) -> models.LanguageModel | None:
         model = None if self.table is None else models.from_table(self.table, Path())[0]
@@ -146,7 +125,8 @@ class Trained:
         if not (found := self.sources.get("architecture")) or "inputs" not in self.graph.fields:
             return None
         prefix, model = found["prefix"], models.from_table(found["model"], Path())[0]
-        assert isinstance(model, models.LanguageModel)
+        if isinstance(model, Imported):
+            return None
         fields = {"targets": self.graph.fields["inputs"]} | self.graph.fields
         try:
             plain = nn.trace(model, {k: v for k, v in fields.items() if k in _READ}, self.train)
@@ -225,7 +205,7 @@ class _Initial:
         return nn.initial_rows(self.parameters[name], self.train.seed, start, stop)
 
 
-def _starting_weights(spec: Spec, sources: Table) -> models.Weights | None:
+def _published(spec: Spec, sources: Table) -> models.Weights | None:
     if spec.weights is None:
         return None
     weights = models.from_table(sources["model"], Path())[1] if "model" in sources else None
@@ -233,22 +213,6 @@ def _starting_weights(spec: Spec, sources: Table) -> models.Weights | None:
         source = sources.get("model", {}).get("pretrained", "the place that it recorded")
         raise Refused(f"The run's starting weights are no longer in {source}. Restore them.")
     return weights.fitted(spec.graph.parameters)
-
-
-def _holds_only_an_adapter(folder: Path) -> bool:
-    more = (folder / CONFIG, folder / entry_name(0))
-    return os.path.exists(folder / ADAPTER_CONFIG) and not any(map(os.path.exists, more))
-
-
-def _holds_a_run(folder: Path) -> bool:
-    """A run may have been exported into its own folder, and have trained on since."""
-    published = (folder / "config.json").exists() and not (folder / entry_name(0)).exists()
-    return folder.is_dir() and not published
-
-
-def _known(spec: Spec, sources: Table) -> tuple[Train, Graph, Table | None, Table]:
-    begun_as = {"architecture": {"prefix": "", "model": spec.model}} if spec.model else {}
-    return spec.train, spec.graph, _built_in(spec), begun_as | sources
 
 
 def _adapted_like(

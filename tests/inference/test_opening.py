@@ -1,7 +1,7 @@
 import pytest
 
 import samebits
-from samebits.inference.trained import Trained
+from samebits.inference.opening import open_model
 from tests.inference.runs import config
 
 
@@ -14,16 +14,16 @@ def run(tmp_path):
 def test_a_run_with_an_export_in_its_folder_is_still_read_from_its_last_checkpoint(run):
     samebits.export(run, run, overwrite=True)
     samebits.train_reference(config(run.parent), run, until=2)
-    assert Trained.open(run).step == 2
+    assert open_model(run).step == 2
 
 
 def test_a_tilde_is_the_home_folder_for_the_run_and_its_export(run, monkeypatch):
     monkeypatch.setenv("HOME", str(run.parent))
     monkeypatch.chdir(run)
-    assert Trained.open("~/run").step == 1
+    assert open_model("~/run").step == 1
     samebits.export("~/run", "~/exported")
     assert (run.parent / "exported" / "config.json").exists()
-    assert Trained.open("~/exported").step is None
+    assert open_model("~/exported").step is None
 
 
 def test_an_unknown_precision_is_refused(run):

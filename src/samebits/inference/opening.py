@@ -1,0 +1,67 @@
+"""The model that a user names: a run, a config, or a Hugging Face name or folder."""
+
+import dataclasses
+import os
+from pathlib import Path
+
+from samebits import job as jobs
+from samebits import models, nn
+from samebits.config import Train
+from samebits.data import Zipf, token_fields
+from samebits.errors import Refused
+from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
+from samebits.models.pytorch.model import Imported
+from samebits.store.records import has_log
+from samebits.trained.model import Trained
+from samebits.userfiles import expanded
+
+_PUBLISHED_TRAIN = Train(steps=1, batch=64)
+_PUBLISHED_SEQ = 1024
+
+
+def open_model(source: str | os.PathLike[str], step: int | None = None) -> Trained:
+    """A run, by its store, or a published model, by its Hugging Face name or folder."""
+    name = os.fspath(source)
+    if "://" in name or _holds_a_run(name):
+        return Trained.from_run(name, step)
+    if step is not None:
+        raise Refused(f"{name} is not a run, so it has no step {step}.")
+    return _published(source)
+
+
+def from_config(path: Path) -> Trained:
+    """The model that a config's run would start from."""
+    job, _ = jobs.load(path)
+    return Trained.at_start(path, job.draft, job.sources, job.weights)
+
+
+def _holds_a_run(name: str) -> bool:
+    """A run may have been exported into its own folder, and have trained on since."""
+    folder = expanded(name)
+    if has_log(folder):
+        return True
+    if os.path.exists(folder / CONFIG):
+        return False
+    if os.path.exists(folder / ADAPTER_CONFIG):
+        raise Refused(f"{name} holds an adapter alone. Name its run, or a merged export.")
+    return folder.is_dir()
+
+
+def _published(source: str | os.PathLike[str]) -> Trained:
+    model, weights = models.pretrained(source)
+    if isinstance(model, Imported):
+        seq = min(_PUBLISHED_SEQ, model.positions or _PUBLISHED_SEQ)
+        rows = Zipf(seq=seq, vocab=model.vocab)  # Only their shape matters.
+        job = jobs.Job(model, rows, _PUBLISHED_TRAIN, weights=weights)
+        start = Trained.at_start(source, job.draft, job.sources, job.weights)
+        return dataclasses.replace(start, step=None)
+    seq = min(_PUBLISHED_SEQ, getattr(model.config, "positions", _PUBLISHED_SEQ))
+    return Trained(
+        name=os.fspath(source),
+        step=None,
+        train=_PUBLISHED_TRAIN,
+        graph=nn.trace(model, token_fields(seq), _PUBLISHED_TRAIN),
+        table=models.to_table(model),
+        sources={"model": weights.origin},
+        weights=weights,
+    )

@@ -1,0 +1,124 @@
+"""A job from a TOML config."""
+
+from collections.abc import Callable
+from os import PathLike
+from pathlib import Path
+
+import msgspec
+
+from samebits import config, models
+from samebits import data as datasets
+from samebits.config import Optimizer, Schedule, Settings, Train
+from samebits.data.table import named_sets
+from samebits.errors import Refused
+from samebits.job.definition import Job, Recorded
+from samebits.models.arrays import FromArrays, kept_in_the_run
+from samebits.models.pytorch.model import Imported
+from samebits.spec import Spec
+from samebits.trained.naming import starting_arrays
+
+# Gives that run's spec, and its own copy of its starting weights if it has one.
+Stored = Callable[[], tuple[Spec, models.Weights | None]]
+
+
+class _File(Settings, frozen=True, kw_only=True):
+    model: config.Table
+    data: config.Table
+    train: Train
+    optimizer: Optimizer = Optimizer()
+    schedule: Schedule = Schedule()
+    held_out: config.Table = {}  # noqa: RUF012
+    lora: models.LoRA | None = None
+
+
+def vocab_of(spec: Spec) -> int:
+    """How many tokens a run's model has, or 0 if nothing says."""
+    if spec.model is not None:
+        return int(spec.model["vocab"])
+    return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
+
+
+def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
+    """Whether a run can stand in for this `[model]` table, and for what that names."""
+    if table == {"kind": "stored"}:
+        return bool(earlier)
+    first = earlier.get("model", {})
+    return kept_in_the_run(earlier) and models.as_recorded(table, first) == first
+
+
+def _with_stored_model(
+    file: _File, base: Path, sources: config.Table, spec: Spec, weights: models.Weights | None
+) -> Job:
+    if weights is None and spec.weights is not None:
+        weights = models.from_table(sources["model"], base)[1]
+    data, held_out = datasets.from_table(sources["data"], base, vocab_of(spec))
+    asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
+    spec = msgspec.structs.replace(spec, **asked, lora=file.lora, mixture=data.shares)
+    job = Job.stored(spec, data, weights, sealed=False)
+    job.held_out = held_out
+    sets, tables = named_sets(file.held_out, sources["data"], base, vocab_of(spec))
+    job.hold_out(sets)
+    job.sources = sources | {"held_out_tables": tables}
+    return job
+
+
+def load(
+    path: str | PathLike[str],
+    overrides: config.Overrides = (),
+    recorded: Recorded = dict,
+    stored: Stored | None = None,
+) -> tuple[Job, Settings]:
+    """The job and settings of a TOML config. Paths in it are relative to its folder."""
+    file = config.convert(config.read_tables(Path(path), overrides), _File)
+    base = Path(path).absolute().parent
+    table = models.resolve(file.model, base)
+    data_table = datasets.resolve(file.data, base, table.get("pretrained"))
+    pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
+    earlier = recorded() if pinned or "weights" in table else {}
+    settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
+    if stored and _holds_the_model(earlier, table):
+        data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
+        return _with_stored_model(file, base, earlier | {"data": data_table}, *stored()), settings
+    found = models.as_recorded(table, earlier.get("model", {}))
+    model, weights = models.from_table(found, base)
+    if "weights" in table:
+        arrays, found = starting_arrays(found)
+        origin, weights = found | (weights.origin if weights else {}), FromArrays(arrays)
+        weights.origin = origin
+    sources = {"model": weights.origin if weights else table}
+    sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
+    vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
+    data, held_out = datasets.from_table(sources["data"], base, vocab)
+    sets, tables = named_sets(file.held_out, sources["data"], base, vocab)
+    job = Job(
+        model,
+        data,
+        file.train,
+        file.optimizer,
+        file.schedule,
+        weights=weights,
+        lora=file.lora,
+        held_out=held_out,
+        held_out_sets=sets,
+        sources=sources | ({"held_out_tables": tables} if tables else {}),
+    )
+    return job, settings
+
+
+def resolve(
+    job: Job | str | PathLike[str],
+    overrides: config.Overrides = (),
+    recorded: Recorded = dict,
+    stored: Stored | None = None,
+) -> tuple[Job, Settings]:
+    """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
+    if isinstance(job, str | PathLike):
+        return load(job, overrides, recorded, stored)
+    if not isinstance(job, Job):
+        raise Refused(
+            f"A job is a config's path or a Job(model, data, train), not a {type(job).__name__}."
+        )
+    tables = config.override({}, overrides)
+    if fixed := tables.keys() & set(_File.__struct_fields__) - set(Settings.__struct_fields__):
+        raise Refused(f"A Job's spec is fixed, so {min(fixed)} can't be set. Make a new Job.")
+    return job.continuing(recorded), config.convert(tables, Settings)
