@@ -4,6 +4,7 @@ from pathlib import Path
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
@@ -121,3 +122,13 @@ def test_all_that_a_host_may_take_fits_in_it(gib):
     costs = CostModel(target(60), layout)
     assert costs.memory(0).total < 14 * GIB and not layout.recompute
     assert max(map(costs.most_memory, costs.hosts)) <= 0.95 * gib * GIB
+
+
+def test_a_lone_hosts_replicas_work_in_waves_where_their_stacks_would_be_large():
+    config = Path(__file__).parents[2] / "benchmarks/medium.toml"
+    spec, wishes = resolve(config)[0].draft, LayoutWishes(tp=1, micro_batch=1)
+    alone = choose_layout(spec, hosts_of(16, memory=64 * GIB), wishes)
+    stacked = CostModel(spec, replace(alone, waves=False)).memory(0).total
+    assert alone.waves and CostModel(spec, alone).memory(0).total < 0.75 * stacked
+    assert not choose_layout(spec, hosts_of(4, 4, memory=64 * GIB), wishes).waves
+    assert not choose_layout(small(), hosts_of(2), wishes).waves

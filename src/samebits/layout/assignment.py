@@ -1,7 +1,13 @@
-"""Which replica computes which leaves of the batch, and in what micro-batches."""
+"""Which replica computes which leaves of the batch, and in what micro-batches.
+
+A replica usually gets a few large subtrees, and adds up their micro-batches itself. With
+`layout.waves`, the replicas take the micro-batches in turn instead. Each round of them is a wave,
+which streams to the owners at once. So the host keeps one sharded stack, and not one a replica.
+"""
 
 import heapq
 from collections.abc import Iterable, Sequence
+from itertools import zip_longest
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
@@ -42,6 +48,8 @@ class BatchAssignment:
     def __init__(self, layout: Layout, leaves: int, stages: Sequence[Stage]) -> None:
         self.layout, self.root, self.stages = layout, Span(0, leaves), stages
         self._own = by_replica(stages)
+        if layout.waves:
+            self._own = {replica: sorted(own) for replica, own in self._own.items()}
         self._shipped: dict[tuple[int, int], list[Span]] = {}
 
     @classmethod
@@ -60,6 +68,8 @@ class BatchAssignment:
         The stage of a pipeline never streams, and has levels that no other stage uses.
         """
         own = self._own.get(replica, [])
+        if self.layout.waves:
+            return [MicroBatch(stage.leaves, stage, 0, 0, True, True) for stage in own]
         whole = [stage for stage in own if not stage.lanes]
         passes: list[MicroBatch] = []
         depth = 0
@@ -83,15 +93,19 @@ class BatchAssignment:
         """The most stack levels that any replica needs."""
         return 1 + max(each.level for replica in self._own for each in self.micro_batches(replica))
 
-    def _stages_on(self, host: int, tp_rank: int) -> list[Stage]:
+    def waves_on(self, host: int, tp_rank: int) -> list[list[Stage]]:
+        """The stages that may be added up before they are shipped: all, but for `layout.waves`."""
         ranks = self.layout.dp_group_on(host, tp_rank)
-        return [stage for rank in ranks for stage in self._own.get(rank // self.layout.tp, ())]
+        own = [self._own.get(rank // self.layout.tp, ()) for rank in ranks]
+        if self.layout.waves:
+            return [[stage for stage in wave if stage] for wave in zip_longest(*own)]
+        return [[stage for stages in own for stage in stages]]
 
     def parts_on(self, host: int, tp_rank: int, segment: int = 0) -> list[Part]:
         """What one data-parallel group's ranks on `host` compute of a segment, left to right."""
-        stages = self._stages_on(host, tp_rank)
         return sorted(
             Part(stage.leaves, stage.replica * self.layout.tp + tp_rank, node)
+            for stages in self.waves_on(host, tp_rank)
             for node, inside in joined(self.root, stages, segment).items()
             for stage in inside
         )
@@ -99,8 +113,11 @@ class BatchAssignment:
     def shipped_by(self, host: int, tp_rank: int) -> list[Span]:
         """What leaves `host` of that group's whole stages, with siblings merged."""
         if (key := (host, tp_rank)) not in self._shipped:
-            nodes = (stage.leaves for stage in self._stages_on(*key) if not stage.lanes)
-            self._shipped[key] = tree.join(self.root, nodes)
+            self._shipped[key] = [
+                node
+                for stages in self.waves_on(*key)
+                for node in tree.join(self.root, (x.leaves for x in stages if not x.lanes))
+            ]
         return self._shipped[key]
 
 
@@ -142,6 +159,9 @@ def whole_stages(layout: Layout, subtrees: Sequence[Sequence[Span]], segments: i
 def evenly(layout: Layout, leaves: int) -> list[list[Span]]:
     """Each replica's subtrees. They go largest first to hosts, and then to their replicas."""
     root, homes = Span(0, leaves), _homes(layout)
+    if layout.waves:
+        passes = tree.split(root, layout.micro_batch)
+        return [passes[replica :: layout.replicas] for replica in range(layout.replicas)]
     quotas = [-(-leaves * len(replicas) // layout.replicas) for replicas in homes]
     return _to_replicas(root, homes, _assign([root], quotas))
 

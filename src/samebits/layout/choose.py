@@ -9,9 +9,10 @@ from samebits.arithmetic import tree
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.layout.assignment import evenly, leaves_in
+from samebits.layout.assignment import BatchAssignment, evenly, leaves_in
 from samebits.layout.costs import CostModel, rough_seconds
 from samebits.layout.layout import HostShape, Layout
+from samebits.layout.stages import MOST_SUBTREES
 from samebits.spec import Spec
 
 # Less work than this for each weight of a pass, and waking a thread costs more than it gains.
@@ -65,7 +66,7 @@ class _Fit(NamedTuple):
     host: int  # the one with least room
     room: int  # the bytes that it has left, negative if the layout doesn't fit
     seconds: float
-    needed: int  # by that host
+    tensors: int  # the bytes of that host's
 
 
 def _best(fitting: Sequence[_Fit]) -> Layout:
@@ -75,7 +76,7 @@ def _best(fitting: Sequence[_Fit]) -> Layout:
         layout = fit.layout
         alone = max(layout.ranks) == layout.size
         fastest.setdefault((layout.ranks, layout.tp, alone and layout), fit)
-    return min(fastest.values(), key=lambda fit: fit.seconds * fit.needed**WORTH_OF_MEMORY).layout
+    return min(fastest.values(), key=lambda fit: fit.seconds * fit.tensors**WORTH_OF_MEMORY).layout
 
 
 def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
@@ -94,7 +95,8 @@ def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape])
             replica_bytes=min(costs.replica_bytes(host, spare[host]) for host in used),
         )
     tightest = min(room, key=room.__getitem__)
-    return _Fit(layout, tightest, room[tightest], seconds, costs.memory(tightest).total)
+    memory = costs.memory(tightest)
+    return _Fit(layout, tightest, room[tightest], seconds, memory.total - memory.processes)
 
 
 def _spare(costs: CostModel, host: int, room: int) -> int:
@@ -146,6 +148,19 @@ def _candidates(
                         shape, threads=threads, micro_batch=micro_batch, recompute=recompute
                     )
                     yield layout, rough_seconds(spec, layout, hosts, busiest, wishes.link_gbit)
+                    if _can_wave(spec, waves := replace(layout, waves=True)):
+                        most = max(evenly(waves, graph.leaves), key=leaves_in)
+                        yield waves, rough_seconds(spec, waves, hosts, most, wishes.link_gbit)
+
+
+def _can_wave(spec: Spec, layout: Layout) -> bool:
+    """Between hosts, each wave would cost the link a whole gradient."""
+    if max(layout.ranks) < layout.size or layout.replicas == 1:
+        return False
+    if not 1 < spec.graph.leaves / layout.replicas / layout.micro_batch <= MOST_SUBTREES:
+        return False
+    steps = (BatchAssignment.even(layout, each) for each in (spec.graph.leaves, *spec.ramp_leaves))
+    return all(len(each.shipped_by(layout.host_of(0), 0)) <= MOST_SUBTREES for each in steps)
 
 
 def _placements(hosts: Sequence[HostShape], tp: int, wished: bool) -> list[tuple[int, ...]]:

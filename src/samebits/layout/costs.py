@@ -41,6 +41,8 @@ SPEEDUP = {Format.FP32: 1, Format.BF16: 2, Format.INT8: 3}  # of a step, by its 
 LINK_BYTES = 3e9
 PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
 MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
+WAVE_SECONDS_AN_ELEMENT = 0.1e-9  # doing so for a micro-batch, instead of adding it in its product
+WAVE_SECONDS = 10e-3  # and the replicas' waits for each other
 PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # Each doubling of a TP group adds this over the model's width: for narrower products, traffic
 # between cores, and waiting for the slowest rank in calls that are too small to steal from.
@@ -161,7 +163,10 @@ class CostModel:
             gradients += self._buckets.dtype.itemsize * sum(map(len, written.values()))
             if passes:
                 leaves = max(each.leaves.size for each in passes)
-                activations += self._pass_bytes(leaves, rank in local)
+                kinds = {(each.leaves.size, self._buckets.lent_to(each)) for each in passes}
+                activations += max(
+                    self._pass_bytes(size, rank in local, loan) for size, loan in kinds
+                )
                 gradients += self._sparse_bytes(sum(each.leaves.size for each in passes))
                 gradients += self._sparse_bytes(leaves) * (len(written) - 1 + SPARSE_COPIES)
         return gradients, activations
@@ -284,6 +289,8 @@ class CostModel:
     def _most_waiting(self, tp_rank: int) -> int:
         """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
         in the worst way. Hosts that keep in step hold a few buckets of each."""
+        if self.layout.waves:
+            return max(map(_most_waiting_in_waves, (self.assignment, *self._ramp)))
         if tp_rank not in self._waiting:
             nodes = {n for host in self.hosts for n in self.assignment.shipped_by(host, tp_rank)}
 
@@ -296,11 +303,11 @@ class CostModel:
             self._waiting[tp_rank] = unfinished(self.assignment.root)
         return self._waiting[tp_rank]
 
-    def _pass_bytes(self, leaves: int, pooled: bool) -> int:
+    def _pass_bytes(self, leaves: int, pooled: bool, loan: int = 0) -> int:
         """One rank's arena, and its part of its group's memory, for a pass of so many leaves."""
         graph, tp = self.spec.graph, self.layout.tp
         rows = leaves * graph.leaf_rows
-        own, shared = activation_bytes(graph, rows, tp, self.layout.recompute, pooled)
+        own, shared = activation_bytes(graph, rows, tp, self.layout.recompute, pooled, loan)
         return own + shared // tp
 
     def _copy_bytes(self, host: int, bytes_of: Callable[[ParameterInfo], int]) -> int:
@@ -310,6 +317,17 @@ class CostModel:
             for info in self.spec.graph.parameters
             if tp_ranks
         )
+
+
+def _most_waiting_in_waves(assignment: BatchAssignment) -> int:
+    """Waves come in order, and the subtrees of one in any. The last to come never waits."""
+    done: list[tree.Span] = []
+    most = 0
+    for stages in assignment.waves_on(assignment.layout.host_of(0), 0):
+        arriving = tree.join(assignment.root, (each.leaves for each in stages))
+        most = max(most, len(done) + len(arriving) - 1)
+        done = tree.join(assignment.root, [*done, *arriving])
+    return most
 
 
 def leaf_seconds(graph: Graph, layout: Layout, core_flops: float) -> float:
@@ -343,6 +361,8 @@ def rough_seconds(
     elements = sum(dense_sizes(graph, tp))
     seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
     seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
+    if layout.waves:
+        seconds += (passes - 1) * (elements * WAVE_SECONDS_AN_ELEMENT + WAVE_SECONDS)
     seconds *= 1 if all(map(layout.groups_fit_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS
     cores = [
         min(threads, max(1, host.cores // used))

@@ -31,6 +31,7 @@ class Layout(msgspec.Struct, frozen=True):
     replica_bytes: int = 0  # for one's activations and gradients, when work moves between hosts
     backlog: bool = False  # whether a whole gradient may wait for the link, and not just a part
     save_bytes: int | None = None  # for a host's copies of a slow save, if not all of it fits
+    waves: bool = False  # whether a lone host's replicas take the micro-batches in turn
 
     @property
     def size(self) -> int:
@@ -85,5 +86,5 @@ class Layout(msgspec.Struct, frozen=True):
             f"{count(self.size, 'rank')} on {count(sum(map(bool, self.ranks)), 'host')}: "
             f"TP {self.tp} x {count(self.replicas, 'replica')}, "
             f"{count(max(self.threads), 'thread')} a rank, micro-batch {self.micro_batch}"
-            f"{', recomputing' if self.recompute else ''}"
+            f"{', in waves' if self.waves else ''}{', recomputing' if self.recompute else ''}"
         )

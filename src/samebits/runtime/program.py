@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from functools import partial
+from operator import indexOf
 from typing import NamedTuple
 
 import numpy as np
@@ -20,10 +21,18 @@ from samebits.system import pages
 from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 
+class Loan(NamedTuple):
+    """Memory that a pass may use once it has called `take`, and until its first weight gradient."""
+
+    memory: Array
+    take: Callable[[], None]
+
+
 class Arena(NamedTuple):
     """Memory for activations. Programs that never run at the same time can share one."""
 
     memory: Array
+    loan: Loan | None = None
 
     @classmethod
     def private(cls, nbytes: int) -> "Arena":
@@ -42,7 +51,10 @@ class Bound:
     def __init__(
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
     ) -> None:
-        calls, self._offsets, nbytes, shared_bytes = schedule(b)
+        loan = arena.loan if arena else None
+        plan = schedule(b, len(loan.memory) if loan else 0)
+        calls, self._offsets, nbytes, shared_bytes, borrowed = plan
+        self._borrowed = {x: loan.memory[at:] for x, at in borrowed.items()} if loan else {}
         self.arena_bytes, self.shared_bytes = nbytes, shared_bytes
         # A smaller pass can outgrow the arena: each rank keeps whole what is too small to share.
         self._memory = (
@@ -53,6 +65,9 @@ class Bound:
         self.run = b.run
         self.run.group = group
         self.calls = [call.mapped(self._array).bind() for call in calls]
+        if loan and borrowed:
+            borrows = (any(x.buffer.root in borrowed for x in call.views()) for call in calls)
+            self.calls.insert(indexOf(borrows, True), loan.take)
 
     def __call__(self) -> list[Array]:
         self.run.results, self.run.metrics = [], []
@@ -63,6 +78,8 @@ class Bound:
 
     def _array(self, view: View) -> Array:
         buffer = view.buffer.root
+        if buffer in self._borrowed:
+            return view.on(self._borrowed[buffer][: buffer.nbytes])
         if buffer.outside is None:
             memory = self._shared if buffer.shared else self._memory
             return view.on(memory[self._offsets[buffer] :][: buffer.nbytes])
@@ -163,11 +180,11 @@ class PassBytes(NamedTuple):
 
 
 def activation_bytes(
-    graph: Graph, rows: int, tp: int, recompute: bool = False, shares: bool = True
+    graph: Graph, rows: int, tp: int, recompute: bool = False, shares: bool = True, loan: int = 0
 ) -> PassBytes:
-    key = rows, tp, shares, recompute
+    key = rows, tp, shares, recompute, loan
     if key not in graph.known_sizes:
         ranks = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
-        plans = [schedule(_for_loss(graph, rows, rank, True, recompute)) for rank in ranks]
+        plans = [schedule(_for_loss(graph, rows, rank, True, recompute), loan) for rank in ranks]
         graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
     return PassBytes(*graph.known_sizes[key])

@@ -9,7 +9,7 @@ from samebits.arithmetic.tree import Span
 from samebits.graph.nodes import padded_size
 from samebits.layout.assignment import MicroBatch
 from samebits.layout.layout import Layout
-from samebits.runtime.program import Arena
+from samebits.runtime.program import Arena, Loan
 from samebits.runtime.stage import StageProgram
 from samebits.spec import Spec
 from samebits.system import shared
@@ -53,7 +53,9 @@ class Lanes:
             return Arena(self._memory.arenas[self._rank])
         return Arena.private(len(self._memory.arenas[self._rank]))
 
-    def programs(self, lanes: Sequence[Sequence[MicroBatch]]) -> list[list[StageProgram]]:
+    def programs(
+        self, lanes: Sequence[Sequence[MicroBatch]], loan_to: Callable[[MicroBatch], Loan | None]
+    ) -> list[list[StageProgram]]:
         """One for each micro-batch of each lane. They replace all that were given before."""
         known, self._programs = self._programs, {}
         found: list[list[StageProgram]] = []
@@ -62,8 +64,9 @@ class Lanes:
             found.append(programs := [])
             for each in micro_batches:
                 shape = each.stage.segments, each.leaves.size
-                if (key := (*shape, lane, own, common)) not in known:
-                    known[key] = self._program(*shape, self._groups[lane], own, common)
+                arena = Arena(self.arena.memory[own:], loan_to(each))
+                if (key := (*shape, lane, own, common, arena.loan is None)) not in known:
+                    known[key] = self._program(*shape, self._groups[lane], arena, common)
                 programs.append(self._programs.setdefault(key, known[key]))
             own += _whole_pages(max((each.bound.arena_bytes for each in programs), default=0))
             common += _whole_pages(max((each.bound.shared_bytes for each in programs), default=0))
@@ -72,7 +75,7 @@ class Lanes:
         return found
 
     def _program(
-        self, segments: Span, leaves: int, group: Group, own: int, common: int
+        self, segments: Span, leaves: int, group: Group, arena: Arena, common: int
     ) -> StageProgram:
         graph = self._spec.graph
         if isinstance(group, SharedGroup):
@@ -86,7 +89,7 @@ class Lanes:
                 self._memory.weights,
                 self._spec.train.seed,
                 self._layout.recompute,
-                Arena(self.arena.memory[own:]),
+                arena,
             )
 
     def _keep(self, own: int, common: int) -> None:

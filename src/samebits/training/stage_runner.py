@@ -139,7 +139,9 @@ class StageRunner:
                 (each, program, by_stage[each.stage].index(each))
                 for each, program in zip(lane, programs, strict=True)
             ]
-            for lane, programs in zip(lanes, self._lanes.programs(lanes), strict=True)
+            for lane, programs in zip(
+                lanes, self._lanes.programs(lanes, self._accumulator.loan), strict=True
+            )
         ]
         # For each stage, by whether gradients come from there, the rank next to this one.
         self._peers = {

@@ -5,12 +5,14 @@ goes to a ring buffer, whose buckets are written over as soon as they have left.
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import MicroBatch
 from samebits.layout.layout import Layout
 from samebits.runtime.gradients import Writer, add_sparse
+from samebits.runtime.program import Loan
 from samebits.system.stopwatch import Stopwatch
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.shipments import Shipment, Shipments
@@ -55,8 +57,17 @@ class GradientAccumulator:
         self._claim(range(start, self._head), shipment)
         return self.buffers.in_ring(start, uses[0])
 
+    def loan(self, micro_batch: MicroBatch) -> Loan | None:
+        nbytes = self.buckets.lent_to(micro_batch)
+        take = partial(self._free, range(self.buckets.ring_size))
+        return Loan(self.buffers.ring[:nbytes], take) if nbytes else None
+
     def _claim(self, room: range, shipment: Shipment) -> None:
-        kept = [(room, shipment)]
+        self._free(room)
+        self._in_ring.append((room, shipment))
+
+    def _free(self, room: range) -> None:
+        kept = []
         for taken, earlier in self._in_ring:
             if taken.stop <= room.start or room.stop <= taken.start:
                 kept.append((taken, earlier))

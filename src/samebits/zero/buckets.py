@@ -54,7 +54,7 @@ class Buckets:
         self.shapes = [local_shape(infos[use.parameter], layout.tp) for use in graph.uses]
         dense = [_aligned(size) for size in dense_sizes(graph, layout.tp)]
         self.dense_size = sum(dense)
-        one_host = max(layout.ranks) == layout.size
+        self._one_host = one_host = max(layout.ranks) == layout.size
         elements = OWNER_ELEMENTS if one_host else _between_hosts(graph, layout, self.dense_size)
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
         found = cuts.find(graph)
@@ -87,7 +87,8 @@ class Buckets:
         self.ring_size = 0 if alone else min(ring, self.dense_size)
         self._long_ring = self.dense_size if layout.backlog and not alone else self.ring_size
         # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
-        self.move_early = not alone and (not one_host or len(self.buckets) > RING_BUCKETS)
+        reuses_ring = layout.waves or len(self.buckets) > RING_BUCKETS
+        self.move_early = not alone and (not one_host or reuses_ring)
 
     def size_of(self, bucket: int) -> int:
         uses = self.buckets[bucket].uses
@@ -101,6 +102,14 @@ class Buckets:
     def level_of(self, micro_batch: MicroBatch) -> int | None:
         """The level that it writes, or None for the ring."""
         return None if micro_batch.streams and not self._alone else micro_batch.level
+
+    def lent_to(self, micro_batch: MicroBatch) -> int:
+        """The bytes of the ring in which it may compute its loss, before backward fills them.
+
+        Between hosts the ring may still be waiting for the link then.
+        """
+        lends = self._one_host and self.level_of(micro_batch) is None
+        return self.ring_size * self.dtype.itemsize * lends
 
     def written_by(self, micro_batches: Sequence[MicroBatch]) -> dict[int | None, range]:
         """The part of each level, and of the ring, that a rank with these micro-batches uses."""

@@ -38,6 +38,10 @@ class GradientBuffers:
         """The place of a bucket whose first `use` lies at `start` of the ring."""
         return self.at_level(self.levels) + start - self._buckets.offsets[use]
 
+    @property
+    def ring(self) -> Array:
+        return self._dense[self.at_level(self.levels) :].view(np.uint8)
+
     def will_use(self, micro_batches: Sequence[MicroBatch]) -> None:
         """Ask for huge pages where these micro-batches write, and give back what the last ones
         used elsewhere. Sparse uses stay mostly empty."""

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from itertools import accumulate
 
 import numpy as np
+from numpy.typing import NDArray
 
 from samebits.graph.nodes import padded_size
 from samebits.runtime.builder import Call, accesses
@@ -14,6 +15,7 @@ from samebits.tensor_parallel.barriers import Lives
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.
 _LINE = 64
 _GAP = 5 * _LINE
+_LEAST_BORROWED = 16  # a buffer that takes less than this part of a loan isn't worth moving there
 
 
 def arena_lives(calls: Sequence[Call]) -> Lives:
@@ -36,21 +38,48 @@ def _from_both_ends(lives: Lives) -> tuple[dict[Buffer, int], int]:
     """
     if not lives:
         return {}, 0
-    change = np.zeros(max(last for _, last in lives.values()) + 2, np.int64)
-    for buffer, (first, last) in lives.items():
-        change[first] += _room(buffer)
-        change[last + 1] -= _room(buffer)
-    fullest = change.cumsum().argmax()
+    needed = _needed(lives)
+    fullest = needed.argmax()
     kept = {x: life for x, life in lives.items() if life[0] <= fullest <= life[1]}
     stack = sorted(kept, key=lambda x: kept[x][0] - kept[x][1])
     low = dict(zip(stack, accumulate(map(_room, stack), initial=0), strict=False))
     high, _ = _first_fit({x: life for x, life in lives.items() if x not in kept})
-    depths = np.zeros((2, len(change)), np.int64)
+    depths = np.zeros((2, len(needed)), np.int64)
     for depth, offsets in zip(depths, (low, high), strict=True):
         for buffer in sorted(offsets, key=lambda x: offsets[x] + _room(x)):
             depth[lives[buffer][0] : lives[buffer][1] + 1] = offsets[buffer] + _room(buffer)
     top = int(depths.sum(0).max())
     return low | {x: top - offset - _room(x) for x, offset in high.items()}, top
+
+
+def borrowing(lives: Lives, nbytes: int, until: int) -> dict[Buffer, int]:
+    """Offsets in `nbytes` of other memory, which is idle before the moment `until`.
+
+    It gets the largest buffers of the moments that are fuller than any later one: the loss's.
+    """
+    needed = _needed(lives)
+    fuller = needed > needed[until:].max()
+    early = [
+        x
+        for x, (first, last) in lives.items()
+        if last < until and x.nbytes * _LEAST_BORROWED >= nbytes and fuller[first : last + 1].any()
+    ]
+    offsets: dict[Buffer, int] = {}
+    for x in sorted(early, key=lambda x: -x.nbytes):
+        beside = (y for y in offsets if lives[y][0] <= lives[x][1] and lives[x][0] <= lives[y][1])
+        offset = max((offsets[y] + _room(y) for y in beside), default=0)
+        if offset + x.nbytes <= nbytes:
+            offsets[x] = offset
+    return offsets
+
+
+def _needed(lives: Lives) -> NDArray[np.int64]:
+    """The bytes in use at each moment, and none after the last."""
+    change = np.zeros(max(last for _, last in lives.values()) + 2, np.int64)
+    for buffer, (first, last) in lives.items():
+        change[first] += _room(buffer)
+        change[last + 1] -= _room(buffer)
+    return change.cumsum()
 
 
 def _room(buffer: Buffer) -> int:
