@@ -220,6 +220,8 @@ def resumes_use_the_last_sound_checkpoint(history):
             case "saved":
                 kept.append(key(entry["checkpoint"]))
             case "rewound":
+                if entry.get("fault"):
+                    yield f"{where} voids steps, though no host computes wrongly: {entry['reason']}"
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
             case "generation":
                 loaded, began = key(entry["checkpoint"]), entry["index"]

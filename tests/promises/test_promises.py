@@ -281,6 +281,7 @@ TROUBLE_DOCTORS = [
     (put("exit", {"client": 4}, code=3), ENDS, "host 4 ended with 3"),
     (put("call", {"name": "live export"}, code=3), DAMAGE, "`live export`"),
     (put("fault", {"name": "pin"}, step=3), RESUME, "had to be kept"),
+    (edit_entry("rewound", lambda all: all[0].update(fault={"step": 1})), RESUME, "voids steps"),
     (edit_entry("retired", lambda all: all[0].update(damage="x")), RESUME, "calls the sound"),
     (edit_entry("retired", lambda all: all[0].update(damage="x")), FILES, "went without"),
     (edit("copy's log", list.pop), COPY, "didn't end at step"),

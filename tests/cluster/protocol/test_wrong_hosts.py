@@ -106,7 +106,12 @@ def test_a_barred_host_of_one_command_ends_alone():
     world.excuses.add(Unavailable)
     caught(world, bad := pick(world, "member"))
     recovery_time(world)
-    assert goes_on_undisturbed(world, TIMEOUT) and "takes no part" in bad.result.text
+    assert goes_on_undisturbed(world, TIMEOUT) and "takes no part" in notices(bad)
+    for host in world.hosts:
+        host.kill()
+    for host in world.hosts[:4]:
+        Host(world, expected=4, address=host.address)
+    assert recovery_time(world) < 2 and len(last_hosts(world)) == 3
 
 
 def test_a_finding_outlives_the_leader_that_first_heard_it():

@@ -6,9 +6,11 @@ To see one: python -m tests.cluster.simulation.wrong SEED
 import random
 import sys
 
+from samebits.audit.spot_checks import summarize
 from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
+from samebits.store import RunLog
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.promises import require
 from tests.cluster.simulation.schedules import TIMEOUT, strike
@@ -60,6 +62,10 @@ def run(world):
     see_it_through(world)
     found = any(fault.hosts and fault.hosts[0].confirmed for fault in world.promises.faults)
     require(not (found and world.promises.wrong_steps), "a wrong step is left")
+    if wrong := world.promises.wrong_steps:  # Its host left, or the run ended, before a check.
+        cleared = summarize(list(RunLog(world.store).history())).cleared
+        hidden = any(span.first <= min(wrong) <= span.last for span in cleared)
+        require(not hidden, "the report calls the first wrong step cleared")
     require(len(world.promises.faults) <= 5, "steps were voided again and again")
 
 

@@ -141,13 +141,14 @@ class Election:
         If it exited, a scheduler would start it again and again, or take that for the job's end.
         """
         context, ending = self._context, state.ending
-        text = f"This host takes no part in the job. {text}"
-        if not context.setup.joining:  # Any hosts that were launched with it go on.
-            kind = Diverged if context.setup.expected == 1 else Unavailable
-            context.finish(m.Failure(text, kind.exit_code))
+        text = f"Host {context.name} takes no part in the job. {text}"
+        if not context.setup.joining and context.setup.expected == 1:
+            context.finish(m.Failure(text, Diverged.exit_code))
         elif self._barred_in is None:
             self._barred_in = state.generation
             context.actions.append(m.Show(m.Notice(text)))
+            if not context.setup.joining:  # The hosts that were launched with it go on.
+                context.finish(m.Failure(text, Unavailable.exit_code))
         elif ending and ending.outcome == "failed" and ending.generation > self._barred_in:
             context.finish(m.Failure(ending.cause, ending.exit_code))
         self.stand_aside()

@@ -187,7 +187,8 @@ class Leader:
             if not self._setup.joining and self._setup.expected < wrong_hosts.JUDGES:
                 self._end(m.Failure.of(Diverged(short.strip())))
                 return
-        if len(pongs) < needed or (not resizing and len(pongs) < self._setup.expected):
+        barred = sum(host.confirmed for host in self._log.state.checks.suspects)
+        if len(pongs) < needed or (not resizing and len(pongs) + barred < self._setup.expected):
             patience = context.timeout
         elif outnumbered:
             patience = context.timeout / 3
