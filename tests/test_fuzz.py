@@ -30,7 +30,7 @@ from samebits.audit.branch import skip_damaged
 from samebits.audit.page import render
 from samebits.spec import Spec, differences
 from samebits.store import Checkpoint, Entry, Illegal, RunLog, RunState, fold
-from samebits.store.contents import Contents
+from samebits.store.contents import CheckpointReader
 from samebits.system.loop import Loop
 from samebits.transport import frames
 from samebits.transport.link import Link
@@ -153,7 +153,9 @@ def manifests(folder, choose):
 
     def attempt():
         hash = write_sealed(path, mutate_json(choose, sound))
-        Contents(store, spec, Checkpoint(saved.step, saved.generation, saved.digest, hash)).check()
+        CheckpointReader(
+            store, spec, Checkpoint(saved.step, saved.generation, saved.digest, hash)
+        ).check()
 
     return attempt
 
@@ -165,7 +167,7 @@ def shards(folder, choose):
 
     def attempt():
         path.write_bytes(mutate_bytes(choose, sound, choose.choice([64, None])))
-        Contents(store, spec, saved).check()
+        CheckpointReader(store, spec, saved).check()
         assert path.read_bytes() == sound
 
     return attempt
@@ -177,7 +179,7 @@ def specs(folder, choose):
     def attempt():
         spec = Spec.decode(mutate_json(choose, sound.encode()))
         differences(spec, sound)
-        Contents(store, spec, saved)
+        CheckpointReader(store, spec, saved)
 
     return attempt
 

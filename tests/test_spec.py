@@ -9,7 +9,7 @@ from samebits.errors import Damaged, Refused
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.spec import Spec, differences, model_table
 from samebits.store import RunLog
-from samebits.store.contents import Contents
+from samebits.store.contents import CheckpointReader
 from tests.jobs import small_job
 
 
@@ -122,6 +122,6 @@ def test_a_spec_of_a_newer_release_is_not_called_damaged(old, new):
 def test_a_checkpoint_of_another_spec_is_not_read(tmp_path):
     train_reference(small_job(), tmp_path, until=1)
     log = RunLog.open(tmp_path)
-    Contents(log.store, small_job().spec, log.state.latest).check()
+    CheckpointReader(log.store, small_job().spec, log.state.latest).check()
     with pytest.raises(Damaged, match="another spec"):
-        Contents(log.store, small_job(train__seed=1).spec, log.state.latest)
+        CheckpointReader(log.store, small_job(train__seed=1).spec, log.state.latest)

@@ -18,7 +18,7 @@ from msgspec.structs import asdict, replace
 from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer, Schedule, Section, Table, Train, Whole
 from samebits.data.dataset import Dataset, Indices, sample_order
-from samebits.data.shares import Phase, Share, whole_weights
+from samebits.data.shares import MixturePhase, Share, whole_weights
 from samebits.errors import Damaged, Refused
 from samebits.graph.graph import Graph
 from samebits.models import LoRA, to_table
@@ -142,19 +142,19 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         taken = zip(self.mixture, phase.taken_before(since), strict=True)
         return since, dict(self.start.taken) | {share.data: count for share, count in taken}
 
-    def _phase_at(self, position: int) -> Phase:
+    def _phase_at(self, position: int) -> MixturePhase:
         return self._phases[max(bisect_right(self._phases, position, key=lambda p: p.first) - 1, 0)]
 
     @cached_property
-    def _phases(self) -> list[Phase]:
+    def _phases(self) -> list[MixturePhase]:
         start, taken = self.start, dict(self.start.taken)
         counts = tuple(taken.get(share.data, 0) for share in self.mixture)
-        phases = [Phase(start.since, whole_weights(self.mixture, start.step + 1), counts)]
+        phases = [MixturePhase(start.since, whole_weights(self.mixture, start.step + 1), counts)]
         for step in sorted({step for share in self.mixture for step, _ in share.weights}):
             weights = whole_weights(self.mixture, step)
             if step > start.step and weights != phases[-1].weights:
                 first = self.rows(step).lo
-                phases.append(Phase(first, weights, phases[-1].taken_before(first)))
+                phases.append(MixturePhase(first, weights, phases[-1].taken_before(first)))
         return phases
 
     def encode(self) -> bytes:

@@ -6,7 +6,7 @@ import pytest
 import samebits
 from samebits.spec import Spec
 from samebits.store import Generation, Retired, RunLog, Saved, Steps, write_manifest, write_shards
-from samebits.store.contents import Contents
+from samebits.store.contents import CheckpointReader
 from tests.audit.runs import command, contents, rewrite, with_step
 from tests.store.writer import flip
 
@@ -65,7 +65,7 @@ def test_all_damage_is_named_at_once(run):
 def test_the_digest_is_recomputed_from_the_bytes(run):
     """A bit that flipped in memory before the save has good checksums."""
     log = RunLog.open(run)
-    old = Contents(log.store, Spec.decode(log.spec()), log.checkpoint(12))
+    old = CheckpointReader(log.store, Spec.decode(log.spec()), log.checkpoint(12))
     arrays = old.read(old.blocks)
     arrays[-1].view("u4")[-1, -1] ^= 1
     shards = write_shards(log.store, 12, 2, 0, [(id, [array]) for id, array in enumerate(arrays)])

@@ -35,7 +35,7 @@ from samebits.store import (
     write_shards,
 )
 from samebits.store.checkpoints import manifest_name
-from samebits.store.contents import Contents
+from samebits.store.contents import CheckpointReader
 from samebits.store.entries import FOLDER_NAME
 from samebits.store.reading import read_whole
 from samebits.store.starting import keep_weights
@@ -143,7 +143,8 @@ def fork(
         _require_steps_after(checkpoint, new)
         placed = new.after(old, checkpoint.step)
         job.with_spec(placed).require_targets(checkpoint.step, settings.eval)
-        return _copy(Contents(source.store, old, checkpoint), target.store, placed.hash), head
+        reader = CheckpointReader(source.store, old, checkpoint)
+        return _copy(reader, target.store, placed.hash), head
 
     if voided:
         manifest, head = copy(*voided)
@@ -154,8 +155,9 @@ def fork(
 
     def start(entry: Saved | Retired) -> None:
         """A fork's first entry commits its checkpoint, and it has no older one to retire."""
-        assert isinstance(entry, Saved)
-        if not target.start(spec, job.sources, parentage, entry.checkpoint):
+        if isinstance(entry, Saved) and not target.start(
+            spec, job.sources, parentage, entry.checkpoint
+        ):
             raise taken
 
     with _remains(target.store):
@@ -234,9 +236,9 @@ def _misfits(old: Spec, new: Spec) -> Iterator[str]:
             yield f"{a.name} {what} in one model only"
 
 
-def _copy(contents: Contents, store: Store, spec: str) -> Manifest:
+def _copy(reader: CheckpointReader, store: Store, spec: str) -> Manifest:
     """Copies a checkpoint's shards as generation 0's, checking them on the way."""
-    step, digest = contents.manifest.step, contents.manifest.digest
+    step, digest = reader.manifest.step, reader.manifest.digest
     shards: list[Shard] = []
 
     def write(number: int, arrays: dict[int, Floats]) -> None:
@@ -245,7 +247,7 @@ def _copy(contents: Contents, store: Store, spec: str) -> Manifest:
             shards.extend(write_shards(store, step, 0, number, blocks))
 
     try:
-        contents.check(write)
+        reader.check(write)
     except Damaged:  # Shards left in a place with no log would block every later start there.
         store.each(store.delete, [shard.name for shard in shards])
         raise

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits import text
-from samebits.audit.facts import Event
+from samebits.audit.facts import LoggedEvent
 
 WIDTH, HEIGHT = 520, 230
 LEFT, RIGHT, TOP, BOTTOM = 52, 14, 12, 26
@@ -96,7 +96,7 @@ def lines(title: str, series: Mapping[str, Points], from_zero: bool = False) -> 
     return _frame(title, WIDTH, x, [(tick, _short(tick)) for tick in x.ticks(1)], y, marks)
 
 
-def timeline(events: Sequence[Event]) -> str:
+def timeline(events: Sequence[LoggedEvent]) -> str:
     """The run's step against the clock, with a mark for each event."""
     if not events:
         return ""

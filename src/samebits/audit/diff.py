@@ -10,7 +10,7 @@ from samebits.optim.optimizer import Floats
 from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
 from samebits.store import RunLog
-from samebits.store.contents import Contents
+from samebits.store.contents import CheckpointReader
 from samebits.store.reading import was_retired
 
 
@@ -66,7 +66,7 @@ def _first_kept(
     for step in sorted(step for step in kept if step >= first):
         try:
             sides = [
-                (Contents(log.store, spec, log.checkpoint(step)), spec)
+                (CheckpointReader(log.store, spec, log.checkpoint(step)), spec)
                 for log, spec in zip(logs, specs, strict=True)
             ]
             return step, _tensors(*sides)
@@ -80,7 +80,9 @@ def _bits(record: StepRecord) -> tuple[object, ...]:
     return record.digest, record.loss, record.grad_norm, record.tokens
 
 
-def _tensors(a: tuple[Contents, Spec], b: tuple[Contents, Spec]) -> list[TensorDifference]:
+def _tensors(
+    a: tuple[CheckpointReader, Spec], b: tuple[CheckpointReader, Spec]
+) -> list[TensorDifference]:
     left, right = ({info.name: info for info in spec.graph.parameters} for _, spec in (a, b))
     found = []
     for name in left | right:
@@ -92,9 +94,9 @@ def _tensors(a: tuple[Contents, Spec], b: tuple[Contents, Spec]) -> list[TensorD
     return found
 
 
-def _read(contents: Contents, info: ParameterInfo) -> Floats:
-    blocks = [block for block in contents.blocks if block.parameter == info.name]
-    return np.concatenate(contents.read(blocks), axis=1)[:, : info.rows]
+def _read(reader: CheckpointReader, info: ParameterInfo) -> Floats:
+    blocks = [block for block in reader.blocks if block.parameter == info.name]
+    return np.concatenate(reader.read(blocks), axis=1)[:, : info.rows]
 
 
 def _compare(name: str, a: Floats, b: Floats) -> TensorDifference | None:

@@ -35,7 +35,7 @@ from samebits.store.log import committed, last_good_state, survey
 EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "end"]
 
 
-class Event(Struct, frozen=True):
+class LoggedEvent(Struct, frozen=True):
     """Something that log entry `entry` tells of, at the run's step `step`."""
 
     entry: int
@@ -58,7 +58,7 @@ class Report(Struct, frozen=True):
     parent: Parent | None
     verification: Verification
     generations: tuple[Period, ...]
-    events: tuple[Event, ...]
+    events: tuple[LoggedEvent, ...]
     steps: tuple[StepRecord, ...]
     audits: Audits
     spot_checks: SpotChecks
@@ -99,20 +99,20 @@ def gather(
     )
 
 
-def _events(records: Sequence[Record]) -> Iterator[Event]:
+def _events(records: Sequence[Record]) -> Iterator[LoggedEvent]:
     position, unsaved = 0, False
     for record in records:
         entry, state = record.entry, record.state
         # A resize ends its generation with a checkpoint of the last step, and a fault doesn't.
         if isinstance(entry, Generation) and unsaved:
-            yield Event(
+            yield LoggedEvent(
                 record.index, record.time, position, "fault", entry.cause or "No cause is known."
             )
         if described := _describe(record, unsaved):
             kind, words = described
             reached = state.position if state else position
             step = entry.checkpoint.step if isinstance(entry, Saved) else reached
-            yield Event(record.index, record.time, step, kind, words)
+            yield LoggedEvent(record.index, record.time, step, kind, words)
         if isinstance(entry, Steps) and entry.records:
             position, unsaved = entry.records[-1].step, True
         elif state:

@@ -12,8 +12,8 @@ import msgspec
 
 from samebits import text
 from samebits.audit import charts
-from samebits.audit.facts import Event, Report
-from samebits.audit.receipts import Checked, Span, in_words
+from samebits.audit.facts import LoggedEvent, Report
+from samebits.audit.receipts import Checked, StepRange, in_words
 from samebits.state.record import tokens_a_second
 from samebits.store.faults import Fault
 
@@ -139,14 +139,14 @@ def _spot_checks(facts: Report) -> _Html:
 
 def _fault_row(fault: Fault) -> Sequence[object]:
     hosts = [f"{host.hostname}{' (in doubt)' * (not host.confirmed)}" for host in fault.hosts]
-    voided = in_words([Span(fault.kept + 1, fault.last, "")] * (fault.kept < fault.last))
+    voided = in_words([StepRange(fault.kept + 1, fault.last, "")] * (fault.kept < fault.last))
     if fault.checkpoints:
         voided += f"\nwith {text.count(len(fault.checkpoints), 'checkpoint')}"
     seen = f"step {fault.step}\ngeneration {fault.generation}"
     return seen, "\n".join(hosts) or "unknown", voided, fault.text
 
 
-def _coverage(facts: Report, filled: Sequence[Span]) -> _Html:
+def _coverage(facts: Report, filled: Sequence[StepRange]) -> _Html:
     """A bar of the run's steps."""
     if not filled:
         return _Html()
@@ -250,15 +250,16 @@ def _legend(names: Sequence[str]) -> _Html:
 
 
 def _timeline(facts: Report) -> _Html:
+    heads = ("Time", "Step", "Event", "What happened")
     return _section(
         "Timeline: the step reached, against time",
         _tag("p", *(_badge(kind) for kind in _KINDS), kind="legend"),
         _Html(charts.timeline(facts.events)),
-        _table(_event_rows(facts.events), ("Time", "Step", "Event", "What happened"), "events"),
+        _table(_event_rows(facts.events), heads, "events"),
     )
 
 
-def _event_rows(events: Sequence[Event]) -> Iterator[Sequence[object]]:
+def _event_rows(events: Sequence[LoggedEvent]) -> Iterator[Sequence[object]]:
     """One row for each event, but one for all the checkpoints between two other events."""
     for saves, group in groupby(events, lambda event: event.kind == "checkpoint"):
         run = list(group)

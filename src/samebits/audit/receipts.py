@@ -31,7 +31,7 @@ class Difference(Struct, frozen=True):
         return Diverged(printable(f"The {self.kind} differs{where}. {self.detail}"))
 
 
-class Span(Struct, frozen=True):
+class StepRange(Struct, frozen=True):
     """Consecutive steps, and the digest of the last."""
 
     first: Number
@@ -53,7 +53,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
     last: Number
     result: Literal["equal", "differs"]
     equal: Number
-    steps: tuple[Span, ...]
+    steps: tuple[StepRange, ...]
     difference: Difference | None
     sample: Number | None
     stretches: Number | None
@@ -88,19 +88,20 @@ class Audits(Struct, frozen=True):
     """The run's present steps that a receipt vouches for, and the others."""
 
     receipts: tuple[Checked, ...]
-    recomputed: tuple[Span, ...]
-    not_recomputed: tuple[Span, ...]
+    recomputed: tuple[StepRange, ...]
+    not_recomputed: tuple[StepRange, ...]
 
 
-def spans(records: Iterable[StepRecord]) -> tuple[Span, ...]:
-    found: list[Span] = []
+def spans(records: Iterable[StepRecord]) -> tuple[StepRange, ...]:
+    found: list[StepRange] = []
     for record in sorted(records, key=lambda record: record.step):
         joins = found and found[-1].last >= record.step - 1
-        found.append(Span(found.pop().first if joins else record.step, record.step, record.digest))
+        first = found.pop().first if joins else record.step
+        found.append(StepRange(first, record.step, record.digest))
     return tuple(found)
 
 
-def in_words(steps: Sequence[Span], most: int = 40) -> str:
+def in_words(steps: Sequence[StepRange], most: int = 40) -> str:
     words = [str(s.first) if s.first == s.last else f"{s.first} to {s.last}" for s in steps[:most]]
     more = f", and {len(steps) - most:,} more ranges" * (len(steps) > most)
     return ", ".join(words) + more or "none"

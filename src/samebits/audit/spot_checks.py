@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from samebits.audit.receipts import Span, spans
+from samebits.audit.receipts import StepRange, spans
 from samebits.store import Generation, Record, Rewound, Steps
 from samebits.store.faults import Fault
 from samebits.store.log import committed
@@ -18,8 +18,8 @@ class SpotChecks(Struct, frozen=True):
     """
 
     passed: int
-    cleared: tuple[Span, ...]
-    not_cleared: tuple[Span, ...]
+    cleared: tuple[StepRange, ...]
+    not_cleared: tuple[StepRange, ...]
     faults: tuple[Fault, ...]
 
 

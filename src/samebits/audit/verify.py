@@ -22,7 +22,7 @@ from samebits.store import (
     Store,
     open_store,
 )
-from samebits.store.contents import Contents
+from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.log import last_good_state, survey
 from samebits.store.reading import read_whole, was_retired
@@ -101,7 +101,7 @@ def _sound_steps(store: Store, spec: Spec, state: RunState, problems: list[str])
     """Checks each kept checkpoint. If a live run retires them all first, it checks a newer one."""
 
     def check(checkpoint: Checkpoint) -> int:
-        Contents(store, spec, checkpoint).check()
+        CheckpointReader(store, spec, checkpoint).check()
         return checkpoint.step
 
     missed = 0

@@ -10,14 +10,14 @@ from numpy.typing import NDArray
 
 from samebits.data.chat import Chat, ChatTemplate
 from samebits.data.documents import Part, Passage, Undecoded, decoded, parts_of
-from samebits.data.tokenizer import Published, Tokenizer
+from samebits.data.tokenizer import PublishedTokenizer, Tokenizer
 from samebits.data.workers import in_order
 from samebits.errors import Refused
 
 _GROUP = 1 << 19  # characters that are tokenized together
 
 
-class Piece(NamedTuple):
+class TokenPiece(NamedTuple):
     """The tokens of some passages, with those that start or end their documents."""
 
     tokens: NDArray[Any]
@@ -27,8 +27,8 @@ class Piece(NamedTuple):
     chat: bool
     bytes_read: int  # of all files, so far
 
-    def head(self, count: int) -> "Piece":
-        return Piece(self.tokens[:count], self.targets[:count], self.firsts[:count], *self[3:])
+    def head(self, count: int) -> "TokenPiece":
+        return TokenPiece(self.tokens[:count], self.targets[:count], self.firsts[:count], *self[3:])
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Bytes cross a pipe several times faster than small arrays do."""
@@ -36,25 +36,31 @@ class Piece(NamedTuple):
         return _unpickled, (self.tokens.dtype.str, arrays, *self[3:])
 
 
-def _unpickled(dtype: str, arrays: tuple[bytes, bytes, bytes], *rest: Any) -> Piece:
+def _unpickled(dtype: str, arrays: tuple[bytes, bytes, bytes], *rest: Any) -> TokenPiece:
     tokens, targets, firsts = map(np.frombuffer, arrays, (dtype, "?", "?"))
-    return Piece(tokens, targets, firsts, *rest)
+    return TokenPiece(tokens, targets, firsts, *rest)
 
 
-def joined(parts: Sequence[Piece]) -> Piece:
+def joined(parts: Sequence[TokenPiece]) -> TokenPiece:
     tokens, targets, firsts, ends, chats, reads = zip(*parts, strict=True)
-    whole = np.concatenate
-    return Piece(whole(tokens), whole(targets), whole(firsts), sum(ends), any(chats), max(reads))
+    return TokenPiece(
+        np.concatenate(tokens),
+        np.concatenate(targets),
+        np.concatenate(firsts),
+        sum(ends),
+        any(chats),
+        max(reads),
+    )
 
 
-def _piece(passage: Passage, tokens: NDArray[Any], targets: NDArray[np.bool_]) -> Piece:
+def _piece(passage: Passage, tokens: NDArray[Any], targets: NDArray[np.bool_]) -> TokenPiece:
     firsts = np.zeros(len(tokens), bool)
     firsts[:1] = passage.first
     chat = isinstance(passage.text, Chat)
-    return Piece(tokens, targets, firsts, passage.last, chat, passage.bytes_read)
+    return TokenPiece(tokens, targets, firsts, passage.last, chat, passage.bytes_read)
 
 
-class Group(NamedTuple):
+class _PassageGroup(NamedTuple):
     """The first document of all says whether all are `chats`."""
 
     parts: list[Part]
@@ -80,7 +86,7 @@ def pieces(
     prompt: str | None = None,
     on_bad: Callable[[Refused], None] = _stop,
     apart: bool = False,
-) -> Generator[Piece, None, None]:
+) -> Generator[TokenPiece, None, None]:
     """The tokens of every document, in order. `on_bad` gets each bad line.
 
     With `apart`, no piece has more than one document.
@@ -90,7 +96,7 @@ def pieces(
     # Bytes are their own tokens, so sending them to other processes would be all of the work.
     encoded = (
         in_order(encode, groups)
-        if isinstance(tokenizer, Published)
+        if isinstance(tokenizer, PublishedTokenizer)
         else (encode(g) for g in groups)
     )
     with closing(encoded):
@@ -102,7 +108,7 @@ def pieces(
                     yield piece
 
 
-def _groups(parts: Iterable[Part]) -> Iterator[Group]:
+def _groups(parts: Iterable[Part]) -> Iterator[_PassageGroup]:
     group: list[Part] = []
     size, chats = 0, None
     for part in parts:
@@ -115,27 +121,27 @@ def _groups(parts: Iterable[Part]) -> Iterator[Group]:
             size += len(str(part.text)) + len(part.prompt)
         group.append(part)
         if (size := size + 64) >= _GROUP:
-            yield Group(group, chats)
+            yield _PassageGroup(group, chats)
             group, size = [], 0
-    yield Group(group, chats)
+    yield _PassageGroup(group, chats)
 
 
 class _Encoder(NamedTuple):
     tokenizer: Tokenizer
     apart: bool
 
-    def encode(self, group: Group) -> list[Piece | Refused]:
+    def encode(self, group: _PassageGroup) -> list[TokenPiece | Refused]:
         every = list(group.passages())
         good = [passage for passage in every if isinstance(passage, Passage)]
         encoded = self._chats(good) if group.chats else self._texts(good)
         results = [found if isinstance(found, Refused) else next(encoded) for found in every]
-        parts = [found for found in results if isinstance(found, Piece)]
+        parts = [found for found in results if isinstance(found, TokenPiece)]
         if self.apart or not parts:
             return results
         # The one process that writes would spend more on each short document than its tokens cost.
         return [*(found for found in results if isinstance(found, Refused)), joined(parts)]
 
-    def _texts(self, group: list[Passage]) -> Iterator[Piece | Refused]:
+    def _texts(self, group: list[Passage]) -> Iterator[TokenPiece | Refused]:
         tokenizer = self.tokenizer
         closings = [tokenizer.closing(str(p.text)) if p.last else ("", ()) for p in group]
         # A prompt and its answer are one text, since a token can depend on what is beside it.
@@ -151,7 +157,7 @@ class _Encoder(NamedTuple):
             targets = np.arange(len(body)) >= masked
             yield _piece(passage, body, targets)
 
-    def _chats(self, group: list[Passage]) -> Iterator[Piece | Refused]:
+    def _chats(self, group: list[Passage]) -> Iterator[TokenPiece | Refused]:
         template = self.tokenizer.chat_template()
         rendered = [_rendered(template, passage) for passage in group]
         texts = [found[0] for found in rendered if not isinstance(found, Refused)]

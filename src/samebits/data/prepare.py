@@ -14,7 +14,7 @@ import numpy as np
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
-from samebits.data.encoding import Piece, joined, pieces
+from samebits.data.encoding import TokenPiece, joined, pieces
 from samebits.data.formats import Paths, documents_beside, find, mask_beside
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
@@ -85,7 +85,7 @@ def prepare(
     )
     total = sum(path.stat().st_size for path in paths)
     problems: list[str] = []
-    documents = tokens = cut = told = skipped = 0
+    documents = tokens = cut = reported = skipped = 0
 
     def skip(problem: Refused) -> None:
         nonlocal skipped
@@ -94,15 +94,15 @@ def prepare(
         if (skipped := skipped + 1) <= _NAMED:
             problems.append(str(problem))
 
-    def counted(stream: Iterable[Piece]) -> Iterator[Piece]:
-        nonlocal documents, tokens, cut, told
+    def counted(stream: Iterable[TokenPiece]) -> Iterator[TokenPiece]:
+        nonlocal documents, tokens, cut, reported
         for piece in stream:
             if seq and len(piece.tokens) > seq + 1:
                 piece, cut = piece.head(seq + 1), cut + 1
             documents += piece.ends
             tokens += len(piece.tokens)
-            if on_progress and piece.bytes_read >= told + (1 << 20):
-                on_progress(told := piece.bytes_read, total)
+            if on_progress and piece.bytes_read >= reported + (1 << 20):
+                on_progress(reported := piece.bytes_read, total)
             yield piece
 
     with ExitStack() as stack:
@@ -119,7 +119,7 @@ def prepare(
             for path, dtype in zip((out, mask, firsts), types, strict=True)
         ]
         whole = chain(first, stream)
-        rows: Iterable[list[Piece]]
+        rows: Iterable[list[TokenPiece]]
         if seq and pack:
             rows = _packed(counted(_documents(whole, seq + 2)), seq + 1)
         else:
@@ -136,7 +136,7 @@ def prepare(
     return Prepared(out, mask, encoder.vocab, documents, tokens, cut, skipped, tuple(problems))
 
 
-def _write(row: list[Piece], seq: int | None, *writers: _Write | None) -> None:
+def _write(row: list[TokenPiece], seq: int | None, *writers: _Write | None) -> None:
     """The writers are those of the tokens, the mask and the boundaries."""
     for piece in row:
         for write, values in zip(writers, (piece.tokens, piece.targets, piece.firsts), strict=True):
@@ -148,9 +148,9 @@ def _write(row: list[Piece], seq: int | None, *writers: _Write | None) -> None:
             write(padding)
 
 
-def _packed(documents: Iterable[Piece], width: int) -> Iterator[list[Piece]]:
+def _packed(documents: Iterable[TokenPiece], width: int) -> Iterator[list[TokenPiece]]:
     """Puts each document in the fullest open row that has room for it."""
-    rows: list[tuple[int, list[Piece]]] = []  # by their room
+    rows: list[tuple[int, list[TokenPiece]]] = []  # by their room
     for piece in documents:
         size = len(piece.tokens)
         at = bisect_left(rows, size, key=itemgetter(0))
@@ -162,9 +162,9 @@ def _packed(documents: Iterable[Piece], width: int) -> Iterator[list[Piece]]:
     yield from (row for _, row in rows)
 
 
-def _documents(stream: Iterable[Piece], most: int) -> Iterator[Piece]:
+def _documents(stream: Iterable[TokenPiece], most: int) -> Iterator[TokenPiece]:
     """One piece for each document, with at most `most` of its tokens."""
-    held: Piece | None = None
+    held: TokenPiece | None = None
     for piece in stream:
         held = (joined([held, piece]) if held else piece).head(most)
         if held.ends:

@@ -35,7 +35,7 @@ def whole_weights(shares: Sequence[Share], step: int) -> tuple[int, ...]:
     return tuple(weight // math.gcd(*whole) for weight in whole)
 
 
-class Phase(NamedTuple):
+class MixturePhase(NamedTuple):
     """The positions from `first` on that have the same weights. Before it, each source had given
     `taken` rows.
     """
@@ -47,20 +47,20 @@ class Phase(NamedTuple):
     def taken_before(self, position: int) -> tuple[int, ...]:
         """How many rows each source has given before a position."""
         taken = list(self.taken)
-        for source, first, _ in self._deal(Span(position, position)):
+        for source, first, _ in self._assign(Span(position, position)):
             taken[source] += first
         return tuple(taken)
 
     def rows(self, sizes: Sequence[int], seed: int, positions: Span) -> Indices:
         """The rows at these positions, numbered through sources of these sizes, end to end."""
         found, starts = np.empty(positions.size, np.int64), [0, *accumulate(sizes)]
-        for source, first, places in self._deal(positions):
+        for source, first, places in self._assign(positions):
             if places:
                 own = Span(self.taken[source] + first, self.taken[source] + first + len(places))
                 found[places] = starts[source] + sample_order(sizes[source], seed, own)
         return found
 
-    def _deal(self, positions: Span) -> Iterator[tuple[int, int, list[int]]]:
+    def _assign(self, positions: Span) -> Iterator[tuple[int, int, list[int]]]:
         """Each source, how many of the phase's earlier positions it had, and which of these it has.
 
         Positions are divided between two halves of the sources, and so on down a binary tree.
@@ -77,7 +77,7 @@ class Phase(NamedTuple):
             # Of the first n positions, the left half has the nearest whole number to its share.
             counts = range(first, first + len(places) + 1)
             lefts = [(2 * n * part + part + rest) // (2 * (part + rest)) for n in counts]
-            dealt: tuple[list[int], list[int]] = [], []
+            by_half: tuple[list[int], list[int]] = [], []
             for place, (before, after) in zip(places, pairwise(lefts), strict=True):
-                dealt[before == after].append(place)
-            nodes += zip(halves, (lefts[0], first - lefts[0]), dealt, strict=True)
+                by_half[before == after].append(place)
+            nodes += zip(halves, (lefts[0], first - lefts[0]), by_half, strict=True)

@@ -14,7 +14,7 @@ from samebits.data.dataset import Dataset, split_off
 from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.mixture import InTurns, Mixture
-from samebits.data.tokenizer import BYTES, RULES, Named, Rules, load_tokenizer
+from samebits.data.tokenizer import BYTES, RULES, Rules, TokenizerName, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf, end_token
 from samebits.errors import Refused, SamebitsError
 
@@ -40,9 +40,9 @@ class _Tokenized(Section, frozen=True, kw_only=True):
     tokenizer_rules: Rules = RULES
     commits: dict[str, str] = {}  # noqa: RUF012
 
-    def named(self, tokenizer: str) -> Named:
+    def named(self, tokenizer: str) -> TokenizerName:
         revision = hub.pinned(tokenizer, self.tokenizer_revision, self.commits)
-        return Named(tokenizer, revision, self.tokenizer_rules)
+        return TokenizerName(tokenizer, revision, self.tokenizer_rules)
 
 
 class PydocTable(_Tokenized, frozen=True):
@@ -256,7 +256,7 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
     return table | {"commits": commits} if commits else table
 
 
-def tokenizer_of(sources: Table) -> Named | None:
+def tokenizer_of(sources: Table) -> TokenizerName | None:
     """The tokenizer of a run with these `[model]` and `[data]` tables, if they name one."""
     data, model = sources.get("data", {}), sources.get("model", {})
     default = BYTES if _tokenizes(data) else model.get("pretrained")
@@ -265,7 +265,7 @@ def tokenizer_of(sources: Table) -> Named | None:
     inherited = model.get("revision") if name == model.get("pretrained") else None
     commits = model.get("commits", {}) | data.get("commits", {})
     revision = hub.pinned(name, data.get("tokenizer_revision", inherited), commits)
-    return Named(name, revision, data.get("tokenizer_rules", RULES))
+    return TokenizerName(name, revision, data.get("tokenizer_rules", RULES))
 
 
 def _checked(table: Table) -> _Table:

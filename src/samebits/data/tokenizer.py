@@ -52,7 +52,7 @@ class Tokenizer(Protocol):
         """The text and the tokens that go after a document that ends with `text`."""
 
 
-class Named(NamedTuple):
+class TokenizerName(NamedTuple):
     """The arguments of `load_tokenizer`."""
 
     source: str | os.PathLike[str]
@@ -67,7 +67,7 @@ def load_tokenizer(
     if source == BYTES:
         return Bytes()
     path = find_tokenizer(source, revision)
-    return Published(path, settings_beside(path), rules)
+    return PublishedTokenizer(path, settings_beside(path), rules)
 
 
 def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
@@ -121,7 +121,7 @@ class Bytes:
         return _line_feed(text)
 
 
-class Published:
+class PublishedTokenizer:
     """A `tokenizer.json` and its `settings`. `keys` name special tokens, as in `eos_token`."""
 
     def __init__(self, path: Path, settings: Mapping[str, Table], rules: Rules = RULES) -> None:
@@ -154,7 +154,7 @@ class Published:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The library's own pickle leaves out some of what the settings changed."""
-        return Published, (self._path.absolute(), self._settings, self._rules)
+        return PublishedTokenizer, (self._path.absolute(), self._settings, self._rules)
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         texts = [

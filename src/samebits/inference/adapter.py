@@ -10,7 +10,7 @@ import numpy as np
 from samebits.config import Table
 from samebits.errors import Refused
 from samebits.models import lora
-from samebits.models.arrays import Part
+from samebits.models.arrays import SourceRows
 from samebits.optim.optimizer import Floats
 from samebits.trained import naming
 from samebits.trained.combining import read_factors
@@ -19,7 +19,9 @@ from samebits.trained.model import Trained
 _PREFIX = "base_model.model."
 
 
-def for_peft(trained: Trained, places: dict[str, Part]) -> tuple[dict[str, naming.Named], Table]:
+def for_peft(
+    trained: Trained, places: dict[str, SourceRows]
+) -> tuple[dict[str, naming.LazyTensor], Table]:
     """The tensors, and the keys of `adapter_config.json`. `places` are the base model's."""
     if (config := trained.lora) is None:
         raise Refused(f"{trained.name} was trained without [lora], so it has no adapter.")
@@ -27,23 +29,23 @@ def for_peft(trained: Trained, places: dict[str, Part]) -> tuple[dict[str, namin
     layers: dict[str, list[str]] = {}
     for weight in sorted(places.keys() & set(lora.adapted(trained.graph))):
         layers.setdefault(places[weight].tensor, []).append(weight)
-    named, ranks, by_inputs = {}, {}, False
+    tensors, ranks, by_inputs = {}, {}, False
     for tensor, weights in layers.items():
-        turned = places[weights[0]].transposed != (weights[0] in trained.by_inputs)
-        by_inputs |= turned
-        outputs, inputs = whole[tensor].shape[:: -1 if turned else 1]
+        transposed = places[weights[0]].transposed != (weights[0] in trained.by_inputs)
+        by_inputs |= transposed
+        outputs, inputs = whole[tensor].shape[:: -1 if transposed else 1]
         rank = ranks[lora.layer_of(tensor)] = config.rank * len(weights)
         down, up = (_PREFIX + name for name in lora.factors(tensor))
-        named[down] = naming.Named((rank, inputs), partial(_stacked, trained, weights))
+        tensors[down] = naming.LazyTensor((rank, inputs), partial(_stacked, trained, weights))
         starts = [places[weight].start for weight in weights]
         read = partial(_diagonal, trained, weights, starts, (outputs, rank))
-        named[up] = naming.Named((outputs, rank), read)
+        tensors[up] = naming.LazyTensor((outputs, rank), read)
     full = {lora.layer_of(part.tensor) for name, part in places.items() if infos[name].trainable}
     _require_untied(trained, [name for name in places if infos[name].trainable])
-    named |= {_PREFIX + name: each for name, each in whole.items() if lora.layer_of(name) in full}
+    tensors |= {_PREFIX + name: each for name, each in whole.items() if lora.layer_of(name) in full}
     fused = {re.escape(layer): rank for layer, rank in ranks.items() if rank != config.rank}
     source = trained.sources.get("model", {})
-    return named, {
+    return tensors, {
         "peft_type": "LORA",
         "base_model_name_or_path": None if "weights" in source else source.get("pretrained"),
         "r": config.rank,

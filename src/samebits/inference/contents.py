@@ -11,7 +11,7 @@ from samebits.config import Table
 from samebits.errors import Refused
 from samebits.inference.adapter import for_peft
 from samebits.models import LanguageModel
-from samebits.models.arrays import Part
+from samebits.models.arrays import SourceRows
 from samebits.models.hf import tensors
 from samebits.trained import naming
 from samebits.trained.combining import combined
@@ -19,16 +19,19 @@ from samebits.trained.model import Trained
 
 
 @dataclass(frozen=True)
-class Contents:
+class ExportContents:
     """A built-in `model` is still to be described. Any other has its `config`, or none."""
 
-    named: dict[str, naming.Named]
+    named: dict[str, naming.LazyTensor]
     model: LanguageModel | None = None
     config: Table | None = None
-    by_inputs: tuple[str, ...] = ()  # linear layers that are not turned as PyTorch has them
+    by_inputs: tuple[str, ...] = ()  # linear layers that stay [inputs, outputs], unlike PyTorch's
 
-    def with_zeros(self, shapes: Mapping[str, tuple[int, ...]]) -> "Contents":
-        zeros = {k: naming.Named(v, partial(np.zeros, v, np.float32)) for k, v in shapes.items()}
+    def with_zeros(self, shapes: Mapping[str, tuple[int, ...]]) -> "ExportContents":
+        zeros = {
+            name: naming.LazyTensor(shape, partial(np.zeros, shape, np.float32))
+            for name, shape in shapes.items()
+        }
         return dataclasses.replace(self, named=self.named | zeros)
 
     def encoded(
@@ -42,7 +45,7 @@ class Contents:
             on_progress(done, len(self.named))
 
 
-def lay_out(checkpoints: Sequence[Trained], adapter: bool, notes: list[str]) -> Contents:
+def contents_of(checkpoints: Sequence[Trained], adapter: bool, notes: list[str]) -> ExportContents:
     """The export of one checkpoint or of the mean of several. `notes` get what it lacks."""
     trained = checkpoints[-1] if adapter else combined(checkpoints)
     found = trained.architecture()
@@ -55,11 +58,13 @@ def lay_out(checkpoints: Sequence[Trained], adapter: bool, notes: list[str]) -> 
         if len(checkpoints) > 1:
             raise Refused("A mean of adapters is no adapter. Average the merged model.")
         named, config = for_peft(trained, places or naming.source_places(trained))
-        return Contents(named, config=config | {"task_type": "CAUSAL_LM" if found else None})
+        return ExportContents(named, config=config | {"task_type": "CAUSAL_LM" if found else None})
     if found:
-        return Contents(naming.tensors_at(trained, places), model=found[1])
+        return ExportContents(naming.tensors_at(trained, places), model=found[1])
     if trained.starting:
-        return Contents(naming.source_tensors(trained), config=trained.sources.get("transformers"))
+        return ExportContents(
+            naming.source_tensors(trained), config=trained.sources.get("transformers")
+        )
     notes.append("This is a user's own model, so its tensors keep their names and shapes.")
-    named = naming.tensors_at(trained, {name: Part(name) for name in trained.base_parameters})
-    return Contents(named, by_inputs=tuple(sorted(trained.by_inputs & named.keys())))
+    named = naming.tensors_at(trained, {name: SourceRows(name) for name in trained.base_parameters})
+    return ExportContents(named, by_inputs=tuple(sorted(trained.by_inputs & named.keys())))

@@ -10,9 +10,9 @@ from blake3 import blake3
 
 from samebits.config import Table
 from samebits.data import hub
-from samebits.data.tokenizer import BYTES, Named, find_tokenizer
+from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer
 from samebits.errors import Refused, SamebitsError
-from samebits.inference.contents import lay_out
+from samebits.inference.contents import contents_of
 from samebits.inference.opening import from_config
 from samebits.inference.provenance import Provenance, Step
 from samebits.models import LanguageModel
@@ -69,13 +69,13 @@ def export(
                 "Export to another folder."
             )
     notes: list[str] = []
-    laid = lay_out(checkpoints, adapter, notes)
+    contents = contents_of(checkpoints, adapter, notes)
     extras: dict[str, bytes] = {}
-    config = laid.config
-    if laid.model:
-        config, extras = _describe(laid.model, trained, tokenizer, notes)
-        if config.get("attention_bias") and not isinstance(laid.model, GPT2):
-            laid = laid.with_zeros(llama.zero_biases(laid.model.config))
+    config = contents.config
+    if contents.model:
+        config, extras = _describe(contents.model, trained, tokenizer, notes)
+        if config.get("attention_bias") and not isinstance(contents.model, GPT2):
+            contents = contents.with_zeros(llama.zero_biases(contents.model.config))
     elif config and not adapter:
         beside = _tokenizer_files(trained, tokenizer, config["model_type"], notes)
         extras = beside.files if beside else {}
@@ -85,7 +85,7 @@ def export(
         extras[folder.CONFIG] = folder.encoded(config | {"dtype": dtype, "torch_dtype": dtype})
     weights, hasher = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS, blake3()
     with written(out / weights) as file:
-        for piece in laid.encoded(dtype, on_progress):
+        for piece in contents.encoded(dtype, on_progress):
             file.write(piece)
             hasher.update(piece)
         # Only now that the new weights are whole, but before they take the old ones' place.
@@ -94,17 +94,17 @@ def export(
         for path in old:
             path.unlink()
     hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
-    told = Provenance(
+    provenance = Provenance(
         run=None if is_config else open_store(run).url,
         spec=trained.spec,
         steps=tuple(Step(each.step or 0, each.digest) for each in checkpoints),
         dtype=dtype,
         adapter=adapter,
         files={weights: hasher.hexdigest()} | hashes,
-        by_inputs=laid.by_inputs,
+        by_inputs=contents.by_inputs,
     )
     # The config goes last: transformers takes a folder without it for no model at all.
-    extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(told))} | extras
+    extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
     if gone := [name for path in old if (name := path.relative_to(out).as_posix()) not in extras]:
         notes.append(f"Removed the earlier model's {', '.join(gone)}.")
     for name, content in extras.items():
@@ -152,7 +152,7 @@ def _source_folder(trained: Trained) -> Path | None:
 def _tokenizer_files(
     trained: Trained, chosen: str | os.PathLike[str] | None, kind: str, notes: list[str]
 ) -> folder.TokenizerFiles | None:
-    if not (named := Named(chosen) if chosen else trained.tokenizer):
+    if not (named := TokenizerName(chosen) if chosen else trained.tokenizer):
         notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
         return None
     try:

@@ -17,7 +17,7 @@ from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import machine, processes, shared
 from samebits.tensor_parallel.group import Alone, Group
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
-from samebits.trained.model import Rows
+from samebits.trained.model import WeightReader
 from samebits.training.spawn import RankMesh, run_ranks
 
 Result = TypeVar("Result")
@@ -95,7 +95,7 @@ def micro_batch(graph: Graph, leaves: int, ranks: Ranks) -> int:
 
 def run(
     graph: Graph,
-    source: Rows,
+    source: WeightReader,
     ranks: Ranks,
     work: Callable[[Member], Result],
     on_message: Callable[[Any], None],
@@ -122,7 +122,7 @@ def run(
     return results[:: ranks.tp]
 
 
-def load(graph: Graph, source: Rows, threads: int) -> _Weights:
+def load(graph: Graph, source: WeightReader, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
     shared.require_memory(copy_bytes(graph), "Loading the model")
     weights, parts = lay_out(graph, Arena.private(copy_bytes(graph)).memory), []

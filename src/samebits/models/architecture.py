@@ -32,9 +32,10 @@ def has_logits_of(graph: Graph, prefix: str, plain: Graph) -> bool:
 
     Its parameters' names have a `prefix`. Dropout doesn't count, since only training has it.
     """
+    if plain.output is None:
+        return False
     known: dict[Hashable, int] = {}
     ours, theirs = _meanings(graph, prefix, known), _meanings(plain, "", known)
-    assert plain.output is not None
     logits, index = theirs[plain.output], graph.output
     if index is None:
         return logits in ours

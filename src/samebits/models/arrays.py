@@ -27,7 +27,7 @@ from samebits.text import first_few
 _PIECE_BYTES = 4 << 20
 
 
-class Part(Data, frozen=True):
+class SourceRows(Data, frozen=True):
     """A parameter is the rows from `start` on of a source's tensor, or of its transpose."""
 
     tensor: str
@@ -35,7 +35,7 @@ class Part(Data, frozen=True):
     start: int = 0
 
 
-class Entry(Data, frozen=True):
+class StoredArray(Data, frozen=True):
     """An array, in pieces of `rows` rows that are named by their hashes."""
 
     shape: tuple[int, ...]
@@ -44,16 +44,16 @@ class Entry(Data, frozen=True):
     pieces: tuple[str, ...]
 
 
-class Index(Data, frozen=True):
+class WeightsIndex(Data, frozen=True):
     """What a run stores of its starting weights. Its hash is their fingerprint.
 
     `parameters` are as the graph has them, and `rest` are the source's tensors that none takes.
     `shapes` has every name of the source, and `aliases` those that are tied to another.
     """
 
-    parameters: dict[str, Entry]
-    places: dict[str, Part]
-    rest: dict[str, Entry]
+    parameters: dict[str, StoredArray]
+    places: dict[str, SourceRows]
+    rest: dict[str, StoredArray]
     shapes: dict[str, tuple[int, ...]]
     aliases: dict[str, str]
 
@@ -64,7 +64,7 @@ class Index(Data, frozen=True):
 class Placed(nn.Module):
     """A model that came from elsewhere, and knows where its parameters lie in the source."""
 
-    places: dict[str, Part]
+    places: dict[str, SourceRows]
     aliases: dict[str, str]
     buffers: set[str]
 
@@ -90,16 +90,16 @@ def as_array(value: Any) -> NDArray[Any]:
     return np.array(array, np.float32 if array.dtype.kind == "f" else None, order="C")
 
 
-def published_places(model: Llama | GPT2) -> dict[str, Part]:
+def published_places(model: Llama | GPT2) -> dict[str, SourceRows]:
     """Where a built-in model's parameters lie under transformers' names."""
     places = {}
     for name, parameter in model.named_parameters():
         place = (gpt2 if isinstance(model, GPT2) else llama).place(name)
-        places[name] = Part(place.tensor, place.transposed, place.part * parameter.shape[0])
+        places[name] = SourceRows(place.tensor, place.transposed, place.part * parameter.shape[0])
     return places
 
 
-def source_places(model: nn.Module) -> dict[str, Part]:
+def source_places(model: nn.Module) -> dict[str, SourceRows]:
     """Where PyTorch or transformers has the parameters of a model, or of the Llama in it."""
     if isinstance(model, Placed):
         return model.places
@@ -108,9 +108,9 @@ def source_places(model: nn.Module) -> dict[str, Part]:
     return {found[0] + name: part for name, part in published_places(found[1]).items()}
 
 
-def _places(model: nn.Module, given: Collection[str]) -> dict[str, Part]:
+def _places(model: nn.Module, given: Collection[str]) -> dict[str, SourceRows]:
     rows = {id(part.weight) for _, part in model.named_parts() if isinstance(part, nn.RowLinear)}
-    own = {name: Part(name, id(value) in rows) for name, value in model.named_parameters()}
+    own = {name: SourceRows(name, id(value) in rows) for name, value in model.named_parameters()}
     theirs = source_places(model)
     by_own_names = not isinstance(model, Placed) and any(name in given for name in theirs)
     return own if by_own_names else own | theirs
@@ -122,10 +122,10 @@ def _pieces(array: NDArray[Any]) -> tuple[int, Iterator[NDArray[Any]]]:
     return rows, (np.ascontiguousarray(array[at : at + rows]) for at in range(0, len(array), rows))
 
 
-def _entry(array: NDArray[Any]) -> Entry:
+def _entry(array: NDArray[Any]) -> StoredArray:
     rows, pieces = _pieces(array)
     hashes = tuple(blake3(piece.tobytes()).hexdigest() for piece in pieces)
-    return Entry(array.shape, array.dtype.name, rows, hashes)
+    return StoredArray(array.shape, array.dtype.name, rows, hashes)
 
 
 class FromArrays:
@@ -135,7 +135,7 @@ class FromArrays:
         self.origin: Table = {"kind": "stored"}
         self._aliases = dict(aliases or {})
         self._arrays = {k: as_array(value) for k, value in arrays.items() if k not in self._aliases}
-        self._places: dict[str, Part] = {}
+        self._places: dict[str, SourceRows] = {}
         self._rows: dict[str, int] = {}
         self._buffers: Collection[str] = ()
 
@@ -165,7 +165,9 @@ class FromArrays:
 
     def fitted(self, parameters: Sequence[ParameterInfo]) -> "FromArrays":
         fitted = self._copy()
-        places = {info.name: self._places.get(info.name, Part(info.name)) for info in parameters}
+        places = {
+            info.name: self._places.get(info.name, SourceRows(info.name)) for info in parameters
+        }
         fitted._places = {
             name: part for name, part in places.items() if part.tensor in self._arrays
         }
@@ -217,8 +219,8 @@ class FromArrays:
         return np.array(self._stored(name)[start:stop], order="C")
 
     @cached_property
-    def index(self) -> Index:
-        return Index(
+    def index(self) -> WeightsIndex:
+        return WeightsIndex(
             {name: _entry(self._stored(name)) for name in self._rows},
             {name: self._places[name] for name in self._rows},
             {name: _entry(array) for name, array in self._rest().items()},

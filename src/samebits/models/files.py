@@ -18,13 +18,13 @@ _TYPES = {**TYPES, "BOOL": np.dtype(bool)} | {k: np.dtype(v) for k, v in _OTHER_
 
 
 def read_arrays(path: Path) -> dict[str, NDArray[Any]]:
-    """Every tensor by name. An export's `RowLinear` weights are turned to [outputs, inputs]."""
+    """Every tensor by name. An export's `RowLinear` weights are transposed to [outputs, inputs]."""
     folder = path if path.is_dir() else path.parent
     if path.is_dir() and (path / ADAPTER_CONFIG).exists():
         raise Refused(f"{path} holds an adapter alone. Start from its run, or a merged export.")
     arrays = {}
     for file in weight_files(path) if path.is_dir() else [path]:
-        turned = _by_inputs(folder, file)
+        transposed = _by_inputs(folder, file)
         with opened(file) as stream:
             for name, entry in read_header(file)[1].items():
                 start, stop = entry.data_offsets
@@ -39,10 +39,10 @@ def read_arrays(path: Path) -> dict[str, NDArray[Any]]:
                 except ValueError:
                     raise Refused(f"{file} has a damaged header, at {name}.") from None
                 array = upcast(array) if entry.dtype == "BF16" else array
-                arrays[name] = array.T if name in turned else array
+                arrays[name] = array.T if name in transposed else array
     return arrays
 
 
 def _by_inputs(folder: Path, file: Path) -> list[str]:
-    told = hub.read_json(folder / PROVENANCE) if (folder / PROVENANCE).exists() else {}
-    return list(told.get("by_inputs", ())) if file.name in told.get("files", ()) else []
+    provenance = hub.read_json(folder / PROVENANCE) if (folder / PROVENANCE).exists() else {}
+    return list(provenance.get("by_inputs", ())) if file.name in provenance.get("files", ()) else []

@@ -13,10 +13,17 @@ from samebits.state.blocks import Block, blocks_of
 from samebits.store.checkpoints import Manifest, read_manifest
 from samebits.store.entries import Checkpoint
 from samebits.store.files import Store, in_threads
-from samebits.store.shards import Shard, StoredBlock, check_header, located, read_blocks, read_shard
+from samebits.store.shards import (
+    Shard,
+    StoredBlock,
+    check_header,
+    located,
+    read_located,
+    read_shard,
+)
 
 
-class Contents:
+class CheckpointReader:
     """Reads a checkpoint's blocks. A block's array stacks its master weights and its moments."""
 
     def __init__(self, store: Store, spec: Spec, checkpoint: Checkpoint) -> None:
@@ -53,7 +60,7 @@ class Contents:
             if number not in self._checked:
                 check_header(self.store, shard)
                 self._checked.add(number)
-            read_blocks(self.store, shard, places[number], arrays)
+            read_located(self.store, shard, places[number], arrays)
 
         self.store.each(fill, list(places))
         return [arrays[block.id][0] for block in blocks]

@@ -13,7 +13,7 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 from samebits.state.blocks import Block, blocks_of
-from samebits.store.contents import Contents
+from samebits.store.contents import CheckpointReader
 from samebits.store.entries import Checkpoint
 from samebits.store.files import in_threads
 from samebits.store.log import RunLog
@@ -23,16 +23,16 @@ from samebits.store.retention import kept_for_good
 
 def open_masters(log: RunLog, spec: Spec, checkpoint: Checkpoint) -> "StoredMasters | MastersCopy":
     """Read in place, unless the run may delete the checkpoint before the reader is done."""
-    contents = Contents(log.store, spec, checkpoint)
+    reader = CheckpointReader(log.store, spec, checkpoint)
     state = log.state
     if state.live and not (state.retention and checkpoint in kept_for_good(state)):
-        return MastersCopy(contents, spec)
-    return StoredMasters(contents, spec, checkpoint)
+        return MastersCopy(reader, spec)
+    return StoredMasters(reader, spec, checkpoint)
 
 
 class StoredMasters:
-    def __init__(self, contents: Contents, spec: Spec, checkpoint: Checkpoint) -> None:
-        self._contents, self._checkpoint = contents, checkpoint
+    def __init__(self, reader: CheckpointReader, spec: Spec, checkpoint: Checkpoint) -> None:
+        self._reader, self._checkpoint = reader, checkpoint
         self._blocks = blocks_of(spec.graph)
 
     def read(self, name: str, start: int, stop: int) -> Floats:
@@ -40,9 +40,9 @@ class StoredMasters:
         first = bisect_right(blocks, start, key=lambda block: block.stop)
         blocks = blocks[first : bisect_left(blocks, stop, key=lambda block: block.start)]
         try:
-            rows = np.concatenate([arrays[0] for arrays in self._contents.read(blocks)])
+            rows = np.concatenate([arrays[0] for arrays in self._reader.read(blocks)])
         except Damaged:
-            if not was_retired(store := self._contents.store, self._checkpoint):
+            if not was_retired(store := self._reader.store, self._checkpoint):
                 raise
             raise Unavailable(
                 f"The run in {store.url} was resumed or pruned, and deleted the checkpoint of step "
@@ -54,7 +54,7 @@ class StoredMasters:
 class MastersCopy:
     """A copy in a temporary file with no name, so that a killed reader leaves nothing behind."""
 
-    def __init__(self, contents: Contents, spec: Spec) -> None:
+    def __init__(self, reader: CheckpointReader, spec: Spec) -> None:
         self._shapes = {info.name: info.shape for info in spec.graph.parameters}
         ends = list(accumulate(4 * math.prod(shape) for shape in self._shapes.values()))
         self._starts = dict(zip(self._shapes, [0, *ends], strict=False))
@@ -63,8 +63,8 @@ class MastersCopy:
                 descriptor = os.dup(file.fileno())
             weakref.finalize(self, os.close, descriptor)
             self._path = f"/proc/{os.getpid()}/fd/{descriptor}"  # Ranks can open it by this name.
-            by_shard = [[contents.blocks[b.id] for b in s.blocks] for s in contents.manifest.shards]
-            in_threads(lambda blocks: self._write(blocks, contents.read(blocks)), by_shard)
+            by_shard = [[reader.blocks[b.id] for b in s.blocks] for s in reader.manifest.shards]
+            in_threads(lambda blocks: self._write(blocks, reader.read(blocks)), by_shard)
         except OSError as error:
             raise Refused(
                 f"Can't copy the weights of a live run, {ends[-1]:,} bytes, to "

@@ -106,7 +106,7 @@ def size_of(arrays: Sequence[Buffer]) -> int:
 def read_shard(store: Store, shard: Shard, wanted: Mapping[int, Sequence[Buffer]]) -> None:
     """Fills the arrays of those `wanted` blocks that `shard` holds, and checks every byte."""
     check_header(store, shard)
-    read_blocks(store, shard, [at for at in located(shard) if at[1].id in wanted], wanted)
+    read_located(store, shard, [at for at in located(shard) if at[1].id in wanted], wanted)
 
 
 def located(shard: Shard) -> list[tuple[int, StoredBlock]]:
@@ -115,7 +115,7 @@ def located(shard: Shard) -> list[tuple[int, StoredBlock]]:
     return list(zip(offsets, shard.blocks, strict=False))
 
 
-def read_blocks(
+def read_located(
     store: Store,
     shard: Shard,
     places: Sequence[tuple[int, StoredBlock]],

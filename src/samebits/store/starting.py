@@ -15,7 +15,7 @@ from samebits.data import Memo
 from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
-from samebits.models.arrays import Entry, FromArrays, Index
+from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex
 from samebits.store.files import THREADS, Buffer, Store, in_threads
 
 _MOST_BYTES = 1 << 32
@@ -30,7 +30,7 @@ class StoredWeights:
         self.unused: list[str] = []
         self._last = "", b""
         try:
-            self.index = msgspec.json.decode(self._file(fingerprint), type=Index)
+            self.index = msgspec.json.decode(self._file(fingerprint), type=WeightsIndex)
         except msgspec.DecodeError as error:
             raise Damaged(
                 f"{store.path(f'weights/{fingerprint}')} is malformed: {error}."
@@ -70,7 +70,7 @@ class StoredWeights:
         entries = (*self.index.parameters.values(), *self.index.rest.values())
         return ((hash, self._file(hash)) for entry in entries for hash in entry.pieces)
 
-    def _rows(self, entry: Entry, start: int, stop: int) -> NDArray[Any]:
+    def _rows(self, entry: StoredArray, start: int, stop: int) -> NDArray[Any]:
         parts = []
         for number in range(start // entry.rows, -(-stop // entry.rows)):
             piece = np.frombuffer(self._file(entry.pieces[number]), entry.dtype)

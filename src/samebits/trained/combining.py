@@ -10,7 +10,7 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.models import lora
 from samebits.optim.optimizer import Floats
-from samebits.trained.model import Rows, Trained
+from samebits.trained.model import Trained, WeightReader
 
 
 def combined(checkpoints: Sequence[Trained]) -> Trained:
@@ -54,7 +54,7 @@ class _Merged:
 class _Mean:
     """Added in float64 from the first to the last, divided by their number, and rounded once."""
 
-    parts: Sequence[Rows]
+    parts: Sequence[WeightReader]
 
     def read(self, name: str, start: int, stop: int) -> Floats:
         total = self.parts[0].read(name, start, stop).astype(np.float64)

@@ -14,7 +14,7 @@ import msgspec
 from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
 from samebits.data import Memo, tokenizer_of
-from samebits.data.tokenizer import Named, Tokenizer, load_tokenizer
+from samebits.data.tokenizer import Tokenizer, TokenizerName, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field, ParameterInfo
@@ -34,7 +34,7 @@ from samebits.store.starting import StoredWeights, stored_weights
 _READ = ("inputs", "targets", "documents")  # all that a built-in model needs for its logits
 
 
-class Rows(Protocol):
+class WeightReader(Protocol):
     def read(self, name: str, start: int, stop: int) -> Floats:
         """Rows of a stored parameter, without its padding."""
 
@@ -49,7 +49,7 @@ class Trained:
     graph: Graph
     table: Table | None
     sources: Table
-    weights: Rows
+    weights: WeightReader
     data: str = ""  # the fingerprint of a run's training data
     memo: Memo | None = None
     starting: StoredWeights | FromArrays | None = None  # the arrays that it began with
@@ -169,7 +169,7 @@ class Trained:
         return shape[-1]
 
     @property
-    def tokenizer(self) -> Named | None:
+    def tokenizer(self) -> TokenizerName | None:
         """The tokenizer that it was trained with, if that is known."""
         return tokenizer_of(self.sources)
 

@@ -13,7 +13,7 @@ from samebits.config import Table
 from samebits.errors import Refused
 from samebits.graph.nodes import Shape
 from samebits.models import LanguageModel
-from samebits.models.arrays import Part, published_places
+from samebits.models.arrays import SourceRows, published_places
 from samebits.models.files import read_arrays
 from samebits.models.hf.tensors import transposed
 from samebits.store.records import has_log
@@ -21,12 +21,14 @@ from samebits.trained.combining import combined
 from samebits.trained.model import Trained
 
 
-class Named(NamedTuple):
+class LazyTensor(NamedTuple):
+    """Read only when it is needed, so that an export holds one tensor at a time."""
+
     shape: Shape
     read: Callable[[], NDArray[Any]]
 
 
-def tensors_at(trained: Trained, places: Mapping[str, Part]) -> dict[str, Named]:
+def tensors_at(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, LazyTensor]:
     """The tensors that the parameters in `places` make up, in the order of their names."""
     infos = {info.name: info for info in trained.graph.parameters}
     parts: dict[str, list[str]] = {}
@@ -41,33 +43,35 @@ def tensors_at(trained: Trained, places: Mapping[str, Part]) -> dict[str, Named]
     found = {}
     for tensor, names in parts.items():
         shape = sum(infos[name].rows for name in names), *infos[names[0]].shape[1:]
-        turned = places[names[0]].transposed
-        found[tensor] = Named(shape[::-1] if turned else shape, partial(read, names))
+        shape = shape[::-1] if places[names[0]].transposed else shape
+        found[tensor] = LazyTensor(shape, partial(read, names))
     return found
 
 
-def built_in_places(architecture: tuple[str, LanguageModel]) -> dict[str, Part]:
+def built_in_places(architecture: tuple[str, LanguageModel]) -> dict[str, SourceRows]:
     """Where transformers has the parameters of a Llama or GPT-2 whose names have a prefix."""
     prefix, model = architecture
     return {prefix + name: part for name, part in published_places(model).items()}
 
 
-def source_places(trained: Trained) -> dict[str, Part]:
+def source_places(trained: Trained) -> dict[str, SourceRows]:
     """Where its source had each parameter. By default, a linear layer is [outputs, inputs]."""
-    own = {name: Part(name, name in trained.by_inputs) for name in trained.base_parameters}
+    own = {name: SourceRows(name, name in trained.by_inputs) for name in trained.base_parameters}
     if trained.starting:
         return own | trained.starting.index.places
     found = trained.architecture() if "pretrained" in trained.sources.get("model", {}) else None
     return own | built_in_places(found) if found else own
 
 
-def source_tensors(trained: Trained) -> dict[str, Named]:
+def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
     """Every tensor of the source once."""
     places, starting = source_places(trained), trained.starting
     if starting is None:
         return tensors_at(trained, places)
     index = starting.index
-    found = {name: Named(e.shape, partial(starting.rest, name)) for name, e in index.rest.items()}
+    found = {
+        name: LazyTensor(e.shape, partial(starting.rest, name)) for name, e in index.rest.items()
+    }
     found |= tensors_at(trained, places)
     return {
         name: each._replace(shape=index.shapes.get(name, each.shape))

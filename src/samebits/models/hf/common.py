@@ -30,7 +30,7 @@ class Place(NamedTuple):
     parts: int = 1
 
 
-class Settings:
+class ConfigJson:
     """The keys of a `config.json`. Each must be taken by name, or `finish` refuses it."""
 
     def __init__(self, keys: Table, path: Path, ignore: Collection[str] = ()) -> None:
@@ -61,12 +61,12 @@ class Settings:
         for key in keys:
             self._keys.pop(key, None)
 
-    def within(self, key: str) -> "Settings":
+    def within(self, key: str) -> "ConfigJson":
         """The settings in a nested table."""
         table = self.take(key, {})
         if not isinstance(table, dict):
             raise self.refusal(key, table, "It must be a table.")
-        return Settings(table, self._path)
+        return ConfigJson(table, self._path)
 
     def finish(self) -> None:
         for key, value in self._keys.items():

@@ -9,8 +9,8 @@ from samebits.config import Table
 from samebits.data import hub, vocabulary
 from samebits.data.tokenizer import (
     BYTES,
-    Named,
-    Published,
+    PublishedTokenizer,
+    TokenizerName,
     as_list,
     find_tokenizer,
     settings_beside,
@@ -47,7 +47,7 @@ def encoded(keys: Table) -> bytes:
     return msgspec.json.format(msgspec.json.encode(keys, order="sorted"))
 
 
-def tokenizer_files(named: Named, model_type: str) -> TokenizerFiles:
+def tokenizer_files(named: TokenizerName, model_type: str) -> TokenizerFiles:
     """Files from which `AutoTokenizer` gives the tokens of `named`, beside a `model_type`.
 
     transformers gives every `qwen2` Qwen's way to split text, whatever its files say. So with any
@@ -58,7 +58,7 @@ def tokenizer_files(named: Named, model_type: str) -> TokenizerFiles:
         return TokenizerFiles(_byte_tokenizer(), {}, portable)
     found = find_tokenizer(named.source, named.revision)
     settings = settings_beside(found)
-    ours = Published(found, settings, named.rules)
+    ours = PublishedTokenizer(found, settings, named.rules)
     files = {
         path.relative_to(found.parent).as_posix(): _content(path)
         for pattern in hub.TOKENIZER_FILES
@@ -66,7 +66,7 @@ def tokenizer_files(named: Named, model_type: str) -> TokenizerFiles:
     } | {"tokenizer.json": _content(found)}
     wanted = vocabulary.behaviour(ours.backend)
     for candidate in dict.fromkeys((model_type, portable)):
-        theirs = Published(found, settings | {CONFIG: {"model_type": candidate}})
+        theirs = PublishedTokenizer(found, settings | {CONFIG: {"model_type": candidate}})
         if vocabulary.behaviour(theirs.backend) == wanted:
             if ours.end is not None and theirs.id_of(theirs.keys.get("eos_token")) != ours.end:
                 keys = settings.get(_TOKENIZER_CONFIG, {}) | _end_key(ours)
@@ -92,13 +92,13 @@ def tokenizer_files(named: Named, model_type: str) -> TokenizerFiles:
     return TokenizerFiles(files, ids, candidate)
 
 
-def _end_key(tokenizer: Published) -> Table:
+def _end_key(tokenizer: PublishedTokenizer) -> Table:
     """Naming a token makes it a special one, so only one that is special already can be named."""
     token = tokenizer.backend.get_added_tokens_decoder().get(tokenizer.end)
     return {} if token is None else {"eos_token": token.content}
 
 
-def _spelled_out(tokenizer: Published) -> dict[str, bytes]:
+def _spelled_out(tokenizer: PublishedTokenizer) -> dict[str, bytes]:
     """A `tokenizer.json` that says everything, and settings that add nothing to it."""
     added = {token.content for token in tokenizer.backend.get_added_tokens_decoder().values()}
     kept = ("chat_template", "model_max_length", "padding_side", "split_special_tokens")

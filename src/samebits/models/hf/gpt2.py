@@ -2,7 +2,7 @@
 
 from samebits.config import Table
 from samebits.models.gpt2 import GPT2Config
-from samebits.models.hf.common import Place, Settings
+from samebits.models.hf.common import ConfigJson, Place
 
 PREFIX = "transformer."
 DERIVED = (".attn.bias", ".attn.masked_bias")
@@ -34,7 +34,7 @@ def place(name: str) -> Place:
     return found._replace(tensor=f"{prefix}{found.tensor}.{kind}")
 
 
-def read(settings: Settings, model_type: str) -> Table:
+def read(settings: ConfigJson, model_type: str) -> Table:
     """Our `[model]` table for a `config.json`."""
     settings.only("activation_function", "gelu_new", "gelu_pytorch_tanh", "gelu_fast")
     settings.only("scale_attn_weights", True)

@@ -6,7 +6,7 @@ import msgspec
 
 from samebits.config import Table
 from samebits.errors import Refused
-from samebits.models.hf.common import Place, Settings
+from samebits.models.hf.common import ConfigJson, Place
 from samebits.models.llama import LlamaConfig, RopeScaling, Yarn
 
 FAMILIES = {
@@ -53,7 +53,7 @@ def place(name: str) -> Place:
     return Place(f"model.layers.{layer}.{_MODULES[module]}.{kind}", transposed=by_inputs)
 
 
-def read(settings: Settings, model_type: str) -> Table:
+def read(settings: ConfigJson, model_type: str) -> Table:
     """Our `[model]` table for a `config.json`."""
     settings.only("hidden_act", "silu", "swish")
     settings.only("attention_dropout", 0.0)
@@ -63,7 +63,7 @@ def read(settings: Settings, model_type: str) -> Table:
     biased = settings.only("attention_bias", False, *[True] * (model_type != "mistral"))
     settings.skip("is_llama_config", "pretraining_tp")
     layers = _count(settings, "num_hidden_layers")
-    unturned = _read_layers_without_rope(settings, layers) if model_type == "smollm3" else []
+    without_rope = _read_layers_without_rope(settings, layers) if model_type == "smollm3" else []
     return {
         "kind": "llama",
         "dim": settings.take("hidden_size"),
@@ -78,20 +78,20 @@ def read(settings: Settings, model_type: str) -> Table:
         "norm_eps": settings.take("rms_norm_eps", 1e-6),
         "init_std": settings.take("initializer_range", 0.02),
         "qk_norm": model_type == "qwen3",
-        "layers_without_rope": unturned,
-        **_read_window(settings, model_type, layers, unturned),
+        "layers_without_rope": without_rope,
+        **_read_window(settings, model_type, layers, without_rope),
         **_read_rotary(settings, 2e6 if model_type == "smollm3" else 1e4),
     }
 
 
-def _count(settings: Settings, key: str, default: object = ...) -> int:
+def _count(settings: ConfigJson, key: str, default: object = ...) -> int:
     count = settings.take(key, default)
     if type(count) is not int or not 0 <= count <= _MOST_LAYERS:
         raise settings.refusal(key, count, f"It must be a whole number up to {_MOST_LAYERS}.")
     return count
 
 
-def _by_layer(settings: Settings, key: str, default: list[Any], *supported: object) -> list[Any]:
+def _by_layer(settings: ConfigJson, key: str, default: list[Any], *supported: object) -> list[Any]:
     values = settings.take(key, default)
     for value in values if isinstance(values, list) else [values]:
         if value not in supported:
@@ -101,14 +101,16 @@ def _by_layer(settings: Settings, key: str, default: list[Any], *supported: obje
     return values[: len(default)]
 
 
-def _read_layers_without_rope(settings: Settings, layers: int) -> list[int]:
+def _read_layers_without_rope(settings: ConfigJson, layers: int) -> list[int]:
     every = _count(settings, "no_rope_layer_interval", 4) or layers + 1
     default = [(layer + 1) % every > 0 for layer in range(layers)]
     turns = _by_layer(settings, "no_rope_layers", default, 0, 1)  # in spite of its name, 1 has it
     return [layer for layer in range(layers) if not turns[layer]]
 
 
-def _read_window(settings: Settings, model_type: str, layers: int, unturned: list[int]) -> Table:
+def _read_window(
+    settings: ConfigJson, model_type: str, layers: int, without_rope: list[int]
+) -> Table:
     window, sliding = None, range(layers)
     if model_type == "llama":
         settings.only("use_sliding_window", False)
@@ -119,7 +121,7 @@ def _read_window(settings: Settings, model_type: str, layers: int, unturned: lis
     if model_type not in ("llama", "mistral"):
         sliding = range(_count(settings, "max_window_layers", 28), layers)
         window = window if settings.only("use_sliding_window", False, True) else None
-    chosen = unturned if model_type == "smollm3" else sliding
+    chosen = without_rope if model_type == "smollm3" else sliding
     default = [_SLIDING if window and layer in chosen else _FULL for layer in range(layers)]
     mixed = window and model_type != "mistral"
     kinds = _by_layer(
@@ -131,7 +133,7 @@ def _read_window(settings: Settings, model_type: str, layers: int, unturned: lis
     return {"window": window, "layers_without_window": full}
 
 
-def _read_rotary(settings: Settings, theta: float) -> Table:
+def _read_rotary(settings: ConfigJson, theta: float) -> Table:
     table: Table = {"rope_theta": settings.take("rope_theta", theta)}
     # transformers 5 keeps in rope_parameters what earlier releases kept in the other two keys.
     for rope in (settings.within("rope_parameters"), settings.within("rope_scaling")):

@@ -19,8 +19,8 @@ from samebits.errors import Refused
 from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
-from samebits.models.hf.common import Place, Settings
-from samebits.models.hf.tensors import TYPES, Entry, read_header, transposed, upcast
+from samebits.models.hf.common import ConfigJson, Place
+from samebits.models.hf.tensors import TYPES, HeaderEntry, read_header, transposed, upcast
 from samebits.models.llama import Llama
 from samebits.models.vocabulary import can_grow, grown, mean_row
 
@@ -45,7 +45,7 @@ class Folder:
 
     def table(self, ignore: Collection[str] = ()) -> Table:
         """Our `[model]` table for it."""
-        settings = Settings(hub.read_json(self._config), self._config, ignore)
+        settings = ConfigJson(hub.read_json(self._config), self._config, ignore)
         model_type = settings.take("model_type")
         if model_type not in (known := (*llama.FAMILIES, "gpt2")):
             supported = f"Supported: {', '.join(known)}."
@@ -58,11 +58,11 @@ class Folder:
         wanted = ["model*.safetensors", INDEX, *hub.TOKENIZER_FILES]
         return hub.fetch(self._source, wanted, self._revision)
 
-    def weights(self, model: Llama | GPT2, origin: Table) -> "Published":
-        return Published(weight_files(self.download()), model, origin)
+    def weights(self, model: Llama | GPT2, origin: Table) -> "PublishedWeights":
+        return PublishedWeights(weight_files(self.download()), model, origin)
 
 
-class Published:
+class PublishedWeights:
     """A model's weights in safetensors files. Only the rows that are asked for are read."""
 
     def __init__(self, paths: Sequence[Path], model: Llama | GPT2, origin: Table) -> None:
@@ -70,7 +70,7 @@ class Published:
         family = gpt2 if isinstance(model, GPT2) else llama
         headers = [read_header(path) for path in paths]
         self._files = CheckedFiles([extent for extent, _ in headers])
-        self._tensors: dict[str, tuple[int, Entry]] = {}
+        self._tensors: dict[str, tuple[int, HeaderEntry]] = {}
         for index, (_, entries) in enumerate(headers):
             for name, entry in entries.items():
                 # A model that was saved without its output layer has no prefix on its names.
@@ -93,7 +93,7 @@ class Published:
     def __contains__(self, name: str) -> bool:
         return name in self._places
 
-    def meant_for(self, model: nn.Module) -> "Published":
+    def meant_for(self, model: nn.Module) -> "PublishedWeights":
         parameters = dict(model.named_parameters())
         names = self._matches({name: tuple(value.shape) for name, value in parameters.items()})
         if any(parameter.kept_name for parameter in parameters.values()):
@@ -130,7 +130,7 @@ class Published:
         names = {prefix + name: name for prefix in prefixes or [""] for name in self._shapes}
         return {new: old for new, old in names.items() if new in shapes}
 
-    def fitted(self, parameters: Sequence[ParameterInfo]) -> "Published":
+    def fitted(self, parameters: Sequence[ParameterInfo]) -> "PublishedWeights":
         shapes, fresh = {info.name: info.real_shape for info in parameters}, set(self._fresh)
         names = {new: old for new, old in self._matches(shapes).items() if new not in fresh}
         if not names:

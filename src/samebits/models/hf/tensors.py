@@ -28,13 +28,13 @@ FloatName = Literal["float32", "bfloat16"]
 _Size = Annotated[int, msgspec.Meta(ge=0)]
 
 
-class Entry(msgspec.Struct, frozen=True):
+class HeaderEntry(msgspec.Struct, frozen=True):
     dtype: str
     shape: tuple[_Size, ...]
     data_offsets: tuple[_Size, _Size]
 
 
-def read_header(path: Path) -> tuple[Extent, dict[str, Entry]]:
+def read_header(path: Path) -> tuple[Extent, dict[str, HeaderEntry]]:
     """The whole file, and its tensors with their offsets counted from the file's start."""
     with opened(path) as file:
         size = size_of(file)
@@ -47,7 +47,7 @@ def read_header(path: Path) -> tuple[Extent, dict[str, Entry]]:
         try:
             table = msgspec.json.decode(file.read(length), type=dict[str, Any])
             table.pop("__metadata__", None)
-            entries = msgspec.convert(table, dict[str, Entry])
+            entries = msgspec.convert(table, dict[str, HeaderEntry])
         except (ValueError, msgspec.MsgspecError, RecursionError) as error:
             raise Refused(f"{path} has a damaged header: {error}.") from None
     for name, entry in entries.items():
@@ -57,7 +57,7 @@ def read_header(path: Path) -> tuple[Extent, dict[str, Entry]]:
         dtype = TYPES.get(entry.dtype)
         if dtype is not None and stop - start != math.prod(entry.shape) * dtype.itemsize:
             raise Refused(f"{path} has a damaged header: {name}'s size doesn't fit its shape.")
-        entries[name] = Entry(entry.dtype, entry.shape, (start, stop))
+        entries[name] = HeaderEntry(entry.dtype, entry.shape, (start, stop))
     return Extent(path, 0, size), entries
 
 
@@ -68,7 +68,7 @@ def header(shapes: Mapping[str, tuple[int, ...]], dtype: FloatName) -> bytes:
     end = 0
     for name, shape in shapes.items():
         start, end = end, end + math.prod(shape) * TYPES[code].itemsize
-        table[name] = Entry(code, shape, (start, end))
+        table[name] = HeaderEntry(code, shape, (start, end))
     text = msgspec.json.encode(table)
     text += b" " * (-len(text) % 8)
     return len(text).to_bytes(8, "little") + text

@@ -13,7 +13,7 @@ from samebits import nn
 from samebits.graph.ops.base import require
 from samebits.models.pytorch import losses
 from samebits.models.pytorch.calls import MIXES_ROWS, Call, resized
-from samebits.models.pytorch.losses import Total
+from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.values import Value
 from samebits.nn.tensor import record
@@ -253,7 +253,7 @@ _REDUCTIONS: Mapping[str, Callable[[nn.Tensor, list[int], Call], nn.Tensor]] = {
 }
 
 
-def _reduction(s: Scope, c: Call) -> Value | Total:
+def _reduction(s: Scope, c: Call) -> Value | BatchTotal:
     x, dims = s[c[0]], c["dim"]
     dims = [dims] if isinstance(dims, int) else dims or list(x.axes)
     axes = [dim % len(x.shape) for dim in dims]
@@ -270,7 +270,7 @@ def _reduction(s: Scope, c: Call) -> Value | Total:
     return replace(x, tensor=y, shape=shape, order=kept).reshaped(c.row_shape, c.batch)
 
 
-def _ranked(s: Scope, c: Call) -> Value | Total:
+def _ranked(s: Scope, c: Call) -> Value | BatchTotal:
     """topk, sort, and the largest or smallest along an axis, as values or as indices."""
     if c["other"] is not None:
         pick = nn.maximum if c.op == "max" else nn.minimum
@@ -311,7 +311,7 @@ def _linear(s: Scope, c: Call) -> Value:
     return _plus(s, c, _product(c, s[c[0]], weight.permuted(list(weight.axes)[::-1])), c["bias"])
 
 
-LAYERS: Mapping[str, Callable[[Scope, Call], Value | Total]] = {
+LAYERS: Mapping[str, Callable[[Scope, Call], Value | BatchTotal]] = {
     "dense": _dense,
     "linear": _linear,
     "matmul": lambda s, c: _product(c, s[c[0]], s[c[1]]),

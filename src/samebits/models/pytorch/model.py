@@ -9,13 +9,13 @@ from samebits import nn
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
-from samebits.models.arrays import FromArrays, Part, Placed
+from samebits.models.arrays import FromArrays, Placed, SourceRows
 from samebits.models.pytorch import attention, losses, patterns, splits
 from samebits.models.pytorch.calls import MIXES_ROWS, Call, in_order
 from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES
 from samebits.models.pytorch.folding import fold, numbers_rows
 from samebits.models.pytorch.layers import LAYERS
-from samebits.models.pytorch.losses import Total
+from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.moves import MOVES
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.values import Value
@@ -124,7 +124,7 @@ class Imported(Placed):
                 name, source = call["name"], call["of"] or call["name"]
                 split = chosen.get(name, "whole")
                 transposed = flipped.get(name, False) != (split == "row")
-                self.places[name] = Part(source, transposed, call["start"] or 0)
+                self.places[name] = SourceRows(source, transposed, call["start"] or 0)
                 parameter = self._parameters[name] = nn.Parameter(
                     (call.shape[::-1] if transposed else call.shape) or 1,
                     split=split != "whole",
@@ -145,7 +145,7 @@ class Imported(Placed):
                     raise call.refusal(error) from None
         on.layer = ""
         total = scope.made.get(self._calls[-1])
-        if not isinstance(total, Total) or total.factor != total.factor:
+        if not isinstance(total, BatchTotal) or total.is_count:
             raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
         loss, output = total.whole(), on.output
         for name, root in self._metrics.items():
@@ -166,23 +166,23 @@ class Imported(Placed):
                 raise call.refusal(f"The metric {name} may read only layers that the loss reads.")
             try:
                 source = scope.made.get(call[0]) if call.op == "detach" else None
-                is_mean = isinstance(source, Total)
+                is_mean = isinstance(source, BatchTotal)
                 scope.made[call] = source if source and is_mean else self._translated(scope, call)
             except Refused as error:
                 raise call.refusal(f"In the metric {name}: {error}") from None
         found = scope.scalar(root)
-        if isinstance(found, Total) and found.factor != found.factor:
+        if isinstance(found, BatchTotal) and found.is_count:
             raise Refused(f"The metric {name} must be a mean or a sum over the rows of the batch.")
-        return found.whole() if isinstance(found, Total) else found
+        return found.whole() if isinstance(found, BatchTotal) else found
 
-    def _translated(self, scope: Scope, call: Call) -> Value | Total:
+    def _translated(self, scope: Scope, call: Call) -> Value | BatchTotal:
         axes = range(len(call.shape))
         if call.op == "input":
             return Value.of(scope.batch[call["name"]], axes, call)
         if call.op == "parameter":
             turned = self.places[call["name"]].transposed
             return Value.of(self._parameters[call["name"]], axes[::-1] if turned else axes, call)
-        if any(isinstance(scope.made.get(each), Total) for each in call.inputs()):
+        if any(isinstance(scope.made.get(each), BatchTotal) for each in call.inputs()):
             x, y = (*call.args.values(), None)[:2]
             return losses.combined(call, scope.scalar(x), scope.scalar(y))
         if call.op in _RULES:

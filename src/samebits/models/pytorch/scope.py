@@ -6,10 +6,11 @@ from dataclasses import replace
 from typing import Any
 
 from samebits import nn
+from samebits.errors import Refused
 from samebits.graph.ops.base import require
 from samebits.models.pytorch import values
 from samebits.models.pytorch.calls import MIXES_ROWS, Call
-from samebits.models.pytorch.losses import Total
+from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.values import Value
 
 
@@ -21,15 +22,15 @@ class Scope:
         splits: Mapping[str, str],
     ) -> None:
         self.batch, self.parameters, self.splits = batch, parameters, splits
-        self.made: dict[Call, Value | Total] = {}
+        self.made: dict[Call, Value | BatchTotal] = {}
         self.tokens: nn.Tensor | None = None  # what the first embedding looked up
 
     def __getitem__(self, call: Call) -> Value:
         if call.op == "constant":
             return values.constant(call)
         value = self.made.get(call)
-        require(isinstance(value, Value), MIXES_ROWS)
-        assert isinstance(value, Value)
+        if not isinstance(value, Value):
+            raise Refused(MIXES_ROWS)
         return value
 
     def with_rows(self, x: nn.Tensor) -> nn.Tensor:
