@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from os import PathLike
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -155,9 +156,7 @@ def fork(
 
     def start(entry: Saved | Retired) -> None:
         """A fork's first entry commits its checkpoint, and it has no older one to retire."""
-        if isinstance(entry, Saved) and not target.start(
-            spec, job.sources, parentage, entry.checkpoint
-        ):
+        if not target.start(spec, job.sources, parentage, cast(Saved, entry).checkpoint):
             raise taken
 
     with _remains(target.store):

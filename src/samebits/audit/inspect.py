@@ -71,7 +71,7 @@ class Inspection:
         self,
         parts: Dissection,
         masters: dict[str, Array],
-        coder: Tokenizer | None,
+        tokenizer: Tokenizer | None,
         threads: int,
         on_progress: Callable[[int, int], None],
     ) -> None:
@@ -85,7 +85,7 @@ class Inspection:
         decision = parts.decide(sums, squares)
         self.loss, self.grad_norm, self.tokens = decision.loss, decision.grad_norm, sums.targets
         targets = max(sums.targets, 1)
-        self.rows, self.layers = seen.rows(coder, targets), seen.layers(targets)
+        self.rows, self.layers = seen.rows(tokenizer, targets), seen.layers(targets)
         self.parameters = [
             Layer(
                 info.name,
@@ -190,12 +190,12 @@ class _Survey:
         gradients = {index: each.divided(targets) for index, each in self._gradients.items()}
         return [Layer(name, self._values[i], gradients.get(i)) for i, name in self._names.items()]
 
-    def rows(self, coder: Tokenizer | None, targets: int) -> list[Row]:
+    def rows(self, tokenizer: Tokenizer | None, targets: int) -> list[Row]:
         job, rows = self._parts.job, []
         order = job.spec.order(job.data, job.spec.rows(self._parts.step))
         for place, (loss, count, norm) in enumerate(self._rows):
             tokens = _tokens(job.data.read(order[place : place + 1]))
-            text = coder.decode(tokens) if coder and tokens else None
+            text = tokenizer.decode(tokens) if tokenizer and tokens else None
             origin, mean = job.data.origin(int(order[place])), loss / count if count else None
             rows.append(Row(place, *origin, mean, count, norm / targets, tokens, text))
         return rows
@@ -224,7 +224,7 @@ def inspect(
     ranks = processes.default_ranks(wishes.tp, wishes.threads) if ranks is None else ranks
     processes.require_ranks(ranks)
     log = RunLog.open(run)
-    step, coder = _checked_step(log, step), _tokenizer(log, tokenizer)
+    step, loaded = _checked_step(log, step), _tokenizer(log, tokenizer)
     logged = {record.step: record for record in committed(log.history())}
     masters: dict[str, Array] = {}
     found: list[jobs.Job] = []
@@ -241,7 +241,7 @@ def inspect(
         selftest.check()
         cores = ranks * (wishes.threads or max(1, machine.core_count() // ranks))
         parts = Dissection(found[-1], masters, step)
-        seen = Inspection(parts, masters, coder, min(cores, machine.core_count()), on_progress)
+        seen = Inspection(parts, masters, loaded, min(cores, machine.core_count()), on_progress)
         if record := logged.get(step):
             ours = StepRecord(step, seen.loss, seen.grad_norm, seen.tokens, 0.0, record.digest)
             replay.compare_steps(record, ours)

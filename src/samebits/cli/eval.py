@@ -19,13 +19,7 @@ from samebits.inference import Score, evaluate
 @click.option("--dtype", type=click.Choice(get_args(TokenType)), help="Type of bare token files.")
 @click.option("--mask", multiple=True, help="A mask file for each token file.")
 @click.option("--field", help="Read the files as JSON Lines, and this field. [default: text]")
-@model_options.step
-@model_options.tokenizer
-@model_options.precision
-@model_options.ranks
-@options.tp
-@options.threads
-@model_options.as_json
+@model_options.to_run
 def command(
     model: str, files: tuple[str, ...], mask: tuple[str, ...], as_json: bool, **keys: Any
 ) -> None:

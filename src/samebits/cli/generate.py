@@ -35,13 +35,7 @@ _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
     "--chat", is_flag=True, help="Answer as the assistant. With no PROMPTS, talk on standard input."
 )
 @click.option("--system", help="The chat's system message. It implies --chat.")
-@model_options.step
-@model_options.tokenizer
-@model_options.precision
-@model_options.ranks
-@options.tp
-@options.threads
-@model_options.as_json
+@model_options.to_run
 def command(
     model: str,
     prompts: tuple[str, ...],

@@ -1,8 +1,12 @@
 """Options of the commands that run or export a trained model."""
 
+from collections.abc import Callable
+from typing import get_args
+
 import click
 
-from samebits.cli.options import COUNT
+from samebits.cli.options import COUNT, threads, tp
+from samebits.config import PrecisionName
 
 step = click.option(
     "--step", type=click.IntRange(min=0), help="A run's checkpoint. [default: the last]"
@@ -11,7 +15,14 @@ tokenizer = click.option(
     "--tokenizer", help="A Hugging Face name or folder, or bytes. [default: the model's]"
 )
 precision = click.option(
-    "--precision", type=click.Choice(["fp32", "bf16", "int8"]), help="[default: the run's, or fp32]"
+    "--precision", type=click.Choice(get_args(PrecisionName)), help="[default: the run's, or fp32]"
 )
 ranks = click.option("--ranks", type=COUNT, help="Processes in all. [default: chosen for speed]")
 as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON, one object a line.")
+
+
+def to_run(command: Callable[..., None]) -> Callable[..., None]:
+    """The options of every command that runs a model."""
+    for option in reversed((step, tokenizer, precision, ranks, tp, threads, as_json)):
+        command = option(command)
+    return command

@@ -7,7 +7,7 @@ from typing import Any
 import click
 import msgspec
 
-from samebits.cli import model_options, options
+from samebits.cli import model_options
 from samebits.cli.bar import progress
 from samebits.data.documents import Passage, passages
 from samebits.errors import Refused
@@ -20,13 +20,7 @@ from samebits.text import printable
 @click.argument("files", nargs=-1, required=True, type=click.Path(dir_okay=False, path_type=Path))
 @click.option("--field", help="The field with the text or the messages. [default: text]")
 @click.option("--prompt-field", help="A field that goes before it, and is not scored.")
-@model_options.step
-@model_options.tokenizer
-@model_options.precision
-@model_options.ranks
-@options.tp
-@options.threads
-@model_options.as_json
+@model_options.to_run
 def command(
     model: str,
     files: tuple[Path, ...],

@@ -151,7 +151,7 @@ class _Encoder(NamedTuple):
         heads = iter(tokenizer.encode(prompts, [False] * len(prompts)))
         for passage, body, (_, end) in zip(group, bodies, closings, strict=True):
             start = tokenizer.opening(body) if passage.first else ()
-            masked = len(start) + (_shared(next(heads), body) if passage.prompt else 0)
+            masked = len(start) + (prompt_tokens(next(heads), body) if passage.prompt else 0)
             if start or end:
                 body = np.concatenate([np.array(start, np.uint32), body, np.array(end, np.uint32)])
             targets = np.arange(len(body)) >= masked
@@ -167,10 +167,7 @@ class _Encoder(NamedTuple):
                 yield found
                 continue
             tokens, places = next(encoded)
-            targets = np.zeros(len(tokens), bool)
-            for start, end in found[1]:  # A token that reaches into a turn is a target.
-                targets |= (places[:, 0] < end) & (places[:, 1] > start)
-            yield _piece(passage, tokens, targets)
+            yield _piece(passage, tokens, in_turns(places, found[1]))
 
 
 def _rendered(
@@ -188,7 +185,15 @@ def _rendered(
     return text, turns
 
 
-def _shared(prompt: NDArray[Any], whole: NDArray[Any]) -> int:
+def in_turns(places: NDArray[Any], turns: Sequence[tuple[int, int]]) -> NDArray[np.bool_]:
+    """For each token, whether its `places` reach into one of these ranges of characters."""
+    targets = np.zeros(len(places), bool)
+    for start, end in turns:
+        targets |= (places[:, 0] < end) & (places[:, 1] > start)
+    return targets
+
+
+def prompt_tokens(prompt: NDArray[Any], whole: NDArray[Any]) -> int:
     """How many tokens are the prompt's alone. One that reaches into the answer is a target."""
     count = min(len(prompt), len(whole))
     return int(np.argmax(np.append(prompt[:count] != whole[:count], True)))

@@ -297,8 +297,8 @@ def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
     if sum(path.stat().st_size for path in paths) > MAX_TEXT:
         raise too_large
     parts, count, starts = [np.empty(0, np.uint8)], 0, []
-    coder = load_tokenizer(*data.named(data.tokenizer))
-    for piece in pieces(paths, coder, data.field, apart=data.documents is True):
+    tokenizer = load_tokenizer(*data.named(data.tokenizer))
+    for piece in pieces(paths, tokenizer, data.field, apart=data.documents is True):
         if piece.chat:
             raise Refused(f"{name} holds chats. Run samebits prepare on it, for their loss mask.")
         parts.append(piece.tokens)

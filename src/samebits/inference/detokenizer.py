@@ -11,9 +11,9 @@ class Detokenizer:
     """The text ends just before the first of `stops`. Without a tokenizer it stays empty."""
 
     def __init__(
-        self, coder: Tokenizer | None, prompt: Sequence[int], stops: Sequence[str] = ()
+        self, tokenizer: Tokenizer | None, prompt: Sequence[int], stops: Sequence[str] = ()
     ) -> None:
-        self._coder, self._stops = coder, stops
+        self._tokenizer, self._stops = tokenizer, stops
         self._prompt = prompt[-_CONTEXT:]
         self._tokens: list[int] = []
         self._decoded = 0  # how many of the tokens have made whole characters
@@ -38,7 +38,7 @@ class Detokenizer:
         return text[: min((text.index(x) for x in self._stops if x in text), default=None)]
 
     def _after(self, before: Sequence[int], tokens: Sequence[int]) -> str:
-        if self._coder is None:
+        if self._tokenizer is None:
             return ""
-        old, new = self._coder.decode(before), self._coder.decode([*before, *tokens])
-        return new[len(old) :] if new.startswith(old) else self._coder.decode(tokens)
+        old, new = self._tokenizer.decode(before), self._tokenizer.decode([*before, *tokens])
+        return new[len(old) :] if new.startswith(old) else self._tokenizer.decode(tokens)

@@ -20,8 +20,8 @@ from samebits.data.formats import Paths, documents_beside, find_anywhere
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference import ranks as local
-from samebits.inference.runner import Runner, runner_for
+from samebits.inference.ranks import Arrangement, Rank, micro_batch
+from samebits.inference.runner import Runner, counting, runner_for
 from samebits.state import held_out, metrics
 from samebits.text import first_few
 from samebits.trained.model import Trained
@@ -74,8 +74,8 @@ def evaluate(
     """
     if rows is not None and rows < 1:
         raise Refused(f"rows must be at least 1, not {rows}.")
-    layout = {"ranks": ranks, "tp": tp, "threads": threads}
-    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
+    counts = {"ranks": ranks, "tp": tp, "threads": threads}
+    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     trained, asked = runner.trained, rows
     with tempfile.TemporaryDirectory(prefix="samebits-") as scratch:
         if data is None:
@@ -86,9 +86,9 @@ def evaluate(
             paths = list(map(str, files))
             name = first_few([file.name for file in files], 3)
             if field is not None or all(map(is_text, files)):
-                coder, out = runner.tokenizer, Path(scratch, "text.npy")
+                out = Path(scratch, "text.npy")
                 pack = _own_documents(trained) is True
-                done = prepare(paths, out, tokenizer=coder, field=field, pack=pack)
+                done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=pack)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
                 mask = done.mask or mask
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
@@ -112,8 +112,8 @@ def _score(
     dataset.seal()
     graph = runner.graph_for(dataset.fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
-    shape = runner.arrange(graph, -(-rows // graph.leaf_rows))
-    loss, *rest = _totals(runner, graph, dataset, rows, shape, on_progress)
+    layout = runner.arrange(graph, -(-rows // graph.leaf_rows))
+    loss, *rest = _totals(runner, graph, dataset, rows, layout, on_progress)
     if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")
     cut = len(rest) - len(graph.metrics)
@@ -128,32 +128,26 @@ def _totals(
     graph: Graph,
     dataset: datasets.Dataset,
     rows: int,
-    shape: local.Ranks,
+    layout: Arrangement,
     on_progress: Callable[[int, int], None],
 ) -> list[metrics.Total]:
     """The loss of the first `rows` rows, their cross-entropy if any, and the model's metrics."""
-    most = graph.leaf_rows * local.micro_batch(graph, -(-rows // graph.leaf_rows), shape)
-    done = 0
-
-    def on_message(count: int) -> None:
-        nonlocal done
-        on_progress(done := done + count, rows)
-
+    most = graph.leaf_rows * micro_batch(graph, -(-rows // graph.leaf_rows), layout)
     spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
-    by_replica = [spans[i :: shape.replicas] for i in range(shape.replicas)]
+    by_replica = [spans[i :: layout.replicas] for i in range(layout.replicas)]
     work = partial(_work, graph, dataset, by_replica)
-    parts = chain.from_iterable(runner.run(graph, shape, work, on_message))
+    parts = chain.from_iterable(runner.run(graph, layout, work, counting(on_progress, rows)))
     return [metrics.add(totals) for totals in zip(*parts, strict=True)]
 
 
 def _work(
-    graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], member: local.Member
+    graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], rank: Rank
 ) -> list[list[metrics.Total]]:
-    scorer_for = partial(member.scorer, graph, metrics=True)
+    scorer_for = partial(rank.scorer, graph, metrics=True)
     parts = []
-    for span in by_replica[member.replica]:
+    for span in by_replica[rank.replica]:
         parts.append(held_out.score(scorer_for, dataset, span, graph.leaf_rows))
-        member.tell(span.size)
+        rank.tell(span.size)
     return parts
 
 

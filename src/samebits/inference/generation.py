@@ -20,10 +20,10 @@ from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import padded_size
-from samebits.inference import ranks as local
 from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.prompts import Prompt, encode, has_text, listed, require_known
-from samebits.inference.runner import Path, Runner, runner_for
+from samebits.inference.ranks import Rank
+from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
 from samebits.system import shared
@@ -67,7 +67,7 @@ class _Sequence(NamedTuple):
 class _Request(NamedTuple):
     graph: Graph
     sampling: Sampling
-    coder: Tokenizer | None
+    tokenizer: Tokenizer | None
     stop_tokens: frozenset[int]
     stop_strings: tuple[str, ...]
     keep_logits: bool
@@ -76,7 +76,7 @@ class _Request(NamedTuple):
 
 
 def generate(
-    source: Path | Runner,
+    source: StrPath | Runner,
     prompts: str | Messages | Sequence[Prompt],
     *,
     max_tokens: int | None = None,
@@ -86,7 +86,7 @@ def generate(
     seed: int = 0,
     stop: str | Sequence[int | str] | None = None,
     step: int | None = None,
-    tokenizer: Path | None = None,
+    tokenizer: StrPath | None = None,
     precision: PrecisionName | None = None,
     ranks: int | None = None,
     tp: int | None = None,
@@ -103,45 +103,47 @@ def generate(
     """
     options = {"temperature": temperature, "top_k": top_k, "top_p": top_p, "seed": seed}
     sampling = convert(options, Sampling)
-    given, layout = listed(prompts), {"ranks": ranks, "tp": tp, "threads": threads}
-    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
+    given = listed(prompts)
+    counts = {"ranks": ranks, "tp": tp, "threads": threads}
+    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     graph = runner.trained.graph
     vocab = vocabulary(graph)
     stop_tokens, strings = _stops(stop, vocab)
-    coder = runner.tokenizer if strings or any(map(has_text, given)) else runner.known_tokenizer
-    if coder and (stop is None or strings):
-        stop_tokens |= coder.stops
+    needs_text = strings or any(map(has_text, given))
+    loaded = runner.tokenizer if needs_text else runner.known_tokenizer
+    if loaded and (stop is None or strings):
+        stop_tokens |= loaded.stops
     limit = position_limit(graph) or MAX_POSITIONS
-    tasks = _tasks(encode(given, coder), vocab, max_tokens, limit)
+    tasks = _tasks(encode(given, loaded), vocab, max_tokens, limit)
 
-    shape = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
-    by_replica = [tasks[replica :: shape.replicas] for replica in range(shape.replicas)]
+    layout = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
+    by_replica = [tasks[replica :: layout.replicas] for replica in range(layout.replicas)]
     slots = min(_SLOTS, len(by_replica[0]))
-    _check_memory(graph, shape.replicas * slots * _capacity(tasks))
+    _check_memory(graph, layout.replicas * slots * _capacity(tasks))
     if PRECISIONS[graph.precision].linear is Format.INT8:
         matrices = (info.shape for info in graph.parameters if info.downcast)
         sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8)) for n, k in matrices)
-        shared.require_memory(4 * shape.replicas * sum(sizes), "Quantizing the weights")
-    request = _Request(graph, sampling, coder, stop_tokens, strings, logits, slots, by_replica)
+        shared.require_memory(4 * layout.replicas * sum(sizes), "Quantizing the weights")
+    request = _Request(graph, sampling, loaded, stop_tokens, strings, logits, slots, by_replica)
 
     def on_message(new_tokens: _NewTokens) -> None:
         if on_token:
             for each in new_tokens:
                 on_token(*each)
 
-    parts = runner.run(graph, shape, partial(_work, request), on_message)
+    parts = runner.run(graph, layout, partial(_work, request), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
     return [done[task.number] for task in tasks]
 
 
-def _work(request: _Request, member: local.Member) -> dict[int, Completion]:
+def _work(request: _Request, rank: Rank) -> dict[int, Completion]:
     """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
-    waiting = deque(request.tasks[member.replica])
+    waiting = deque(request.tasks[rank.replica])
     # Rounded up, so that a loaded model's next request may fit the same decoder.
     graph, capacity = request.graph, padded_size(_capacity(waiting), _CACHE_POSITIONS)
     size = request.slots, min(capacity, position_limit(graph) or capacity)
-    make = partial(Decoder, graph, member.group, member.weights, *size)
-    decoder = member.programs.get(("generate", *size), make)
+    make = partial(Decoder, graph, rank.group, rank.weights, *size)
+    decoder = rank.programs.get(("generate", *size), make)
     for slot in range(request.slots):
         decoder.reset(slot)
     running: dict[int, _Sequence] = {}
@@ -155,7 +157,7 @@ def _work(request: _Request, member: local.Member) -> dict[int, Completion]:
                 decoder.reset(slot)
                 task = waiting.popleft()
                 running[slot] = _Sequence(
-                    task, [], [], Detokenizer(request.coder, task.prompt, request.stop_strings)
+                    task, [], [], Detokenizer(request.tokenizer, task.prompt, request.stop_strings)
                 )
                 inputs[slot] = task.prompt
         logits, new_tokens = decoder.extend(inputs), []
@@ -169,11 +171,11 @@ def _work(request: _Request, member: local.Member) -> dict[int, Completion]:
                 new_tokens.append((task.number, token, added))
             if (stopped := added is None) or len(tokens) == task.max_tokens:
                 rows = np.array(kept) if kept else None
-                whole = text.whole() if request.coder else None
+                whole = text.whole() if request.tokenizer else None
                 done[task.number] = Completion(task.prompt, tuple(tokens), whole, stopped, rows)
                 del running[slot]
-        member.tell(new_tokens)
-    return done if member.group.index == 0 else {}
+        rank.tell(new_tokens)
+    return done if rank.group.index == 0 else {}
 
 
 def _capacity(tasks: Iterable[_Task]) -> int:

@@ -4,7 +4,7 @@ from typing import Self
 
 from samebits.config import PrecisionName
 from samebits.inference import evaluation, generation, prediction, scoring
-from samebits.inference.runner import Path, Resident
+from samebits.inference.runner import Resident, StrPath
 
 
 class LoadedModel(Resident):
@@ -23,10 +23,10 @@ class LoadedModel(Resident):
 
 
 def load(
-    source: Path,
+    source: StrPath,
     *,
     step: int | None = None,
-    tokenizer: Path | None = None,
+    tokenizer: StrPath | None = None,
     precision: PrecisionName | None = None,
     threads: int | None = None,
 ) -> LoadedModel:

@@ -9,14 +9,14 @@ from numpy.typing import NDArray
 from samebits import data as datasets
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.inference import ranks as local
-from samebits.inference.runner import Path, Runner, runner_for
+from samebits.inference.ranks import Rank, micro_batch
+from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.runtime.program import Predictor
 from samebits.system import shared
 
 
 def predict(
-    source: Path | Runner,
+    source: StrPath | Runner,
     data: datasets.Source,
     *,
     step: int | None = None,
@@ -45,11 +45,11 @@ def predict(
     shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
     dataset.seal()
     leaves = math.ceil(len(dataset) / graph.leaf_rows)
-    shape = runner.arrange(graph, leaves)
-    rows = graph.leaf_rows * local.micro_batch(graph, leaves, shape)
-    by_replica = np.array_split(np.arange(0, len(dataset), rows), shape.replicas)
+    layout = runner.arrange(graph, leaves)
+    rows = graph.leaf_rows * micro_batch(graph, leaves, layout)
+    by_replica = np.array_split(np.arange(0, len(dataset), rows), layout.replicas)
     work = partial(_work, graph, dataset, rows, [starts.tolist() for starts in by_replica])
-    parts = runner.run(graph, shape, work)
+    parts = runner.run(graph, layout, work)
     return np.concatenate([output for part in parts for output in part])
 
 
@@ -58,14 +58,14 @@ def _work(
     dataset: datasets.Dataset,
     rows: int,
     by_replica: list[list[int]],
-    member: local.Member,
+    rank: Rank,
 ) -> list[NDArray[np.float32]]:
-    make = partial(Predictor, graph, rows, member.group, member.weights)
-    predictor, outputs = member.programs.get(("predict", id(graph), rows), make), []
-    for first in by_replica[member.replica]:
+    make = partial(Predictor, graph, rows, rank.group, rank.weights)
+    predictor, outputs = rank.programs.get(("predict", id(graph), rows), make), []
+    for first in by_replica[rank.replica]:
         # The last micro-batch is filled out with copies of the last row.
         indices = np.minimum(np.arange(first, first + rows), len(dataset) - 1)
         output = predictor.run(dataset.read(indices))
-        if member.group.index == 0:
+        if rank.group.index == 0:
             outputs.append(output[: (len(dataset) - first) * len(output) // rows].copy())
     return outputs

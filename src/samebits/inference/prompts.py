@@ -26,19 +26,19 @@ def listed(items: Any) -> list[Any]:
     return [items] if has_text(items) else list(items)
 
 
-def encode(prompts: Sequence[Prompt], coder: Tokenizer | None) -> list[tuple[int, ...]]:
+def encode(prompts: Sequence[Prompt], tokenizer: Tokenizer | None) -> list[tuple[int, ...]]:
     """A chat ends where the assistant's next turn begins."""
-    template = coder.chat_template() if coder and any(map(is_chat, prompts)) else None
+    template = tokenizer.chat_template() if tokenizer and any(map(is_chat, prompts)) else None
     encoded = []
     for prompt in prompts:
-        if coder and template and is_chat(prompt):
+        if tokenizer and template and is_chat(prompt):
             text = template.render(cast(Messages, prompt), prompt=True)
-            encoded.append(tuple(coder.encode([valid(text)], [False])[0].tolist()))
-        elif coder and isinstance(prompt, str):
-            (body,) = coder.encode([valid(prompt)], [False])
-            tokens = (*coder.opening(body), *body.tolist())
+            encoded.append(tuple(tokenizer.encode([valid(text)], [False])[0].tolist()))
+        elif tokenizer and isinstance(prompt, str):
+            (body,) = tokenizer.encode([valid(prompt)], [False])
+            tokens = (*tokenizer.opening(body), *body.tolist())
             # A model that saw only documents with an end token between them starts one after it.
-            encoded.append(tokens or (() if coder.end is None else (coder.end,)))
+            encoded.append(tokens or (() if tokenizer.end is None else (tokenizer.end,)))
         else:
             encoded.append(as_tokens(prompt))
     return encoded

@@ -28,7 +28,7 @@ _MICRO_BATCH_TARGETS = 512
 _PROGRAMS = 4  # each holds its activations, or its cached keys and values
 
 
-class Ranks(NamedTuple):
+class Arrangement(NamedTuple):
     """`replicas` groups of `tp` ranks, each with `threads` threads."""
 
     replicas: int
@@ -50,7 +50,7 @@ class Programs:
         return program
 
 
-class Member(NamedTuple):
+class Rank(NamedTuple):
     """What one rank works with. `tell` sends a message to the caller's `on_message`."""
 
     replica: int
@@ -67,7 +67,7 @@ class Member(NamedTuple):
 
 def arrange(
     graph: Graph, ranks: int | None, tp: int | None, threads: int | None, tasks: int
-) -> Ranks:
+) -> Arrangement:
     """Fills in what the user left open, for work that comes in `tasks` independent parts.
 
     Replicas never wait for each other, so they come first; then TP, then threads.
@@ -84,45 +84,45 @@ def arrange(
     graph.check_degree(tp)
     if ranks % tp:
         raise Refused(f"{ranks} ranks don't make whole groups of {tp}. Change --ranks or --tp.")
-    return Ranks(ranks // tp, tp, threads or max(1, cores // ranks))
+    return Arrangement(ranks // tp, tp, threads or max(1, cores // ranks))
 
 
-def micro_batch(graph: Graph, leaves: int, ranks: Ranks) -> int:
+def micro_batch(graph: Graph, leaves: int, layout: Arrangement) -> int:
     """How many of `leaves` a replica takes at a time: enough to pay for packing the weights."""
     targets = graph.types[graph.mask].size // graph.leaves
-    return max(1, min(_MICRO_BATCH_TARGETS // targets, graph.leaves, leaves // ranks.replicas))
+    return max(1, min(_MICRO_BATCH_TARGETS // targets, graph.leaves, leaves // layout.replicas))
 
 
-def run(
+def run_on_ranks(
     graph: Graph,
     source: WeightReader,
-    ranks: Ranks,
-    work: Callable[[Member], Result],
+    layout: Arrangement,
+    work: Callable[[Rank], Result],
     on_message: Callable[[Any], None],
 ) -> list[Result]:
     """What `work` returns for each replica."""
-    count = ranks.replicas * ranks.tp
+    count = layout.replicas * layout.tp
 
     def prepare(host: int) -> tuple[_Weights, list[GroupMemory]]:
-        groups = [GroupMemory(ranks.tp) for _ in range(ranks.replicas)]
-        return load(graph, source, count * ranks.threads), groups
+        groups = [GroupMemory(layout.tp) for _ in range(layout.replicas)]
+        return load_weights(graph, source, count * layout.threads), groups
 
     def be_rank(
         host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], mesh: RankMesh
     ) -> Result:
         weights, groups = memory
-        kernels.configure(threads=ranks.threads)
+        kernels.configure(threads=layout.threads)
         selftest.check()
-        replica, index = divmod(rank, ranks.tp)
-        group = SharedGroup(groups[replica], index, mesh.spin) if ranks.tp > 1 else Alone()
+        replica, index = divmod(rank, layout.tp)
+        group = SharedGroup(groups[replica], index, mesh.spin) if layout.tp > 1 else Alone()
         tell = mesh.tell if index == 0 else lambda _: None
-        return work(Member(replica, group, weights, tell, Programs()))
+        return work(Rank(replica, group, weights, tell, Programs()))
 
-    results = run_ranks([count], prepare, be_rank, threads=ranks.threads, on_message=on_message)
-    return results[:: ranks.tp]
+    results = run_ranks([count], prepare, be_rank, threads=layout.threads, on_message=on_message)
+    return results[:: layout.tp]
 
 
-def load(graph: Graph, source: WeightReader, threads: int) -> _Weights:
+def load_weights(graph: Graph, source: WeightReader, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
     shared.require_memory(copy_bytes(graph), "Loading the model")
     weights, parts = lay_out(graph, Arena.private(copy_bytes(graph)).memory), []

@@ -15,12 +15,19 @@ from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
-from samebits.inference import ranks as local
 from samebits.inference.opening import open_model
-from samebits.inference.ranks import Result
+from samebits.inference.ranks import (
+    Arrangement,
+    Programs,
+    Rank,
+    Result,
+    arrange,
+    load_weights,
+    run_on_ranks,
+)
 from samebits.tensor_parallel.group import Alone
 
-Path = str | os.PathLike[str]
+StrPath = str | os.PathLike[str]
 
 
 class Runner:
@@ -28,9 +35,9 @@ class Runner:
 
     def __init__(
         self,
-        source: Path,
+        source: StrPath,
         step: int | None = None,
-        tokenizer: Path | None = None,
+        tokenizer: StrPath | None = None,
         precision: PrecisionName | None = None,
         ranks: int | None = None,
         tp: int | None = None,
@@ -42,7 +49,7 @@ class Runner:
             graph = trained.graph_for(trained.graph.fields, precision)
             train = replace(trained.train, precision=graph.precision)
             self.trained = dataclasses.replace(trained, train=train, graph=graph)
-        self._chosen, self._layout = tokenizer, (ranks, tp, threads)
+        self._chosen, self._asked = tokenizer, (ranks, tp, threads)
         self._graphs: dict[object, Graph] = {}
 
     @cached_property
@@ -59,18 +66,18 @@ class Runner:
             self._graphs[key] = self.trained.graph_for(fields, None)
         return self._graphs[key]
 
-    def arrange(self, graph: Graph, tasks: int) -> local.Ranks:
-        return local.arrange(graph, *self._layout, tasks)
+    def arrange(self, graph: Graph, tasks: int) -> Arrangement:
+        return arrange(graph, *self._asked, tasks)
 
     def run(
         self,
         graph: Graph,
-        shape: local.Ranks,
-        work: Callable[[local.Member], Result],
+        layout: Arrangement,
+        work: Callable[[Rank], Result],
         on_message: Callable[[Any], None] = lambda _: None,
     ) -> list[Result]:
         """What `work` returns for each replica."""
-        return local.run(graph, self.trained.weights, shape, work, on_message)
+        return run_on_ranks(graph, self.trained.weights, layout, work, on_message)
 
 
 class Resident(Runner):
@@ -78,29 +85,29 @@ class Resident(Runner):
 
     def __init__(
         self,
-        source: Path,
+        source: StrPath,
         step: int | None,
-        tokenizer: Path | None,
+        tokenizer: StrPath | None,
         precision: PrecisionName | None,
         threads: int | None,
     ) -> None:
         super().__init__(source, step, tokenizer, precision)
-        self._shape = local.arrange(self.trained.graph, 1, 1, threads, 1)
-        weights = local.load(self.trained.graph, self.trained.weights, self._shape.threads)
-        self._held: tuple[Mapping[str, Any], local.Programs] | None = weights, local.Programs()
+        self._layout = arrange(self.trained.graph, 1, 1, threads, 1)
+        weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
+        self._held: tuple[Mapping[str, Any], Programs] | None = weights, Programs()
         self._busy = False
 
-    def arrange(self, graph: Graph, tasks: int) -> local.Ranks:
-        return self._shape
+    def arrange(self, graph: Graph, tasks: int) -> Arrangement:
+        return self._layout
 
     def run(
         self,
         graph: Graph,
-        shape: local.Ranks,
-        work: Callable[[local.Member], Result],
+        layout: Arrangement,
+        work: Callable[[Rank], Result],
         on_message: Callable[[Any], None] = lambda _: None,
     ) -> list[Result]:
-        with using_threads(shape.threads):  # Calls from other threads wait here.
+        with using_threads(layout.threads):  # Calls from other threads wait here.
             if self._held is None:
                 raise Refused(f"{self.trained.name} was closed. Load it again.")
             if self._busy:
@@ -109,7 +116,7 @@ class Resident(Runner):
             weights, programs = self._held
             self._busy = True
             try:
-                return [work(local.Member(0, Alone(), weights, on_message, programs))]
+                return [work(Rank(0, Alone(), weights, on_message, programs))]
             finally:
                 self._busy = False
 
@@ -118,7 +125,7 @@ class Resident(Runner):
         self._held = None
 
 
-def runner_for(source: Path | Runner, **options: Any) -> Runner:
+def runner_for(source: StrPath | Runner, **options: Any) -> Runner:
     if not isinstance(source, Runner):
         return Runner(source, **options)
     if given := [name for name, value in options.items() if value is not None]:
@@ -127,3 +134,15 @@ def runner_for(source: Path | Runner, **options: Any) -> Runner:
             "step, tokenizer, precision and threads that `load` was given."
         )
     return source
+
+
+def counting(on_progress: Callable[[int, int], None], total: int) -> Callable[[int], None]:
+    """An `on_message` for ranks that each tell how many more rows they have done."""
+    done = 0
+
+    def on_message(count: int) -> None:
+        nonlocal done
+        done += count
+        on_progress(done, total)
+
+    return on_message

@@ -14,12 +14,12 @@ from samebits import data as datasets
 from samebits.arithmetic.floats import Array
 from samebits.config import PrecisionName
 from samebits.data.chat import Chat, ChatTemplate
-from samebits.data.tokenizer import Tokenizer
+from samebits.data.encoding import in_turns, prompt_tokens
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
-from samebits.inference import ranks as local
-from samebits.inference.runner import Path, Runner, runner_for
+from samebits.inference.ranks import Arrangement, Rank, micro_batch
+from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
 from samebits.system import shared
 
@@ -48,11 +48,11 @@ class _Batch(NamedTuple):
 
 
 def score(
-    source: Path | Runner,
+    source: StrPath | Runner,
     items: Any,
     *,
     step: int | None = None,
-    tokenizer: Path | None = None,
+    tokenizer: StrPath | None = None,
     precision: PrecisionName | None = None,
     ranks: int | None = None,
     tp: int | None = None,
@@ -64,8 +64,8 @@ def score(
     An item is text or a list of tokens; a (prompt, answer) pair of those, whose answer is scored;
     or a chat, whose assistant's turns are. `items` may also be a dataset, or a dict of arrays.
     """
-    layout = {"ranks": ranks, "tp": tp, "threads": threads}
-    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **layout)
+    counts = {"ranks": ranks, "tp": tp, "threads": threads}
+    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     rows: list[_Row] = []
     groups: Sequence[tuple[datasets.Dataset, Sequence[int]]]
     if isinstance(items, datasets.Dataset | Mapping):
@@ -76,15 +76,10 @@ def score(
     else:
         return []
     total, graph = sum(len(numbers) for _, numbers in groups), runner.trained.graph
-    shape = runner.arrange(graph, math.ceil(total / graph.leaf_rows))
-    batches = [each for data, own in groups for each in _batches(runner, data, own, total, shape)]
-    done = 0
-
-    def on_message(count: int) -> None:
-        nonlocal done
-        on_progress(done := done + count, total)
-
-    parts = runner.run(graph, shape, partial(_work, _divided(batches, shape.replicas)), on_message)
+    layout = runner.arrange(graph, math.ceil(total / graph.leaf_rows))
+    batches = [each for data, own in groups for each in _batches(runner, data, own, total, layout)]
+    work = partial(_work, _divided(batches, layout.replicas))
+    parts = runner.run(graph, layout, work, counting(on_progress, total))
     found = {number: each for part in parts for number, each in part.items()}
     for number, row in enumerate(rows):
         if found[number].tokens != row.targets[1:].sum():
@@ -113,7 +108,8 @@ def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
         text, turns = template.turns(*item) if isinstance(item, Chat) else template.turns(item)
         if not turns:
             raise Refused('It has no message with the role "assistant".')
-        return _located(runner.tokenizer, text, turns)
+        ((ids, places),) = runner.tokenizer.located([prompts.valid(text)])
+        return _Row(ids.tolist(), in_turns(places, turns))
     pair = isinstance(item, tuple | list) and len(item) == 2 and hasattr(item[0], "__len__")
     prompt, answer = item if pair else ("" if isinstance(item, str) else (), item)
     if not (isinstance(prompt, str) and isinstance(answer, str)):
@@ -121,21 +117,13 @@ def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
             raise Refused("A prompt and its answer are both text, or both lists of tokens.")
         tokens = prompts.as_tokens(prompt) + prompts.as_tokens(answer)
         return _Row(tokens, np.arange(len(tokens)) >= len(prompt))
-    coder = runner.tokenizer
-    head, body = coder.encode([prompts.valid(prompt), prompts.valid(prompt + answer)], [False] * 2)
-    # As in `prepare`, a token that reaches into the answer is the answer's.
-    same = np.append(head[: len(body)] == body[: len(head)], False)
-    start, given = coder.opening(body), int(same.argmin())
-    if not coder.start and coder.end is not None and not given:
-        start = (coder.end,)  # as between documents, so that the first token has a probability
+    tokenizer = runner.tokenizer
+    texts = [prompts.valid(prompt), prompts.valid(prompt + answer)]
+    head, body = tokenizer.encode(texts, [False] * 2)
+    start, given = tokenizer.opening(body), prompt_tokens(head, body)
+    if not tokenizer.start and tokenizer.end is not None and not given:
+        start = (tokenizer.end,)  # as between documents, so that the first token has a probability
     return _Row((*start, *body.tolist()), np.arange(-len(start), len(body)) >= given)
-
-
-def _located(coder: Tokenizer, text: str, spans: Sequence[tuple[int, int]]) -> _Row:
-    """A token that reaches into one of these ranges of characters is scored."""
-    ((tokens, places),) = coder.located([prompts.valid(text)])
-    starts, ends = np.array(spans).T
-    return _Row(tokens.tolist(), ((places[:, :1] < ends) & (places[:, 1:] > starts)).any(1))
 
 
 def _by_length(runner: Runner, rows: Sequence[_Row]) -> list[tuple[datasets.Dataset, list[int]]]:
@@ -166,15 +154,15 @@ def _by_length(runner: Runner, rows: Sequence[_Row]) -> list[tuple[datasets.Data
 
 
 def _batches(
-    runner: Runner, data: datasets.Dataset, numbers: Sequence[int], total: int, shape: local.Ranks
+    runner: Runner, data: datasets.Dataset, numbers: Sequence[int], total: int, layout: Arrangement
 ) -> list[_Batch]:
     data.seal()
     graph = runner.graph_for(data.fields)
-    leaves = min(len(data), math.ceil(total / shape.replicas)) * shape.replicas // graph.leaf_rows
-    rows = graph.leaf_rows * local.micro_batch(graph, leaves, shape)
+    leaves = min(len(data), math.ceil(total / layout.replicas)) * layout.replicas // graph.leaf_rows
+    rows = graph.leaf_rows * micro_batch(graph, leaves, layout)
     if graph.output is not None:
         logits = 4 * graph.types[graph.output].size // graph.batch * rows
-        copies = min(shape.replicas, len(data))
+        copies = min(layout.replicas, len(data))
         shared.require_memory(logits * copies, "Scoring rows of this length")
     # Equal micro-batches share a program. Copies of the last row fill out the last of them.
     rows = graph.leaf_rows * math.ceil(len(data) / math.ceil(len(data) / rows) / graph.leaf_rows)
@@ -193,13 +181,13 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
     return [list(compress(batches, owners == own)) for own in range(replicas)]
 
 
-def _work(by_replica: Sequence[Sequence[_Batch]], member: local.Member) -> dict[int, Likelihood]:
+def _work(by_replica: Sequence[Sequence[_Batch]], rank: Rank) -> dict[int, Likelihood]:
     found = {}
-    for graph, data, indices, numbers in by_replica[member.replica]:
-        _, *entropy = member.scorer(graph, len(indices)).run(data.read(indices))
+    for graph, data, indices, numbers in by_replica[rank.replica]:
+        _, *entropy = rank.scorer(graph, len(indices)).run(data.read(indices))
         if not entropy:
             raise Refused("The model's loss has no cross-entropy, so it gives no likelihood.")
         for number, loss, count in zip(numbers, *entropy[0], strict=False):
             found[number] = Likelihood(0.0 - float(loss), int(count))
-        member.tell(len(numbers))
+        rank.tell(len(numbers))
     return found
