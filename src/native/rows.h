@@ -15,6 +15,19 @@ enum { STRIP = TOGETHER * LANES };
     n = rest ? size - at : STRIP; n && at + n <= size; at += n)
 #define IN(row) columns(row, at, n), j * LANES
 
+// Asks for what lies a page or two past element i of some rows: mostly the next rows, and outputs
+// too. The processor by itself keeps too few lines under way, and none during a row's second pass.
+enum { LOOK_AHEAD = 1024 };
+#define ASK_PAST(i, ...) UNROLLED(nth, sizeof((Row[]){__VA_ARGS__}) / sizeof(Row)) \
+    ask_past((Row[]){__VA_ARGS__}[nth], i)
+
+INLINE void ask_past(Row row, long i) {
+    if (row.at) prefetch(columns(row, i + LOOK_AHEAD, 0).at);
+}
+
+// The same place in the next row, for `ask_past` in a second pass.
+INLINE long below(Row row, long i) { return i + max(row.size - LOOK_AHEAD, 0); }
+
 // A stack machine on strips short enough that its stack stays in the first-level cache. The
 // processor's own prefetching loses track of many inputs.
 // If it `rounds`, every value and every sum is rounded to bfloat16.
@@ -25,7 +38,7 @@ INLINE int add_rows(const Job *job, int rounds) {
             for (int i = 1, top = 0; i < job->arrays; i++, top++) {
                 Row x = ROW(i, r);
                 UNROLLED(j, TOGETHER) sum[j] = load(IN(x));
-                UNROLLED(line, STRIP / 16) prefetch(columns(x, at, 0).at + 1024 + 64 * line);
+                UNROLLED(line, STRIP / 16) ASK_PAST(at + 16 * line, x);
                 if (rounds) UNROLLED(j, TOGETHER) sum[j] = to_bf16(sum[j]);
                 for (long merges = job->integer[i - 1]; merges > 0; merges--, top--) {
                     UNROLLED(j, TOGETHER) sum[j] = stack[top - 1][j] + sum[j];
@@ -34,6 +47,7 @@ INLINE int add_rows(const Job *job, int rounds) {
                 UNROLLED(j, TOGETHER) stack[top][j] = sum[j];
             }
             Row out = ROW(0, r);
+            UNROLLED(line, STRIP / 16) ASK_PAST(at + 16 * line, out);
             UNROLLED(j, TOGETHER) store(IN(out), sum[j] + 0.0f);
         }
     }
@@ -55,7 +69,10 @@ static int row_sums(const Job *job) {
     ROWS(r) {
         Row x = ROW(1, r), y = ROW(2, r);
         Sum sum = {0};
-        VECTORS(i, x.size) accumulate(&sum, i, load(x, i), y.at ? load(y, i) : splat(1));
+        VECTORS(i, x.size) {
+            ASK_PAST(i, x);
+            accumulate(&sum, i, load(x, i), y.at ? load(y, i) : splat(1));
+        }
         FLOAT(0, r) = horizontal_sum(sum);
     }
     return 0;
@@ -79,6 +96,10 @@ INLINE int activate_rows(const Job *job, long kind, int backward) {
         Row dup = ROW(4 * backward, r), out = ROW(5 * backward, r);
         STRIPS(x.size) {
             Floats e[TOGETHER];
+            UNROLLED(line, STRIP / 16) {
+                ASK_PAST(at + 16 * line, x, up, out);
+                if (backward) ASK_PAST(at + 16 * line, dy, dx, dup);
+            }
             UNROLLED(j, TOGETHER) e[j] = exponent(load(IN(x)), kind);
             if (kind != RELU) exp_together(e, EXP_FLOOR);
             UNROLLED(j, TOGETHER) {
@@ -129,6 +150,8 @@ static int norm(const Job *job) {
         Row out = ROW(0, r), x = FLOAT_ROW(1, r);
         Moments m = moments(x, job->integer[0], job->real[0]);
         VECTORS(i, x.size) {
+            ASK_PAST(below(x, i), x);
+            ASK_PAST(i, out);
             Floats y = (load(x, i) - m.mean) * m.scale * load(gain, i);
             store(out, i, bias.at ? y + load(bias, i) : y);
         }
@@ -145,6 +168,7 @@ static int norm_backward(const Job *job) {
         Moments m = moments(x, center, job->real[0]);
         Sum dots = {0}, sum = {0};
         VECTORS(i, x.size) {
+            ASK_PAST(below(x, i), x, dy);
             Floats g = load(dy, i) * load(gain, i);
             accumulate(&dots, i, g, (load(x, i) - m.mean) * m.scale);
             if (center) accumulate(&sum, i, g, splat(1));
@@ -152,6 +176,7 @@ static int norm_backward(const Job *job) {
         float along = horizontal_sum(dots) / x.size,
               mean = center ? horizontal_sum(sum) / x.size : 0;
         VECTORS(i, x.size) {
+            ASK_PAST(i, dx, products, addend);
             Floats d = load(dy, i), unit = (load(x, i) - m.mean) * m.scale;
             Floats g = fmadd(unit, splat(-along), d * load(gain, i) - mean) * m.scale;
             store(dx, i, addend.at ? g + load(addend, i) : g);
@@ -162,20 +187,21 @@ static int norm_backward(const Job *job) {
 }
 
 static int rotary(const Job *job) {
-    const Array *out = &job->array[0], *x = &job->array[1];
+    const Array out = job->array[0], x = job->array[1];
     long half = SIZE('E'), heads = SIZE('H');
     float sign = job->integer[0] ? -1 : 1;
     ROWS(r) {
         long position = index_at(&job->array[4], r);
         Row cos = {ROW(2, position).at, half, 0}, sin = {ROW(3, position).at, half, 0};
-        for (long h = 0; h < heads; h++) {
-            Row from = {ROW(1, r).at + h * x->step[1], half, 0};
-            Row to = {ROW(0, r).at + h * out->step[1], half, out->half};
-            VECTORS(i, half) {
-                Floats c = load(cos, i), s = load(sin, i) * sign;
-                Floats low = load(from, i), high = load(columns(from, half, half), i);
+        VECTORS(i, half) {
+            const Floats c = load(cos, i), s = load(sin, i) * sign;
+            Row from = {ROW(1, r).at, half, 0}, to = {ROW(0, r).at, half, out.half};
+            for (long h = 0; h < heads; h++, from.at += x.step[1], to.at += out.step[1]) {
+                const Row from_high = columns(from, half, half), to_high = columns(to, half, half);
+                const Floats low = load(from, i), high = load(from_high, i);
+                ASK_PAST(i, from, from_high, to, to_high);
                 store(to, i, low * c - high * s);
-                store(columns(to, half, half), i, high * c + low * s);
+                store(to_high, i, high * c + low * s);
             }
         }
     }
@@ -193,6 +219,7 @@ INLINE float exponentials(Row out, Row x, float *largest) {
     STRIPS(x.size) {
         Floats e[TOGETHER];
         UNROLLED(j, TOGETHER) e[j] = load(IN(x)) - top;
+        UNROLLED(line, STRIP / 16) ASK_PAST(below(x, at + 16 * line), x);
         exp_together(e, SOFTMAX_FLOOR);
         UNROLLED(j, TOGETHER) store(IN(out), e[j]);
         UNROLLED(j, TOGETHER)
@@ -238,7 +265,10 @@ static int cross_entropy_backward(const Job *job) {
             long target = index_at(&job->array[3], r) - job->integer[0] - leaf * width;
             int here = 0 <= target && target < width;
             if (here) hit = ((float *)e.at)[target] * factor - FLOAT(4, r);
-            VECTORS(i, width) store(out, i, load(e, i) * factor);
+            VECTORS(i, width) {
+                ASK_PAST(i, e, out);
+                store(out, i, load(e, i) * factor);
+            }
             if (here) store(columns(out, target, 1), 0, splat(hit));
         }
     }
@@ -254,6 +284,7 @@ static int adamw(const Job *job) {
         Row weight = FLOAT_ROW(0, r), first = FLOAT_ROW(1, r), second = FLOAT_ROW(2, r);
         Row grad = FLOAT_ROW(3, r), copy = ROW(4, r);
         VECTORS(i, weight.size) {
+            ASK_PAST(i, grad);
             Floats g = load(grad, i) * scale;
             Floats v = flushed(load(second, i) * old2 + g * g * new2);
             Floats m = (Floats)((Mask)flushed(load(first, i) * old1 + g * new1) & (v != 0));
