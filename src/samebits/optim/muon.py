@@ -41,9 +41,9 @@ class Muon:
     ) -> None:
         scale = _ADAMW_RMS * math.sqrt(self.side) * _power_of_a(ITERATIONS)
         numbers = {"scale": scale, "lr": rates.lr, "weight_decay": rates.weight_decay}
-        # Without momentum, SGD's decay is the decoupled one.
-        unused = np.zeros(gradient.shape, F32)
-        kernels.sgd(state[0], unused, kernels.widened(gradient), copy, momentum=0.0, **numbers)
+        # Without momentum, SGD's decay is the decoupled one, and any finite velocity counts as 0.
+        wide = kernels.widened(gradient)
+        kernels.sgd(state[0], wide, wide, copy, momentum=0.0, **numbers)
 
 
 def direction(out: Array, buffer: Array, gradient: Array, scale: float, momentum: float) -> None:

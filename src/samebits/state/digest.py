@@ -15,13 +15,12 @@ Partial = NDArray[np.uint16]  # the sum of some blocks' hashes
 
 def of_block(block: Block, arrays: Iterable[NDArray[np.float32]]) -> Partial:
     """A block's part of the digest. `arrays` are its rows of the master weights and moments."""
-    hasher = blake3()
-    for array in arrays:
-        hasher.update(array.data.cast("B"))
-    # The label goes last: BLAKE3 is fastest on input that starts at a chunk boundary.
     name = block.parameter.encode()
-    hasher.update(name + struct.pack("<II", len(name), block.index))
-    return np.frombuffer(hasher.digest(2 * WORDS), "<u2")
+    label = name + struct.pack("<II", len(name), block.index)
+    # BLAKE3 hashes many chunks at once only where one input has them whole. So the label goes last,
+    # and a copy of the arrays end to end is cheaper than giving them one by one.
+    data = b"".join([*(array.data for array in arrays), label])
+    return np.frombuffer(blake3(data).digest(2 * WORDS), "<u2")
 
 
 def add(parts: Iterable[Partial]) -> Partial:
