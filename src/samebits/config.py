@@ -47,10 +47,15 @@ class Train(Section, frozen=True):
     steps: Count
     batch: Count
     seed: Seed = 0
+    # "bf16" is faster where the CPU has its instructions, and "int8" faster still. They are off
+    # because they round products' operands, and int8 was compared only up to 135M parameters. Use
+    # them for long runs. See journal/matrix-product.md and journal/int8-scheme.md.
     precision: PrecisionName = "fp32"
     max_tp: Annotated[int, Meta(ge=1, le=256)] = 16
     leaf_rows: Count = 1
     non_finite: Literal["stop", "skip"] = "stop"
+    # "bf16" halves the gradients' memory and traffic. It is off because it rounds every sum of the
+    # batch's tree. Use it when links or memory are the limit. See journal/sharded-gradients.md.
     gradients: GradientsName = "fp32"
     skip: tuple[Count, ...] = ()  # steps that are computed and logged, but change no state
     ramp: tuple[tuple[Count, Count], ...] = ()  # through a step, fewer rows than `batch`
@@ -141,6 +146,9 @@ class LayoutWishes(Section, frozen=True):
     tp: Count | None = None
     threads: Count | None = None
     micro_batch: Count | None = None
+    # Gives room for more rows in a micro-batch. It computes activations twice, so it is off unless
+    # the cost model chooses it. Turn it on if a replica needs several micro-batches and the link is
+    # the limit. See journal/activation-memory.md.
     recompute: bool | None = None
     isa: str | None = None
     link_gbit: Positive | None = None  # a host's link, each way, which the choice then weighs
@@ -163,7 +171,11 @@ class Evaluation(Section, frozen=True):
 
 
 class Trace(Section, frozen=True):
-    """The steps whose timeline is stored: `first` to `last`, and each generation's start."""
+    """The steps whose timeline is stored: `first` to `last`, and each generation's start.
+
+    It shows where the time goes. It is off because every rank stores a file for every such step.
+    Turn it on for a few steps of a slow job. See journal/trace-memory.md for the sizes.
+    """
 
     first: Count | None = None
     last: Count | None = None
