@@ -11,7 +11,7 @@ from samebits.audit.facts import gather
 from samebits.audit.page import render
 from samebits.cluster.protocol.messages import Finding
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
-from samebits.store import Generation, Host, Record, RunLog, Steps, sweep
+from samebits.store import Generation, Host, Record, RunLog, Steps, collect_garbage
 from samebits.store.faults import Passed, Suspect
 from samebits.store.hashed import encode_hashed
 from samebits.store.records import entry_name
@@ -51,13 +51,13 @@ def log(job, tmp_path):
     return log
 
 
-@pytest.mark.parametrize("swept", [False, True])
-def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, swept):
+@pytest.mark.parametrize("collected", [False, True])
+def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
     run, steps = log.store.url, log.steps()
     void(log, 11, "b")
-    if swept:
-        sweep(log.store, log.state)
-    assert len(log.store.list("checkpoints")) == (2 if swept else 6)
+    if collected:
+        collect_garbage(log.store, log.state)
+    assert len(log.store.list("checkpoints")) == (2 if collected else 6)
     assert samebits.committed_steps(run) == steps[:5]
     for read in (
         lambda: samebits.fork(run, job, tmp_path / "fork", step=8),

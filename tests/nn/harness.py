@@ -188,10 +188,12 @@ def run(
             program = Program(
                 graph, hi - lo, group, copies, 7, recompute, arena=arena, passes=passes
             )
-            sink = GradientAccumulator(graph, tp)
-            loss, targets = program.run({k: v[lo:hi] for k, v in batch.items()}, step, lo, sink)
-            assert sink.finished == len(graph.uses)
-            values[span], count = [loss, *sink.gradients], count + targets
+            accumulator = GradientAccumulator(graph, tp)
+            loss, targets = program.run(
+                {k: v[lo:hi] for k, v in batch.items()}, step, lo, accumulator
+            )
+            assert accumulator.finished == len(graph.uses)
+            values[span], count = [loss, *accumulator.gradients], count + targets
         loss, *uses = tree.fold(root, values, lambda a, b: list(map(np.add, a, b)))
         gradients = {}
         for use, gradient in zip(graph.uses, uses, strict=True):

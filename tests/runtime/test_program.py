@@ -236,7 +236,7 @@ def test_no_weight_is_read_before_it_is_announced(name, recompute):
 
 
 @pytest.mark.parametrize("tp", [1, 2])
-def test_a_sink_can_have_earlier_subtrees_added_in_place(tp):
+def test_an_accumulator_can_have_earlier_subtrees_added_in_place(tp):
     class Adding(harness.GradientAccumulator):
         def dense(self, use, writer):
             writer(self.gradients[use], [self.gradients[use]])()
@@ -253,8 +253,10 @@ def test_a_sink_can_have_earlier_subtrees_added_in_place(tp):
         )
         Program(graph, 24, group, copies).run(ROWS, 1, 0, whole)
         half, second.gradients = Program(graph, 12, group, copies), first.gradients
-        for start, sink in ((0, first), (12, second)):
-            half.run({name: x[start : start + 12] for name, x in ROWS.items()}, 1, start, sink)
+        for start, accumulator in ((0, first), (12, second)):
+            half.run(
+                {name: x[start : start + 12] for name, x in ROWS.items()}, 1, start, accumulator
+            )
         assert [x.tobytes() for x in second.gradients] == [x.tobytes() for x in whole.gradients]
 
     harness.on_members(tp, member)

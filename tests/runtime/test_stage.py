@@ -32,7 +32,7 @@ def run_in_stages(graph, batch, tp, edges, rng):
     """The loss, and each rank's gradient for each use. `edges` are indices into the cuts."""
     found, mail, losses = cuts.find(graph), {}, []
     weights = harness.working_copies(graph, harness.random_weights(graph, scale=0.1))
-    sinks = [harness.GradientAccumulator(graph, tp) for _ in range(tp)]
+    accumulators = [harness.GradientAccumulator(graph, tp) for _ in range(tp)]
 
     def run(stage, until):
         recompute = rng.random() < 0.5
@@ -41,7 +41,7 @@ def run_in_stages(graph, batch, tp, edges, rng):
             arena = Arena.private(1 << 22)
             arena.memory[...] = 0xFF
             program = StageProgram(graph, stage, graph.batch, group, weights, 7, recompute, arena)
-            given = Pass(batch, 3, 8, sinks[group.index], Mailbox(mail, stage, group.index))
+            given = Pass(batch, 3, 8, accumulators[group.index], Mailbox(mail, stage, group.index))
             if until not in program.start(given) and stage[0] is found[0]:
                 losses.append(program.loss())
 
@@ -52,8 +52,10 @@ def run_in_stages(graph, batch, tp, edges, rng):
         run(stage, Pause.FOR_GRADIENTS)
     for stage in stages:
         run(stage, None)
-    assert all(sink.finished == len(graph.uses) for sink in sinks)
-    return losses, [[gradient.tobytes() for gradient in sink.gradients] for sink in sinks]
+    assert all(accumulator.finished == len(graph.uses) for accumulator in accumulators)
+    return losses, [
+        [gradient.tobytes() for gradient in accumulator.gradients] for accumulator in accumulators
+    ]
 
 
 class Chain(nn.Module):

@@ -9,11 +9,11 @@ from samebits.errors import Damaged, Refused
 from samebits.store import (
     RunLog,
     Saved,
+    collect_garbage,
     open_store,
     read_blocks,
     read_manifest,
     shards,
-    sweep,
     write_manifest,
     write_shards,
 )
@@ -161,7 +161,7 @@ def test_a_writer_that_wakes_commits_nothing_and_deletes_nothing(store):
     with pytest.raises(Fenced):
         old.append(Saved(old.manifest(20, old.shards(20))))
     for _ in "before", "after it learns that it was replaced":
-        sweep(store, old.log.state)
+        collect_garbage(store, old.log.state)
         old.log.refresh()
     new.append(Saved(new.manifest(30, unfinished)))
     state = RunLog(store).state
@@ -170,7 +170,7 @@ def test_a_writer_that_wakes_commits_nothing_and_deletes_nothing(store):
         load(store, checkpoint)
 
 
-def test_a_late_sweep_deletes_nothing_from_a_folder_that_was_restored(tmp_path):
+def test_a_late_collection_deletes_nothing_from_a_folder_that_was_restored(tmp_path):
     run = tmp_path / "run"
     writer = Writer(open_store(run)).save(1)
     shutil.copytree(run, tmp_path / "backup")
@@ -179,11 +179,11 @@ def test_a_late_sweep_deletes_nothing_from_a_folder_that_was_restored(tmp_path):
     shutil.rmtree(run)
     (tmp_path / "backup").rename(run)
     files = sorted(run.rglob("*"))
-    sweep(writer.store, writer.log.state)
+    collect_garbage(writer.store, writer.log.state)
     assert sorted(run.rglob("*")) == files
 
 
-def test_a_sweep_leaves_what_it_does_not_know(local):
+def test_a_collection_leaves_what_it_does_not_know(local):
     local.create("checkpoints/mine/notes", [b"1"])
     Writer(local, keep_every=50).save(9, 10, 50, 99, 100, 101, 102)
     steps = [name.partition("-gen")[0].lstrip("step-0") for name in local.list("checkpoints")]

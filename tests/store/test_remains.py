@@ -72,7 +72,7 @@ def test_a_lease_that_was_cut_off_is_free_to_take(bucket, cut_off):
     assert store_client.perform(WriteLease(Lease(2, "b"))).answer == Lease(2, "b")
 
 
-def test_a_sweep_deletes_the_objects_beside_a_shard_that_was_cut_off(bucket, cut_off):
+def test_a_collection_deletes_the_objects_beside_a_shard_that_was_cut_off(bucket, cut_off):
     first, *others = Writer(bucket, ranks=3).train(2).shards(2)
     bucket.delete(first.name)
     cut_off(first.name)

@@ -12,9 +12,9 @@ from samebits.store import (
     Saved,
     Steps,
     Store,
+    collect_garbage,
     read_blocks,
     read_manifest,
-    sweep,
     to_retire,
     write_manifest,
     write_shards,
@@ -55,7 +55,7 @@ class Writer:
         hosts, latest = (Host("a", ranks),), self.log.state.latest
         retention = Retention(keep, keep_every)
         self.append(Generation(self.generation, "a", hosts, latest, retention=retention))
-        sweep(store, self.log.state)
+        collect_garbage(store, self.log.state)
 
     def append(self, entry):
         if not self.log.append(entry):
@@ -87,7 +87,7 @@ class Writer:
             self.train(step).append(Saved(self.manifest(step, self.shards(step))))
             if old := to_retire(self.log.state):
                 self.append(Retired(old))
-            sweep(self.store, self.log.state)
+            collect_garbage(self.store, self.log.state)
         return self
 
 

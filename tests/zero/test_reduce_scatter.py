@@ -135,14 +135,14 @@ def test_each_bucket_of_a_leaf_may_come_from_another_host_in_every_step():
     leaves = tree.split(tree.Span(0, 3), 1)
 
     class Some:
-        def __init__(self, sink, keeps):
-            self.dense = lambda use, *rest: keeps(use) and sink.dense(use, *rest)
-            self.sparse = lambda use, *rest: keeps(use) and sink.sparse(use, *rest)
+        def __init__(self, accumulator, keeps):
+            self.dense = lambda use, *rest: keeps(use) and accumulator.dense(use, *rest)
+            self.sparse = lambda use, *rest: keeps(use) and accumulator.sparse(use, *rest)
 
     def work(worker):
-        buckets, sink, totals = (
+        buckets, accumulator, totals = (
             worker._memory.buckets,
-            worker._accumulator.sink,
+            worker._accumulator.for_micro_batch,
             worker._loss_totals,
         )
         order = leaves[worker.rank :] + leaves[: worker.rank]
@@ -157,8 +157,8 @@ def test_each_bucket_of_a_leaf_may_come_from_another_host_in_every_step():
             ours = hosts == worker.rank
             parts = [[Part(x, worker.rank, x) for x in leaves if row[x.lo]] for row in ours]
             worker._shipments = Shipments(parts, worker.rank)
-            worker._accumulator.sink = lambda each: Some(
-                sink(each), lambda use: ours[buckets.bucket_of[use], each.leaves.lo]
+            worker._accumulator.for_micro_batch = lambda each: Some(
+                accumulator(each), lambda use: ours[buckets.bucket_of[use], each.leaves.lo]
             )
 
         return take_steps(worker, range(1, 5), draw)

@@ -41,10 +41,12 @@ class Compiled:
         rows = len(next(iter(batch.values())))
         if rows not in self._programs:
             self._programs[rows] = Program(self._graph, rows, Alone(), self._working, self._seed)
-        sink = _Dense([np.zeros_like(self._masters[use.parameter]) for use in self._graph.uses])
-        loss, count = self._programs[rows].run(batch, step, first_row, sink)
+        accumulator = _Dense(
+            [np.zeros_like(self._masters[use.parameter]) for use in self._graph.uses]
+        )
+        loss, count = self._programs[rows].run(batch, step, first_row, accumulator)
         self.metrics = self._programs[rows].metrics()
-        return loss, count, sink.values
+        return loss, count, accumulator.values
 
     def scorer(self, rows: int) -> Scorer:
         return Scorer(self._graph, rows, Alone(), self._working, metrics=True)

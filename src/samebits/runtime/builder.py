@@ -20,7 +20,7 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Precision
 from samebits.graph.nodes import Shape, Type, padded_size
-from samebits.runtime.gradients import GradientSink
+from samebits.runtime.gradients import Accumulator
 from samebits.runtime.passes import Passes
 from samebits.runtime.views import Buffer, View
 from samebits.tensor_parallel.group import Alone, Group, GroupRank
@@ -38,7 +38,7 @@ class Run:
     batch: Mapping[str, Array] = field(default_factory=dict)
     step: int = 0
     first_row: int = 0
-    sink: GradientSink | None = None
+    accumulator: Accumulator | None = None
     before_use: Callable[[str], None] | None = None
     results: list[Array] = field(default_factory=list)
     metrics: list[tuple[str, Array]] = field(default_factory=list)

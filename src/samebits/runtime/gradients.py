@@ -11,11 +11,11 @@ from samebits.arithmetic.precision import Format
 
 Sparse = tuple[Array, Array]
 # Given `out` and what to add to it in turn, a call that writes one use's gradient in every pass of
-# its program. `out` may be an addend. A writer is hashable, so that a sink can keep the call.
+# its program. `out` may be an addend. A writer is hashable, so that its call can be kept.
 Writer = Callable[[Array, Sequence[Array]], Callable[[], object]]
 
 
-class GradientSink(Protocol):
+class Accumulator(Protocol):
     """Takes one micro-batch's gradient of the summed loss, for each use in `Graph.uses` in turn."""
 
     def dense(self, use: int, writer: Writer) -> None:

@@ -14,7 +14,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph, learning_nodes, needed_nodes
 from samebits.graph.nodes import Field, Shape
 from samebits.runtime.builder import Builder, Call, Decoding, Function, Run, call
-from samebits.runtime.gradients import GradientSink
+from samebits.runtime.gradients import Accumulator
 from samebits.runtime.ops import LOWERINGS
 from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
 from samebits.runtime.passes.dead_calls import needed_calls
@@ -307,15 +307,15 @@ class _Writer:
         return self.gradient.bind(out.reshape(self.shape), addends=addends)
 
 
-def _sink(run: Run) -> GradientSink:
-    if run.sink is None:
-        raise TypeError("a training program needs a sink for its gradients")
-    return run.sink
+def _accumulator(run: Run) -> Accumulator:
+    if run.accumulator is None:
+        raise TypeError("a training program needs an accumulator for its gradients")
+    return run.accumulator
 
 
 def _deliver_dense(run: Run, use: int, gradient: Call, shape: Shape) -> None:
-    _sink(run).dense(use, _Writer(gradient, shape))
+    _accumulator(run).dense(use, _Writer(gradient, shape))
 
 
 def _deliver_sparse(run: Run, use: int, gradient: Call) -> None:
-    _sink(run).sparse(use, *gradient.function(*gradient.args, **gradient.options))
+    _accumulator(run).sparse(use, *gradient.function(*gradient.args, **gradient.options))

@@ -12,7 +12,7 @@ from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.builder import Builder
-from samebits.runtime.gradients import GradientSink
+from samebits.runtime.gradients import Accumulator
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.pipeline import schedule
@@ -146,13 +146,13 @@ class Program:
         batch: Mapping[str, Array],
         step: int,
         first_row: int,
-        sink: GradientSink | None = None,
+        accumulator: Accumulator | None = None,
         before_use: Callable[[str], None] | None = None,
     ) -> tuple[np.float32, int]:
         """The summed loss and the number of targets, of rows that are one subtree of the batch."""
         run = self._bound.run
         run.batch, run.step, run.first_row = batch, step, first_row
-        run.sink, run.before_use = sink, before_use
+        run.accumulator, run.before_use = accumulator, before_use
         loss, mask = self._bound()
         return loss[0], int(np.count_nonzero(mask))
 

@@ -18,7 +18,7 @@ from samebits.arithmetic.floats import Array
 from samebits.graph.cuts import Cut, nodes_between
 from samebits.graph.graph import Graph, learning_nodes
 from samebits.runtime.builder import Builder, Call
-from samebits.runtime.gradients import GradientSink
+from samebits.runtime.gradients import Accumulator
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes.recompute import blocks_of
 from samebits.runtime.program import Arena, Bound, working_copy
@@ -57,7 +57,7 @@ class Pass(NamedTuple):
     batch: Mapping[str, Array]
     step: int
     first_row: int
-    sink: GradientSink
+    accumulator: Accumulator
     neighbours: Neighbours
     before_use: Callable[[str], None] | None = None
 
@@ -85,7 +85,7 @@ class StageProgram:
         """Each `next` works up to the next pause."""
         run, self._neighbours = self.bound.run, given.neighbours
         run.batch, run.step, run.first_row = given.batch, given.step, given.first_row
-        run.sink, run.before_use = given.sink, given.before_use
+        run.accumulator, run.before_use = given.accumulator, given.before_use
         run.results, run.metrics = [], []
         for call in self.bound.calls:
             if type(call) is Pause:

@@ -3,8 +3,8 @@
 from samebits.store.checkpoints import Manifest as Manifest
 from samebits.store.checkpoints import read_blocks as read_blocks
 from samebits.store.checkpoints import read_manifest as read_manifest
+from samebits.store.commit import collect_garbage as collect_garbage
 from samebits.store.commit import commit_checkpoint as commit_checkpoint
-from samebits.store.commit import sweep as sweep
 from samebits.store.commit import write_manifest as write_manifest
 from samebits.store.entries import Checkpoint as Checkpoint
 from samebits.store.entries import Ended as Ended

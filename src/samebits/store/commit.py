@@ -1,7 +1,7 @@
 """How shards become a checkpoint: the one commit protocol, for the leader, the reference and fork.
 
 Shards and manifests count for nothing until a log entry names them, so a crash at any point leaves
-either the old checkpoint or the new one, and at worst files that the next sweep deletes.
+either the old checkpoint or the new one, and at worst garbage, which is collected later.
 """
 
 from collections.abc import Callable, Generator, Iterable
@@ -46,7 +46,7 @@ def commit_protocol(manifest: Manifest, final: bool = False) -> Commit:
     state = yield Saved(checkpoint)  # Append to the log. This is the commit point, and the fence.
     if old := to_retire(state, final):
         state = yield Retired(old)  # Retire, so that nothing is deleted while the log names it.
-    yield state  # Sweep up what this state shows to be garbage.
+    yield state  # Delete what this state shows to be garbage.
 
 
 def commit_checkpoint(
@@ -61,7 +61,7 @@ def commit_checkpoint(
         else:
             append(write)
             write = protocol.send(log.state)
-    sweep(log.store, write)
+    collect_garbage(log.store, write)
 
 
 def write_manifest(
@@ -101,7 +101,7 @@ def _missing(store: Store, manifest: Manifest) -> list[Shard]:
     ]
 
 
-def sweep(store: Store, state: RunState) -> None:
+def collect_garbage(store: Store, state: RunState) -> None:
     """Deletes retired checkpoints and the remains of failed saves, and nothing else."""
     garbage = [
         f"checkpoints/{found[0]}"

@@ -182,8 +182,10 @@ class StageRunner:
         leaves = each.micro_batch.leaves
         if each.pause is None:
             batch, first_row = job.batch(self._step, leaves), leaves.lo * job.spec.graph.leaf_rows
-            sink = self._accumulator.sink(each.micro_batch)
-            given = Pass(batch, self._step, first_row, sink, each.neighbours, self._before_use)
+            accumulator = self._accumulator.for_micro_batch(each.micro_batch)
+            given = Pass(
+                batch, self._step, first_row, accumulator, each.neighbours, self._before_use
+            )
             each.parts = each.program.start(given)
         while True:
             phase: Phase = "backward" if each.backward else "forward"

@@ -38,9 +38,9 @@ class GradientAccumulator:
         self._head = 0
         self._in_ring: list[tuple[range, Shipment]] = []
 
-    def sink(self, micro_batch: MicroBatch) -> "MicroBatchSink":
+    def for_micro_batch(self, micro_batch: MicroBatch) -> "MicroBatchAccumulator":
         """Several may be in use at once, as long as each finishes a bucket that it has begun."""
-        return MicroBatchSink(self, micro_batch)
+        return MicroBatchAccumulator(self, micro_batch)
 
     def place(self, bucket: int, micro_batch: MicroBatch) -> int:
         """Where the micro-batch writes this bucket. It may have to wait for room in the ring."""
@@ -80,8 +80,8 @@ class GradientAccumulator:
         self._queue.written(*self._own[bucket, subtree], place, self._count, self._steps)
 
 
-class MicroBatchSink:
-    """The `GradientSink` of one micro-batch's backward pass."""
+class MicroBatchAccumulator:
+    """The `Accumulator` of one micro-batch's backward pass."""
 
     def __init__(self, accumulator: GradientAccumulator, micro_batch: MicroBatch) -> None:
         self._accumulator, self._micro_batch = accumulator, micro_batch

@@ -100,23 +100,23 @@ def test_every_saves_exactly_those_steps_and_slow_saves_never_pile_up():
     assert sorted(steps) == [20, 22, 24]
 
 
-def slow_sweeps(world, seconds):
+def slow_deletes(world, seconds):
     leader, perform = world.leader, world.leader._perform
     leader._perform = lambda request: world.after(
-        seconds * (request.lane == "sweep"), lambda: leader.alive and perform(request)
+        seconds * (request.lane == "garbage"), lambda: leader.alive and perform(request)
     )
 
 
 def test_no_host_finishes_before_the_retired_checkpoints_are_deleted():
     world = training(2, steps=24, checkpoint=Checkpoints(every=2))
-    slow_sweeps(world, 3 * TIMEOUT)
+    slow_deletes(world, 3 * TIMEOUT)
     assert world.run(10 * TIMEOUT, lambda: any(host.result for host in world.hosts))
     assert len(world.store.list("checkpoints")) == len(world.promises.kept) == 3
 
 
 def test_a_leader_that_dies_after_the_last_save_leaves_its_deletions_to_the_next():
     world = training(3, steps=24, checkpoint=Checkpoints(every=2))
-    slow_sweeps(world, 1e9)
+    slow_deletes(world, 1e9)
     world.run(TIMEOUT)
     assert world.promises.kept[-1].step == 24
     world.leader.kill()
@@ -127,7 +127,7 @@ def test_a_leader_that_dies_after_the_last_save_leaves_its_deletions_to_the_next
 @pytest.mark.parametrize("signal", [False, True])
 def test_a_deletion_that_hangs_holds_up_the_end_only_until_the_watchdog_or_a_signal(signal):
     world = training(2, steps=24, checkpoint=Checkpoints(every=2), cluster=Cluster(watchdog=90))
-    slow_sweeps(world, 1e9)
+    slow_deletes(world, 1e9)
     world.run(TIMEOUT)
     if signal:
         world.leader.terminate()

@@ -103,7 +103,7 @@ def save_with_a_shard_missing(patch):
         patch(module, "problem_with", lambda manifest, blocks: None)
 
 
-def sweep_whatever_is_not_committed(patch):
+def delete_whatever_is_not_committed(patch):
     def unknown(state, step, generation):
         return all((c.step, c.generation) != (step, generation) for c in state.checkpoints)
 
@@ -140,7 +140,7 @@ def never_let_a_lease_lapse(patch):
         (commit_at_the_first_part, "committed before all had applied it"),
         (show_steps_before_they_are_logged, "an unlogged step was shown"),
         (save_with_a_shard_missing, "not whole and right"),
-        (sweep_whatever_is_not_committed, "not whole and right|a kept checkpoint was deleted"),
+        (delete_whatever_is_not_committed, "not whole and right|a kept checkpoint was deleted"),
         (resume_from_the_oldest_checkpoint, "didn't resume from the last whole checkpoint"),
         (never_give_up_on_a_silent_host, "did not go on"),
         (never_let_a_lease_lapse, "did not go on"),

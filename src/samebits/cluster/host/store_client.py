@@ -9,7 +9,7 @@ from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import SamebitsError
 from samebits.store import RunLog, Store
-from samebits.store.commit import Incomplete, ShardLost, sweep, write_manifest
+from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.lease import read_lease, write_lease
 
 PROOFS = "cluster/proofs"
@@ -33,7 +33,7 @@ class StoreClient:
         except (Incomplete, ShardLost) as error:
             return Reply(request.lane, Failure.of(error))
         except SamebitsError as error:
-            if isinstance(request, requests.Sweep):  # Files left over cost only space.
+            if isinstance(request, requests.CollectGarbage):  # Files left over cost only space.
                 return Reply(request.lane, str(error))
             return Reply(request.lane, failure=Failure.of(error))
 
@@ -66,8 +66,8 @@ class StoreClient:
                 )
             case requests.ChooseLayout(choose):
                 return choose()
-            case requests.Sweep(state):
-                sweep(self._store, state)
+            case requests.CollectGarbage(state):
+                collect_garbage(self._store, state)
         return None
 
     def _take_proof(self, name: str) -> bool:

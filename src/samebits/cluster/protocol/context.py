@@ -97,7 +97,7 @@ class Context:
         self.clock = float("inf")  # the real time, pauses included
         self.generation = 0  # the last one that this host was in
         self.pings = 0  # counted across spells as leader, so that no old answer looks new
-        self._lanes = {name: _Lane() for name in ("lease", "log", "sweep", "layout")}
+        self._lanes = {name: _Lane() for name in ("lease", "log", "garbage", "layout")}
 
     def set_clock(self, clock: float) -> None:
         self.now += max(0.0, min(clock - self.clock, 2 * self.beat))

@@ -96,7 +96,7 @@ class Leader:
         membership.beat(*(monitor.heartbeat if monitor else m.HALT))
         if monitor and monitor.running:
             monitor.advance(self._log.state)
-        self._log.sweep_if_due(self._on_swept)
+        self._log.collect_if_due(self._on_collected)
         if self._log.busy or (monitor and (self._commit(monitor) or monitor.running)):
             return
         if self.result:
@@ -132,7 +132,7 @@ class Leader:
             )
             self._policy.quarantine.restore(state.current.quarantined)
             self._cause = state.fault.cause if state.fault else self._cause or "resumed"
-            self._log.sweep_later()  # If the last step is saved, no generation will sweep.
+            self._log.collect_later()  # If the last step is saved, no generation will collect.
         else:
             self._cause = "resumed" if state.generation else "started"
         self._admission.on_log(state)
@@ -258,7 +258,7 @@ class Leader:
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         tracker = CommitTracker(plan, logged, self._save_costs, self._context.now, streaks)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
-        self._log.sweep_later()
+        self._log.collect_later()
         self._yielded = False
         self._log_at = 0.0
         self._waiting_for = ""
@@ -291,7 +291,7 @@ class Leader:
         state, membership = self._log.state, self.membership
         fault = state.checks.faults[-1]
         self._cause = fault.cause
-        self._log.sweep_later()
+        self._log.collect_later()
         advice = f" {fault.advice}" * (bool(fault.hosts) and not fault.stops)
         notice = m.Voided(fault.text + advice, fault.kept, state.latest.step if state.latest else 0)
         self._context.actions.append(m.Show(notice))  # This host may be about to stand aside.
@@ -320,7 +320,7 @@ class Leader:
             )
         }
         mine = going.get(self._context.name)
-        if mine and mine.reason != "stopped" and self._waits_for_sweep():
+        if mine and mine.reason != "stopped" and self._waits_for_collection():
             return True
         if mine is None:
             for name, outcome in going.items():
@@ -333,12 +333,12 @@ class Leader:
             self._close(log.Ended(self._log.state.generation, "stopped"), going)
         return mine is not None
 
-    def _waits_for_sweep(self) -> bool:
+    def _waits_for_collection(self) -> bool:
         """Nobody may come after this leader to delete what it leaves. A signal ends the wait."""
         context = self._context
-        in_time = context.now < self._log.sweep_began + self._setup.settings.cluster.watchdog
+        in_time = context.now < self._log.collection_began + self._setup.settings.cluster.watchdog
         leaving = any(member.pong.leaving for member in self.membership.members.values())
-        return context.asking("sweep") and in_time and not leaving
+        return context.asking("garbage") and in_time and not leaving
 
     def _end(self, failure: m.Failure) -> None:
         going = dict.fromkeys([*self.membership.members, self._context.name], failure)
@@ -364,8 +364,8 @@ class Leader:
 
     def _linger(self) -> None:
         """Stay until the dismissed have gone, or they might take our exit for a crash."""
-        sweeping = self._log.sweep_due or self._context.asking("sweep")
-        waiting = sweeping or self._dismissed & self.membership.members.keys()
+        collecting = self._log.collection_due or self._context.asking("garbage")
+        waiting = collecting or self._dismissed & self.membership.members.keys()
         if not waiting or self._context.now > self._leave_at:
             self.resign(self._cause)
 
@@ -380,7 +380,7 @@ class Leader:
         }
         if damaged and tracker.ready:  # Only now is it known that the one before is any better.
             retired = log.Retired(tuple(damaged), " ".join(damaged.values()))
-            self._log.append(retired, self._log.sweep_later)
+            self._log.append(retired, self._log.collect_later)
         elif parts := tracker.whole_checkpoint():
             step, shards = parts[0].step, tuple(shard for part in parts for shard in part.shards)
             self._log.commit(
@@ -411,7 +411,7 @@ class Leader:
         monitor.on_lost_save(step, failure)
         self._admission.doubt()
 
-    def _on_swept(self, problem: str | None) -> None:
+    def _on_collected(self, problem: str | None) -> None:
         if problem:
             self.membership.tell_all(m.Notice(f"Old checkpoints could not be deleted: {problem}"))
 

@@ -19,8 +19,8 @@ class LogWriter:
     def __init__(self, context: Context, fenced: Callable[[], None], failed: Then) -> None:
         self._context, self._fenced, self._failed = context, fenced, failed
         self.state = RunState()
-        self.busy = self.closed = self.sweep_due = False
-        self.sweep_began = 0.0
+        self.busy = self.closed = self.collection_due = False
+        self.collection_began = 0.0
 
     def append(self, entry: Entry, then: Callable[[], None]) -> None:
         self.write(requests.Append(self.state.entries, entry), then)
@@ -42,20 +42,20 @@ class LogWriter:
                 case Manifest() as checked:
                     self.ask(requests.WriteManifest(checked), proceed)
                 case RunState():
-                    self.sweep_later()
+                    self.collect_later()
                 case entry:
                     self.append(entry, lambda: appended(entry))
 
         proceed(None)
 
-    def sweep_later(self) -> None:
-        self.sweep_due = True
+    def collect_later(self) -> None:
+        self.collection_due = True
 
-    def sweep_if_due(self, then: Then) -> None:
-        """A sweep has a lane of its own, so that deleting never holds up the log."""
-        if self.sweep_due and not self._context.asking("sweep"):
-            self.sweep_due, self.sweep_began = False, self._context.now
-            self._context.ask(requests.Sweep(self.state), then)
+    def collect_if_due(self, then: Then) -> None:
+        """Garbage has a lane of its own, so that deleting it never holds up the log."""
+        if self.collection_due and not self._context.asking("garbage"):
+            self.collection_due, self.collection_began = False, self._context.now
+            self._context.ask(requests.CollectGarbage(self.state), then)
 
     def write(self, request: requests.Append | requests.StartRun, then: Callable[[], None]) -> None:
         def written(state: RunState | None) -> None:

@@ -75,10 +75,10 @@ class WriteManifest(Request, frozen=True):
     manifest: Manifest
 
 
-class Sweep(Request, frozen=True):
+class CollectGarbage(Request, frozen=True):
     """Deletes what `state` shows to be garbage. Answers with what went wrong, if anything."""
 
-    lane = "sweep"
+    lane = "garbage"
     state: RunState
 
 
