@@ -11,14 +11,16 @@ import samebits
 from samebits import job as jobs
 from samebits.cli import status
 from samebits.cluster.host import holding
+from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import GenerationPlan, Peer
 from samebits.config import Checkpoints, Evaluation
+from samebits.layout.choose import choose_layout
 from samebits.layout.costs import checkpoint_bytes
 from samebits.layout.layout import Layout
 from samebits.store import Checkpoint, Generation, Steps, open_store
 from samebits.store.held import HeldFiles
 from samebits.system import local_disk, processes
-from tests.cluster.real import CONFIG, kill, ranks_of
+from tests.cluster.real import CONFIG, ROOT, kill, ranks_of
 
 
 def restart_in_a_save(run, meanwhile):
@@ -131,3 +133,13 @@ def test_the_loaded_checkpoint_outlasts_the_next_save(tmp_path, monkeypatch):
     host.holding.after_load()
     host.save(3)
     assert host.steps == {1, 3}
+
+
+@pytest.mark.parametrize("diskless", [False, True])
+def test_only_a_host_without_a_disk_sets_memory_aside_for_its_shards(diskless):
+    job, settings = jobs.load(ROOT / "benchmarks/target.toml", ["train.batch=30"])
+    peer = {"address": "", "ports": (1,) * 8, "cores": 8, "memory": 36 << 30, "diskless": diskless}
+    shapes = host_shapes([Peer(str(host), computer=str(host), **peer) for host in range(16)])
+    layout = choose_layout(job.spec, shapes, settings.layout)
+    room = holding._unused_memory(job.spec, layout, 0, shapes[0].memory)
+    assert (room >= checkpoint_bytes(job.spec) // 16) == diskless

@@ -10,7 +10,7 @@ from samebits.config import LayoutWishes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, evenly, leaves_in
-from samebits.layout.costs import CostModel, rough_seconds
+from samebits.layout.costs import CostModel, checkpoint_bytes, rough_seconds
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.stages import MOST_SUBTREES
 from samebits.spec import Spec
@@ -80,12 +80,12 @@ def _best(fitting: Sequence[_Fit]) -> Layout:
 
 
 def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
-    """Memory that is left over is for a copy of the host's part of a checkpoint, then for a
-    backlog for the link and for taking over others' work."""
+    """Memory that is left over is for a copy of the host's part of a checkpoint, and without a
+    disk for another to hold. Then it is for a backlog for the link, and for others' work."""
     costs = CostModel(spec, layout)
     used = costs.hosts
     room = {host: _usable(hosts[host]) - costs.memory(host).total for host in used}
-    spare = {host: _spare(costs, host, room[host]) * (len(used) > 1) for host in used}
+    spare = {host: _spare(costs, host, room[host], hosts[host]) * (len(used) > 1) for host in used}
     if any(room[host] < costs.save_bytes(host) for host in used):
         layout = replace(layout, save_bytes=max(0, min(room[host] - spare[host] for host in used)))
     if len(used) > 1:
@@ -99,11 +99,13 @@ def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape])
     return _Fit(layout, tightest, room[tightest], seconds, memory.total - memory.processes)
 
 
-def _spare(costs: CostModel, host: int, room: int) -> int:
-    copy = costs.save_bytes(host)
+def _spare(costs: CostModel, host: int, room: int, shape: HostShape) -> int:
+    held = checkpoint_bytes(costs.spec) * costs.layout.ranks[host] // costs.layout.size
+    for nbytes in costs.save_bytes(host), held * shape.diskless:
+        room -= nbytes if nbytes <= room else 0
     busiest = max(costs.memory(each).activations for each in costs.hosts)
     useful = SPARE_PASSES * (busiest + costs.level_bytes(host))
-    return min(room - copy if room >= copy else room, useful)
+    return min(room, useful)
 
 
 def _usable(host: HostShape) -> int:

@@ -8,12 +8,16 @@ import msgspec
 from samebits.text import count
 
 
-class HostShape(msgspec.Struct, frozen=True):
-    """What a host offers: ranks, and the cores and bytes of memory that they share."""
+class HostShape(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a host offers: ranks, and the cores and bytes of memory that they share.
+
+    A `diskless` one holds its shards for a recovery in that memory too.
+    """
 
     ranks: int
     cores: int
     memory: int
+    diskless: bool = False
 
 
 class Layout(msgspec.Struct, frozen=True):

@@ -165,9 +165,7 @@ def plan(
             after_loss = _situation(spec, smaller, shapes[0], rates)
         except Refused as refusal:
             after_loss = str(refusal)
-    saving = {
-        count: _saving(spec, settings, now, shapes[0], rates, count) for count in PREEMPTIONS_A_DAY
-    }
+    saving = {count: _saving(spec, settings, now, rates, count) for count in PREEMPTIONS_A_DAY}
     worst = saving[max(saving)]
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
@@ -226,9 +224,7 @@ def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
     return spare, tuple(batches)
 
 
-def _saving(
-    spec: Spec, settings: Settings, now: Situation, host: HostShape, rates: Rates, a_day: int
-) -> Saving:
+def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day: int) -> Saving:
     """At each preemption the host vanishes without a word, and a new one joins later."""
     policy, step, size = settings.checkpoint, now.step_seconds, checkpoint_bytes(spec)
     move = size / (rates.store_gbytes * 1e9)

@@ -20,6 +20,12 @@ def unnamed_file() -> int | None:
     return None
 
 
+def exists() -> bool:
+    if (fd := unnamed_file()) is not None:
+        os.close(fd)
+    return fd is not None
+
+
 def free_bytes(fd: int) -> int:
     disk = os.fstatvfs(fd)
     return disk.f_bavail * disk.f_frsize

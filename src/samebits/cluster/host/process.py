@@ -33,7 +33,7 @@ from samebits.layout.choose import choose_layout
 from samebits.spec import Spec, differences
 from samebits.state.blocks import blocks_of
 from samebits.store import Store, probe
-from samebits.system import machine, processes
+from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor, Pipe
 from samebits.transport.addresses import Address, address_of, listen
@@ -138,6 +138,7 @@ class Host:
             memory=launch.memory,
             machine=machine.processor(),
             computer=machine.identity(),
+            diskless=not local_disk.exists(),
             hostname=socket.gethostname() + f"/{self._index}" * (len(launch.ranks_per_host) > 1),
         )
         setup = Setup(

@@ -15,7 +15,8 @@ def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
 
     def shape(peer: Peer) -> HostShape:
         ranks, total = len(peer.ports), offered[peer.computer]
-        return HostShape(ranks, max(peer.cores * ranks // total, 1), peer.memory * ranks // total)
+        cores = max(peer.cores * ranks // total, 1)
+        return HostShape(ranks, cores, peer.memory * ranks // total, peer.diskless)
 
     return [shape(peer) for peer in hosts]
 

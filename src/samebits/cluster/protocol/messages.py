@@ -33,6 +33,7 @@ class Peer(Struct, frozen=True):
     machine: str = ""
     computer: str = ""
     hostname: str = ""
+    diskless: bool = False
 
 
 class Failure(Struct, frozen=True):
