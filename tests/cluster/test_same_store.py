@@ -10,7 +10,7 @@ import pytest
 
 import samebits
 from samebits.errors import Unavailable
-from samebits.store import open_store, write_manifest, write_shards
+from samebits.store import open_store, to_retire, write_manifest, write_shards
 from tests.cluster.real import Run, kill, session
 
 
@@ -72,7 +72,9 @@ def test_a_backup_that_is_restored_under_live_hosts_keeps_a_whole_log(run, tmp_p
     run.arm("batch")
     run.caught("batch")
     run.wait(lambda: run.state.latest.step == run.state.step // 5 * 5, "the writes to end")
-    run.wait(lambda: len(os.listdir(Path(run.url, "checkpoints"))) == 2, "the deletions to end")
+    run.wait(lambda: not to_retire(run.state), "the old checkpoints to be retired")
+    folders, kept = Path(run.url, "checkpoints"), len(run.state.checkpoints)
+    run.wait(lambda: len(os.listdir(folders)) == kept, "the deletions to end")
     Path(run.url).rename(tmp_path / "replaced")
     backup.rename(run.url)
     run.release("batch")
