@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
+from samebits.audit import scratch
 from samebits.audit.facts import gather
 from samebits.audit.page import render
-from samebits.cluster.protocol.messages import Finding
+from samebits.cluster.events import Saved
+from samebits.cluster.protocol.messages import Finding, Outcome
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.store import Generation, Host, Record, RunLog, Steps, collect_garbage
 from samebits.store.faults import Passed, Suspect
@@ -120,6 +122,32 @@ def test_a_difference_that_nobody_can_settle_shows_as_a_failure(log):
     found = samebits.status(log.store.url)
     assert (found.condition, found.step, found.saved) == ("failed", 4, 4)
     assert "at least three hosts" in found.cause
+
+
+@pytest.mark.parametrize("auditor_is_wrong", [True, False])
+def test_a_replays_difference_counts_only_once_its_hosts_are_cleared(
+    log, job, monkeypatch, auditor_is_wrong
+):
+    right = log.steps()
+    other = [*right[:5], *(replace(record, digest="0" * 64) for record in right[5:8])]
+
+    def hosts(job, settings, store, ranks, on_event, **_):
+        own = RunLog(store)
+        own.start(job.spec.encode())
+        go_on(own, "abc", other, cleared=4)
+        for event in *other, Saved(8):
+            on_event(event)
+        if auditor_is_wrong:
+            void(own, 8, "b")
+            go_on(own, "acd", right)
+            return Outcome(12, 12, "finished")
+        go_on(own, "abc", other, cleared=6)
+        on_event(Saved(8))
+        pytest.fail("The replay went on past a difference that was cleared.")
+
+    monkeypatch.setattr(scratch, "run_hosts", hosts)
+    found = samebits.replay(log.store.url, job=job, ranks=3, hosts=3)
+    assert (found.ok, found.equal) == ((True, 12) if auditor_is_wrong else (False, 5))
 
 
 def test_the_report_clears_a_step_only_once_all_its_hosts_have_passed(job, tmp_path):
