@@ -47,19 +47,42 @@ INLINE long int8_words(long depth) {
 }
 
 // The larger magnitude, taken on the bits so that NaN is the largest of all.
-INLINE Words wider(Words top, Floats x) {
-    Words size = (Words)absolute(x);
+INLINE Words wider(Words top, Words size) {
 #if defined(AVX512)
     return (Words)_mm512_max_epu32((__m512i)top, (__m512i)size);
+#elif defined(ISA_avx2)
+    return (Words)_mm256_max_epu32((__m256i)top, (__m256i)size);
 #else
-    Words more = (Words)((Mask)size > (Mask)top);
+    Words more = (Words)(size > top);
     return (size & more) | (top & ~more);
 #endif
 }
 
+// The larger magnitude of a + b and a - b. If one is NaN the other isn't finite, and nor is this.
+INLINE Words larger(Floats sum, Floats difference) {
+#if defined(AVX512)
+    return (Words)_mm512_range_ps(sum, difference, 11);
+#else
+    return wider((Words)absolute(sum), (Words)absolute(difference));
+#endif
+}
+
+// The rows in memory of the block that is packed next. Each group asks for `pace` more of them.
+typedef struct {
+    const char *at;
+    long step, bytes, pace;
+} NextRows;
+
+INLINE void ask_for_rows(NextRows *next) {
+    for (long row = 0; row < next->pace; row++, next->at += next->step)
+        for (long at = 0; at < next->bytes; at += 256)
+            UNROLLED(i, 4) prefetch(next->at + at + 64 * i);
+}
+
 // The Hadamard transform of 16 values of each line, which are packed as for a product in bfloat16.
-INLINE void rotate_group(Floats *x, const float *from) {
+INLINE void rotate_group(Floats *x, const float *from, NextRows *next) {
     const int pairs = paired(mode_of(1));
+    ask_for_rows(next);
     UNROLLED(i, GROUP_VALUES) {
         Words word = (Words) * (const UnalignedFloats *)(from + (i >> pairs) * TILE_COLUMNS);
         x[i] = (Floats)(!pairs ? word : i % 2 ? word << 16 : word & 0xFFFF0000);
@@ -75,34 +98,35 @@ INLINE void rotate_group(Floats *x, const float *from) {
 }
 
 // Rotates `size` values of each line into `to`, and returns their largest magnitudes.
-INLINE Floats rotate_block(Floats *to, const float *from, long size) {
+INLINE Floats rotate_block(Floats *to, const float *from, long size, NextRows *next) {
     const long step = words_for(GROUP_VALUES, mode_of(1)) * TILE_COLUMNS;
-    Words top = {0};
+    Words top[2] = {0};
     for (Floats x[GROUP_VALUES], *end = to + size; to < end; to += GROUP_VALUES, from += step) {
-        rotate_group(x, from);
+        rotate_group(x, from, next);
         UNROLLED(i, GROUP_VALUES) to[i] = x[i];
         if (size % (2 * GROUP_VALUES)) {
-            UNROLLED(i, GROUP_VALUES) top = wider(top, x[i]);
+            UNROLLED(i, 8) top[i % 2] = wider(top[i % 2], larger(x[i], x[i + 8]));
             continue;
         }
         __asm__("" ::: "memory"); // or GCC holds both groups, and spills
-        rotate_group(x, from += step);
+        rotate_group(x, from += step, next);
         UNROLLED(i, GROUP_VALUES) {
             const Floats sum = to[i] + x[i], difference = to[i] - x[i];
-            top = wider(wider(top, sum), difference);
+            top[i % 2] = wider(top[i % 2], larger(sum, difference));
             to[i] = sum;
             to[i + GROUP_VALUES] = difference;
         }
         to += GROUP_VALUES;
     }
-    return (Floats)top;
+    return (Floats)wider(top[0], top[1]);
 }
 
 // Quantizes a block of LANES lines into the panels of A or, if `right`, of B, at `to`.
-INLINE void quantize(float *to, long stride, const float *from, long size, int right) {
+INLINE void quantize(float *to, long stride, const float *from, long size, int right,
+                     NextRows *next) {
     const int panel = right ? TILE_COLUMNS : TILE_ROWS, bits = 32 / PER_WORD;
     Floats rotated[INT8_BLOCK];
-    const Floats top = rotate_block(rotated, from, size);
+    const Floats top = rotate_block(rotated, from, size, next);
     const float unit = size % (2 * GROUP_VALUES) ? 0.0019685039f : 0.0013919425f;
     const Floats inverse = 127.0f / maximum(top, splat(0x1p-64f));
     // Adding this rounds, and leaves the integer in the low bits, raised by half of their range.
@@ -124,22 +148,34 @@ INLINE void quantize(float *to, long stride, const float *from, long size, int r
 // The most lines that are read together, and the floats that they need.
 enum { INT8_LINES = 8 * TILE_COLUMNS, INT8_ROOM = INT8_LINES * (INT8_BLOCK + 17) };
 
+// One block of up to `lines` lines. Past the last block of those comes the first of the next lines.
+INLINE Operand block_of(Operand x, long line, long k, long lines) {
+    if (k >= x.depth) line += lines, k = 0;
+    x.at += line * x.line_step + k * x.k_step;
+    x.width = min(lines, x.width - line);
+    x.depth = min(INT8_BLOCK, x.depth - k);
+    return x;
+}
+
 // Packs a slice of A or, if `right`, of B. Each block goes through `room` in bfloat16.
 INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room) {
     const int panel = right ? TILE_COLUMNS : TILE_ROWS;
-    const long group = panel < LANES ? LANES / panel * panel : LANES;
-    const int along = x.k_step == (x.half ? 2 : 4);
+    const long group = panel < LANES ? LANES / panel * panel : LANES, item = x.half ? 2 : 4;
+    const int along = x.k_step == item;
     const long strip = along || TILE_COLUMNS % group ? TILE_COLUMNS / group * group : INT8_LINES;
     const long room_stride = stride_for(words_for(INT8_BLOCK, mode_of(1)), TILE_COLUMNS);
     for (long first = 0; first < x.width; first += strip) {
         for (long k = 0; k < x.depth; k += INT8_BLOCK) {
-            Operand part = x;
-            part.at += first * x.line_step + k * x.k_step;
-            part.width = min(strip, x.width - first);
-            part.depth = min(INT8_BLOCK, x.depth - k);
+            Operand part = block_of(x, first, k, strip);
+            Operand then = block_of(x, first, k + INT8_BLOCK, strip);
             const long size = round_up(part.depth, GROUP_VALUES);
             const long read = words_for(part.depth, mode_of(1));
             const long padding = words_for(size, mode_of(1)) - read;
+            const long groups = ceil_div(part.width, group) * size / GROUP_VALUES;
+            if (!along) then = transposed(then);
+            NextRows next = {then.at, then.line_step, then.depth * item, 0};
+            if (then.depth > 0) next.pace = ceil_div(then.width, groups);
+            part.asked = first || k;
             pack_b_panels(room, room_stride, part, mode_of(1));
             for (long i = 0; i < round_up(part.width, panel); i += group) {
                 float *from = room + i / TILE_COLUMNS * room_stride + i % TILE_COLUMNS;
@@ -147,7 +183,7 @@ INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room)
                     *(UnalignedFloats *)(from + word * TILE_COLUMNS) = splat(0);
                 const long line = first + i;
                 float *block = to + line / panel * stride + line % panel + int8_words(k) * panel;
-                quantize(block, stride, from, size, right);
+                quantize(block, stride, from, size, right, &next);
             }
         }
     }

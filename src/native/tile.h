@@ -27,6 +27,7 @@ typedef struct {
     char *at;
     long width, depth, line_step, k_step;
     int half;
+    int asked; // whether it has been prefetched
 } Operand;
 
 INLINE Operand transposed(Operand x) {
@@ -146,7 +147,9 @@ INLINE void read_blocks(Destination dest, Operand x, int along, int half, Mode m
     const long group = dest.panel && dest.panel < LANES ? LANES / dest.panel * dest.panel : LANES;
     const long width = round_up(x.width, dest.panel ? dest.panel : 1);
     const long band = along ? round_up(BAND, group) : width;
-    const long ahead = along ? band * x.line_step : max(values, AHEAD / item / width) * x.k_step;
+    const long ahead = x.asked ? 0
+                       : along ? band * x.line_step
+                               : max(values, AHEAD / item / width) * x.k_step;
     for (long first = 0; first < width; first += band) {
         for (long k = 0; k < x.depth; k += values) {
             for (long line = first; line < min(first + band, width); line += group) {
