@@ -10,6 +10,10 @@
 enum { INT8_BLOCK = 128, GROUP_VALUES = 16, HEADER = 2 };
 enum { FLIPPED = 0x7888 }; // the values of each group that change sign
 
+// Six rows hide the latency of AVX2's FMA. Integers don't need them, and panels that many products
+// share have to be a power of two wide.
+enum { INT8_ROWS = TILE_ROWS == 6 ? 4 : TILE_ROWS };
+
 // add_dots(sum, a, b) adds to each lane the dot product of its PER_WORD integers in a and in b.
 // With UNSIGNED_A those of a are stored 128 higher, and the sums start lower to make up for it.
 #if defined(__AVX512VNNI__)
@@ -124,7 +128,7 @@ INLINE Floats rotate_block(Floats *to, const float *from, long size, NextRows *n
 // Quantizes a block of LANES lines into the panels of A or, if `right`, of B, at `to`.
 INLINE void quantize(float *to, long stride, const float *from, long size, int right,
                      NextRows *next) {
-    const int panel = right ? TILE_COLUMNS : TILE_ROWS, bits = 32 / PER_WORD;
+    const int panel = right ? TILE_COLUMNS : INT8_ROWS, bits = 32 / PER_WORD;
     Floats rotated[INT8_BLOCK];
     const Floats top = rotate_block(rotated, from, size, next);
     const float unit = size % (2 * GROUP_VALUES) ? 0.0019685039f : 0.0013919425f;
@@ -159,10 +163,10 @@ INLINE Operand block_of(Operand x, long line, long k, long lines) {
 
 // Packs a slice of A or, if `right`, of B. Each block goes through `room` in bfloat16.
 INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room) {
-    const int panel = right ? TILE_COLUMNS : TILE_ROWS;
-    const long group = panel < LANES ? LANES / panel * panel : LANES, item = x.half ? 2 : 4;
+    const int panel = right ? TILE_COLUMNS : INT8_ROWS;
+    const long item = x.half ? 2 : 4;
     const int along = x.k_step == item;
-    const long strip = along || TILE_COLUMNS % group ? TILE_COLUMNS / group * group : INT8_LINES;
+    const long strip = along ? TILE_COLUMNS : INT8_LINES;
     const long room_stride = stride_for(words_for(INT8_BLOCK, mode_of(1)), TILE_COLUMNS);
     for (long first = 0; first < x.width; first += strip) {
         for (long k = 0; k < x.depth; k += INT8_BLOCK) {
@@ -171,13 +175,13 @@ INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room)
             const long size = round_up(part.depth, GROUP_VALUES);
             const long read = words_for(part.depth, mode_of(1));
             const long padding = words_for(size, mode_of(1)) - read;
-            const long groups = ceil_div(part.width, group) * size / GROUP_VALUES;
+            const long groups = ceil_div(part.width, LANES) * size / GROUP_VALUES;
             if (!along) then = transposed(then);
             NextRows next = {then.at, then.line_step, then.depth * item, 0};
             if (then.depth > 0) next.pace = ceil_div(then.width, groups);
             part.asked = first || k;
             pack_b_panels(room, room_stride, part, mode_of(1));
-            for (long i = 0; i < round_up(part.width, panel); i += group) {
+            for (long i = 0; i < round_up(part.width, panel); i += LANES) {
                 float *from = room + i / TILE_COLUMNS * room_stride + i % TILE_COLUMNS;
                 for (long word = read; word < read + padding; word++)
                     *(UnalignedFloats *)(from + word * TILE_COLUMNS) = splat(0);
@@ -197,9 +201,9 @@ enum { INT8_HELD_ROWS = LANES == 16 ? 5 : 0 };
 INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
     const float *a_scales = p->a;
     const UnalignedFloats *b_scales = (const UnalignedFloats *)p->b;
-    Mask dots[TILE_ROWS][TILE_VECTORS];
-    CELLS(i, j, TILE_ROWS) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
-    p->a += HEADER * TILE_ROWS;
+    Mask dots[INT8_ROWS][TILE_VECTORS];
+    CELLS(i, j, INT8_ROWS) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
+    p->a += HEADER * INT8_ROWS;
     p->b += HEADER * TILE_COLUMNS;
     ask_ahead(p, HEADER);
     do {
@@ -207,9 +211,9 @@ INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
         UNROLLED(k, 4) {
             const uint32_t *a = (const uint32_t *)p->a;
             const UnalignedFloats *b = (const UnalignedFloats *)p->b;
-            CELLS(i, j, TILE_ROWS)
+            CELLS(i, j, INT8_ROWS)
                 dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], (Words)b[j]);
-            p->a += TILE_ROWS;
+            p->a += INT8_ROWS;
             p->b += TILE_COLUMNS;
         }
         OPAQUE(p->a); // or GCC multiplies to find where the loop left these
@@ -219,7 +223,7 @@ INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
     OPAQUE(last); // or GCC loads these before the loop, and spills
     OPAQUE(a_scales);
     OPAQUE(b_scales);
-    CELLS(i, j, TILE_ROWS) {
+    CELLS(i, j, INT8_ROWS) {
         const Floats scale = splat(a_scales[i]) * b_scales[j];
         const Floats sum = (i < INT8_HELD_ROWS ? sums : last)[i].at[j];
         sums[i].at[j] = fmadd(converted(dots[i][j], Floats), scale, sum);

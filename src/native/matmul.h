@@ -14,6 +14,7 @@ enum {
     PACKED_RIGHT_WORDS = 98304, // leaves room for the next block to arrive
     STACK_SIDE = 1024, // with several chunks, every tile of a block saves its sums between them
     STREAMS = LANES == 16 ? 2 : 0, // narrower tiles have no loads to spare for prefetching
+    INT8_STREAMS = LANES >= 8 ? 2 : 0,
     HELD_ROWS = LANES == 16 ? 6 : 0,
     THIN_ROWS = LANES == 16 ? 16 : 4,
 };
@@ -29,12 +30,12 @@ static __attribute__((noinline)) void merge_levels(float *top, long level, long 
 }
 
 // Adds the sums to the `merges` values under `top`, and leaves the result on the stack.
-INLINE void merge(Line *top, Line *sums, int merges, int rounds) {
+INLINE void merge(Line *top, Line *sums, int rows, int merges, int rounds) {
     for (; !rounds && merges > 0; merges--) {
         top -= TILE_ROWS;
-        CELLS(i, j, TILE_ROWS) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
+        CELLS(i, j, rows) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
     }
-    CELLS(i, j, TILE_ROWS) top[i].at[j] = sums[i].at[j];
+    CELLS(i, j, rows) top[i].at[j] = sums[i].at[j];
     if (merges) merge_levels((float *)top, TILE, merges, 1);
 }
 
@@ -55,7 +56,7 @@ INLINE void follow_schedule(Line *stack, const Chunk *chunk, Panels p, Mode mode
             micro_kernel(sums, NULL, &p, s->words, mode);
             CELLS(i, j, TILE_ROWS) sums[i].at[j] += (i < HELD_ROWS ? held : top)[i].at[j];
         }
-        merge(top, sums, s->merges - waits, chunk->rounds);
+        merge(top, sums, TILE_ROWS, s->merges - waits, chunk->rounds);
     }
 }
 
@@ -65,29 +66,29 @@ INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p) {
         Line sums[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
         const Line *last = s->resumes ? top : zeros;
         if (!s->words) { // only empty slices were left of the leaf
-            CELLS(i, j, TILE_ROWS) sums[i].at[j] = last[i].at[j];
+            CELLS(i, j, INT8_ROWS) sums[i].at[j] = last[i].at[j];
         } else {
             CELLS(i, j, INT8_HELD_ROWS) sums[i].at[j] = last[i].at[j];
             for (;; s++, last = top) {
                 int8_kernel(sums, last, &p, s->words);
                 if (s + 1 == end || !s[1].resumes) break;
-                CELLS(i, j, TILE_ROWS) if (i >= INT8_HELD_ROWS) top[i].at[j] = sums[i].at[j];
+                CELLS(i, j, INT8_ROWS) if (i >= INT8_HELD_ROWS) top[i].at[j] = sums[i].at[j];
             }
         }
-        merge(top, sums, s->merges, chunk->rounds);
+        merge(top, sums, INT8_ROWS, s->merges, chunk->rounds);
     }
 }
 
 // Not inlined, so that the accumulators have the registers to themselves.
-#define TILE_RUNNER(name, follow, ...)                                                             \
+#define TILE_RUNNER(name, streams, follow, ...)                                                    \
     static __attribute__((noinline)) void name(Line *stack, const Chunk *chunk, const float *a,    \
                                                const float *b, Upcoming next_a, Upcoming next_b) { \
-        const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS, STREAMS, {next_a, next_b}};          \
+        const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS, streams, {next_a, next_b}};          \
         follow(stack, chunk, panels, ##__VA_ARGS__);                                               \
     }
-TILE_RUNNER(float_tile, follow_schedule, AS_IS)
-TILE_RUNNER(paired_tile, follow_schedule, BF16_PAIRS)
-TILE_RUNNER(int8_tile, follow_blocks)
+TILE_RUNNER(float_tile, STREAMS, follow_schedule, AS_IS)
+TILE_RUNNER(paired_tile, STREAMS, follow_schedule, BF16_PAIRS)
+TILE_RUNNER(int8_tile, INT8_STREAMS, follow_blocks)
 
 // Asks for a tile's output and addends, which arrive while its chains run.
 INLINE void prefetch_tile(const Job *job, long row, long column) {
@@ -155,15 +156,16 @@ INLINE void copy_levels(float *to, long to_level, const float *from, long from_l
 // Panels may be in main memory. So each row of tiles shares the asking for the next panel of A, and
 // the last rows that for the next block of B.
 static void run_block(const Job *job, const Chunk *chunk, Block *x, Mode mode) {
-    const long over = ceil_div(x->columns, TILE_COLUMNS), down = ceil_div(x->rows, TILE_ROWS);
-    const long a_pace = ceil_div(4 * TILE_ROWS, over);
+    const int tall = panel_lines(0, mode);
+    const long over = ceil_div(x->columns, TILE_COLUMNS), down = ceil_div(x->rows, tall);
+    const long a_pace = ceil_div(4 * tall, over);
     const long b_pace = max(4, ceil_div(4 * TILE_COLUMNS, down));
     const long next_block = over * x->b_stride;
     const long found = chunk->stretch->top + chunk->stretch->resumes;
     const long left = x->last ? 0 : chunk->levels;
     for (long i = 0; i < down; i++) {
-        const long row = x->row + i * TILE_ROWS, b_asked = (down - 1 - i) * b_pace;
-        const long rows = min(x->rows - i * TILE_ROWS, TILE_ROWS);
+        const long row = x->row + i * tall, b_asked = (down - 1 - i) * b_pace;
+        const long rows = min(x->rows - i * tall, tall);
         for (long j = 0; j < over; j++, x->saved += x->saved_level ? TILE : 0) {
             const long column = x->column + j * TILE_COLUMNS;
             const long count = min(x->columns - j * TILE_COLUMNS, TILE_COLUMNS);
@@ -182,6 +184,8 @@ static void run_block(const Job *job, const Chunk *chunk, Block *x, Mode mode) {
                 copy_levels(x->saved, x->saved_level, x->stack, TILE, chunk->lowest, left);
             else if (rows == TILE_ROWS && count == TILE_COLUMNS)
                 epilogue(job, (Line *)x->stack, TILE_ROWS, row, column, TILE_COLUMNS);
+            else if (rows == INT8_ROWS && count == TILE_COLUMNS)
+                epilogue(job, (Line *)x->stack, INT8_ROWS, row, column, TILE_COLUMNS);
             else ragged_epilogue(job, x->stack, TILE_COLUMNS, row, rows, column, count);
         }
     }
@@ -261,16 +265,18 @@ static int matmul(const Job *job) {
                                               : min(LEFT_WORDS / kc, STACK_SIDE);
     const long mc = block_size(m, max_mc, 2 * TILE_ROWS);
 
-    Side a = {NULL, stride_for(kc, TILE_ROWS)}, b = {NULL, stride_for(kc, TILE_COLUMNS)};
-    const long a_room = packed_a->at ? 0 : ceil_div(mc + LANES, TILE_ROWS) * a.stride;
+    const int tall = panel_lines(0, mode);
+    Side a = {NULL, stride_for(kc, tall)}, b = {NULL, stride_for(kc, TILE_COLUMNS)};
+    const long a_room = packed_a->at ? 0 : ceil_div(mc + LANES, tall) * a.stride;
     const long b_room = packed_b->at ? 0 : nc / TILE_COLUMNS * b.stride;
-    const long saved_level = whole ? 0 : mc * wide, stack_room = depth * (TILE + saved_level);
+    const long saved_level = whole ? 0 : mc / tall * TILE_ROWS * wide;
+    const long stack_room = depth * (TILE + saved_level);
     if (!(a.at = scratch(4 * (a_room + b_room + stack_room + (mode == INT8) * INT8_ROOM))))
         return -1;
     b.at = a.at + a_room;
     float *const stacks = b.at + b_room, *const room = stacks + stack_room;
-    if (packed_a->at) a = packed_side(packed_a, 0, job->start['M' - 'A'], m, words);
-    if (packed_b->at) b = packed_side(packed_b, 1, job->start['N' - 'A'], n, words);
+    if (packed_a->at) a = packed_side(packed_a, tall, job->start['M' - 'A'], m, words);
+    if (packed_b->at) b = packed_side(packed_b, TILE_COLUMNS, job->start['N' - 'A'], n, words);
     if (!a.at || !b.at) return -1;
     Block block = {.a_stride = a.stride, .b_stride = b.stride};
     block.stack = stacks;

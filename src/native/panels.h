@@ -37,6 +37,11 @@ typedef struct {
 
 INLINE Mode product_mode(long format) { return format == FORMAT_INT8 ? INT8 : mode_of(format); }
 
+// The lines in a panel of A or, if `right`, of B.
+INLINE int panel_lines(int right, Mode mode) {
+    return right ? TILE_COLUMNS : mode == INT8 ? INT8_ROWS : TILE_ROWS;
+}
+
 INLINE long packed_words(long depth, Mode mode) {
     return mode == INT8 ? int8_words(depth) : words_for(depth, mode);
 }
@@ -117,8 +122,8 @@ typedef struct {
 
 // The panels in `x`, whose rows are PACKED_LINES lines each, from line `first` on. `at` is NULL
 // unless `x` can hold `count` lines of `words`.
-static Side packed_side(const Array *x, int right, long first, long count, long words) {
-    const long panel = right ? TILE_COLUMNS : TILE_ROWS, each = x->size[1] / PACKED_LINES;
+static Side packed_side(const Array *x, long panel, long first, long count, long words) {
+    const long each = x->size[1] / PACKED_LINES;
     const int fits = PACKED_LINES % panel == 0 && first % panel == 0 &&
                      x->size[0] * PACKED_LINES >= first + count && each >= words + 16 &&
                      (x->size[0] == 1 || x->step[0] == 4 * x->size[1]);
@@ -128,13 +133,13 @@ static Side packed_side(const Array *x, int right, long first, long count, long 
 // Packs all of one operand, for products to share. Its arrays have a row for each line.
 static int pack(const Job *job) {
     const long leaves = job->integer[PACK_LEAVES], lines = SIZE('N');
-    const int right = job->integer[PACK_RIGHT] != 0, panel = right ? TILE_COLUMNS : TILE_ROWS;
     const Mode mode = product_mode(job->integer[PACK_FORMAT]);
+    const int right = job->integer[PACK_RIGHT] != 0, panel = panel_lines(right, mode);
     const Array *const first = job->array + 1, *const end = job->array + job->arrays;
     long words = 0;
     for (const Array *x = first; x < end; x++)
         words += leaves * packed_words(x->size[1] / leaves, mode);
-    const Side side = packed_side(job->array, right, job->start['N' - 'A'], lines, words);
+    const Side side = packed_side(job->array, panel, job->start['N' - 'A'], lines, words);
     float *to = side.at, *room = scratch(4 * INT8_ROOM);
     if (!to || !room) return -1;
     for (long leaf = 0; leaf < leaves; leaf++) {
@@ -152,7 +157,7 @@ static int pack(const Job *job) {
 // The panels of a chunk, for `count` rows of A or, if `right`, columns of B.
 static const float *panels_of(Side side, const Chunk *chunk, int right, long from, long count,
                               Mode mode, float *room) {
-    const int panel = right ? TILE_COLUMNS : TILE_ROWS;
+    const int panel = panel_lines(right, mode);
     if (side.packed) return side.at + from / panel * side.stride + chunk->first_word * panel;
     float *to = side.at;
     for (const Slice *s = chunk->slice; s < chunk->slice + chunk->slices; s++) {

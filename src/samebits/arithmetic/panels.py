@@ -10,9 +10,10 @@ LINES = 32  # of the operand, in one row of its panels
 _SPARE_WORDS = 18  # packing writes a little past a line's end
 
 
-def available(right: bool) -> bool:
-    """AVX2's tile has six rows, which don't divide `LINES`."""
-    return instruction_set() != ORACLE and (right or instruction_set() != "avx2")
+def available(right: bool, operands: Format) -> bool:
+    """AVX2's tile for floats has six rows, which don't divide `LINES`."""
+    divides = right or operands is Format.INT8 or instruction_set() != "avx2"
+    return divides and instruction_set() != ORACLE
 
 
 def shape(lines: int, depths: Sequence[int], leaves: int, operands: Format) -> tuple[int, int]:

@@ -40,7 +40,7 @@ def operands(b: Builder, calls: Sequence[Call]) -> list[Call]:
     packing: dict[int, list[Call]] = {}
     for index, x in _operands(b, calls):
         count, depths = x.lines[0].shape[0], [each.shape[1] for each in x.lines]
-        if not panels.available(x.right):
+        if not panels.available(x.right, x.format):
             continue
         shape = panels.shape(count, depths, x.leaves, x.format)
         settings = x.lines, x.right, x.leaves, x.format
