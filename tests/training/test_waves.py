@@ -100,3 +100,17 @@ def test_the_loss_borrows_the_ring_and_takes_less_of_the_arena():
     results, sizes = zip(*on_workers(job, waves(2), work), strict=True)
     assert gather(results) == reference(job, 2)
     assert max(sizes) <= activation_bytes(job.spec.graph, 1, 1).own - 32 * 4000 * 2
+
+
+def test_two_waves_need_one_summed_gradient_and_none_for_an_untied_embedding():
+    job = job_of(*llama(dim=64, layers=6, tied=False), batch=4)
+
+    def work(worker):
+        result, sums = take_steps(worker, [1, 2]), worker._reduce_scatter._sums
+        pool = sum(array.nbytes for arrays in sums.pool._free.values() for array in arrays)
+        assert "embed.weight" not in sums.gradients.dense
+        return result, pool / sum(array.nbytes for array in sums.gradients.dense.values())
+
+    results, fractions = zip(*on_workers(job, waves(2), work), strict=True)
+    assert gather(results) == reference(job, 2)
+    assert max(fractions) < 0.5

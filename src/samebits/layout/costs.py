@@ -112,7 +112,8 @@ class CostModel:
         self._subtrees = sum(len(nodes) for shipped in self._shipped for nodes in shipped)
         self._memory: dict[int, Memory] = {}
         self._waiting: dict[int, int] = {}
-        self._dense = sum(dense_sizes(spec.graph, tp=1))
+        self._dense_sizes = dense_sizes(spec.graph, tp=1)
+        self._dense = sum(self._dense_sizes)
 
     def memory(self, host: int) -> Memory:
         if host not in self._memory:
@@ -124,8 +125,10 @@ class CostModel:
         ranks = layout.ranks_on(host)
         owned = len(ranks) / layout.size
 
+        elsewhere = buckets.in_place.keys() | buckets.looked_up
+
         def summed(info: ParameterInfo) -> bool:
-            return info.trainable and info.name not in buckets.in_place
+            return info.trainable and info.name not in elsewhere
 
         state = sum(
             _size(info) * (optimizer.slots(spec, info) - (not info.downcast) + summed(info))
@@ -136,6 +139,8 @@ class CostModel:
         gradients, activations = max(needs, key=sum)
         waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
         exchange = buckets.dtype.itemsize * self._dense * owned * waiting
+        if layout.waves and waiting:
+            exchange -= 4 * sum(map(self._dense_in, buckets.wait_in_place))
         if owned < 1:
             exchange += owned * sum(info.copy_bytes for info in spec.graph.parameters)
         queues = whole_matrices.queues(self._homes[host], layout, host)
@@ -152,6 +157,9 @@ class CostModel:
             processes=0,
         )
         return tensors._replace(processes=process_bytes(spec.graph, layout, host, tensors.total))
+
+    def _dense_in(self, bucket: int) -> int:
+        return sum(self._dense_sizes[use] for use in self._buckets.buckets[bucket].uses)
 
     def _for_passes(self, assignment: BatchAssignment, host: int) -> tuple[int, int]:
         """The bytes of the host's gradients, and of its activations."""

@@ -1,6 +1,7 @@
 """Buckets: the runs of consecutive gradient uses that leave for their owners together."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
@@ -77,8 +78,17 @@ class Buckets:
         self._alone = alone = layout.replicas == 1
         first = {use.parameter: index for index, use in reversed(list(enumerate(graph.uses)))}
         self.in_place = {name: use for name, use in first.items() if alone and dense[use]}
+        # An embedding that nothing else reads keeps only the rows that were looked up.
+        counts = Counter(use.parameter for use in graph.uses)
+        self.looked_up = {x.parameter for x in graph.uses if x.sparse and counts[x.parameter] == 1}
         self.sums = graph.gradient_format
         self.dtype = (Format.FP32 if alone else self.sums).dtype
+
+        # In these buckets, one subtree can wait for its sibling where their sum will end up.
+        firsts = set(first.values()) if self.dtype == Format.FP32.dtype and not alone else set()
+        self.wait_in_place = {
+            index for index, x in enumerate(self.buckets) if not x.sparse and firsts >= set(x.uses)
+        }
 
         sizes = list(map(self.size_of, range(len(self.buckets))))
         ring = max((sum(sizes[at : at + RING_BUCKETS]) for at in range(len(sizes))), default=0)

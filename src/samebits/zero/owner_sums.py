@@ -4,11 +4,12 @@ Subtrees may come in any order and from any host, and none is ever turned away, 
 another's compute. Only a subtree whose sibling is still missing takes memory.
 """
 
+import math
 import threading
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -24,7 +25,7 @@ from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 
-# A dense bucket's is the owner's piece of each use, end to end, in an array from the pool.
+# A dense bucket's is the owner's piece of each use, end to end, in an array from `room_for`.
 Value = Array | Sparse
 
 
@@ -52,7 +53,6 @@ class Target(NamedTuple):
 
     use: int
     piece: Piece
-    out: Array  # the optimizer's gradient
     within: slice  # of a dense bucket's value
     after: int | None  # the bucket of the parameter's use before this one
 
@@ -72,14 +72,18 @@ class OwnerSums:
         self.root, self._buckets, self._optimizer = root, buckets, optimizer
         seen: dict[str, int] = {}
         for bucket, owned in enumerate(pieces):
-            outs = [optimizer.gradients[piece.info.name] for _, piece in owned]
-            ends = accumulate(out.size for out in outs)
-            for (use, piece), out, end in zip(owned, outs, ends, strict=True):
-                target = Target(
-                    use, piece, out, slice(end - out.size, end), seen.get(piece.info.name)
-                )
+            edges = accumulate((math.prod(piece.shape) for _, piece in owned), initial=0)
+            for (use, piece), within in zip(owned, pairwise(edges), strict=True):
+                target = Target(use, piece, slice(*within), seen.get(piece.info.name))
                 self.targets.setdefault(bucket, []).append(target)
                 seen[piece.info.name] = bucket
+        self.gradients = optimizer.gradients
+        self._places = {
+            bucket: self.gradients.end_to_end([each.piece.info.name for each in targets])
+            for bucket, targets in self.targets.items()
+            if bucket in buckets.wait_in_place
+        }
+        self._unused = dict(self._places)
         self._lock = threading.Lock()
         self._waiting: dict[tuple[int, Span], Value] = {}
         self._whole: dict[int, Value] = {}
@@ -89,6 +93,12 @@ class OwnerSums:
     def nbytes(self, bucket: int) -> int:
         """The size of a dense bucket's value."""
         return int(self.targets[bucket][-1].within.stop) * self._buckets.dtype.itemsize
+
+    def room_for(self, bucket: int) -> Array:
+        """For a value of a dense bucket. Only the thread that calls `wait` may ask."""
+        if bucket in self._unused:
+            return self._unused.pop(bucket)
+        return self.pool.take(self.nbytes(bucket)).view(self._buckets.dtype)
 
     def add(self, bucket: int, node: Span, value: Value) -> None:
         """Take over a subtree's gradient. Raises ValueError if it can't be part of this step."""
@@ -101,7 +111,7 @@ class OwnerSums:
                     break
                 terms.append(self._waiting.pop((bucket, sibling)))
                 node = parent
-            value = self._sum(terms)
+            value = self._sum(terms, self._places.get(bucket))
             if node != self.root:
                 self._waiting[bucket, node] = value
                 return
@@ -124,18 +134,21 @@ class OwnerSums:
             pending.wait()
         with self._lock:
             squares, self._squares, self._wake = self._squares, {}, None
+        self._unused = dict(self._places)
         return add_squares(squares.values())
 
-    def _sum(self, terms: list[Value]) -> Value:
+    def _sum(self, terms: list[Value], place: Array | None) -> Value:
         """A subtree and its siblings on the way up. Which one is on the left changes no sum."""
         total, sums = terms[0], self._buckets.sums
         if isinstance(total, tuple):
             for term in terms[1:]:
                 total = add_sparse(total, cast(Sparse, term), sums)
         elif len(arrays := cast(list[Array], terms)) > 1:
+            total = next((array for array in arrays if array is place), total)
             kernels.add(total, arrays, sums=sums)
-            for array in arrays[1:]:
-                self.pool.give(array)
+            for array in arrays:
+                if array is not total:
+                    self.pool.give(array)
         return total
 
     def _finish_what_can_be(self) -> None:
@@ -143,23 +156,27 @@ class OwnerSums:
         for bucket in sorted(self._whole):
             targets = self.targets[bucket]
             if all(each.after in (None, bucket) or each.after in self._squares for each in targets):
-                self._write(targets, self._whole.pop(bucket))
+                self._write(bucket, self._whole.pop(bucket))
                 self._squares[bucket] = self._optimizer.squares(bucket)
         if self._wake and len(self._squares) == len(self.targets):
             self._wake()
 
-    def _write(self, targets: list[Target], value: Value) -> None:
+    def _write(self, bucket: int, value: Value) -> None:
+        targets, dense = self.targets[bucket], self.gradients.dense
         if isinstance(value, tuple):
             (target,), (rows, values) = targets, value
+            if (name := target.piece.info.name) not in dense:
+                self.gradients.sparse[name] = value
+                return
             if target.after is None:
-                target.out.fill(0)
-            target.out[rows] += values
-            return
-        for target in targets:
-            out = target.out.reshape(-1)
-            earlier = [] if target.after is None else [out]
-            kernels.add(out, [*earlier, value[target.within]])
-        self.pool.give(value)
+                dense[name].fill(0)
+            dense[name][rows] += values
+        elif value is not self._places.get(bucket):
+            for target in targets:
+                out = dense[target.piece.info.name].reshape(-1)
+                earlier = [] if target.after is None else [out]
+                kernels.add(out, [*earlier, value[target.within]])
+            self.pool.give(value)
 
 
 @lru_cache(4096)

@@ -158,7 +158,7 @@ class ReduceScatter:
         terms = [(each, self._parts(shipment, places, each.use, each.piece)) for each in targets]
 
         def as_a_subtree() -> None:
-            value = sums.pool.take(sums.nbytes(bucket)).view(self._buckets.dtype)
+            value = sums.room_for(bucket)
             for target, parts in terms:
                 kernels.add(value[target.within], parts, merges, self._buckets.sums)
             sums.add(bucket, shipment.node, value)
@@ -166,9 +166,11 @@ class ReduceScatter:
         if shipment.node != sums.root or any(each.after is not None for each in targets):
             return as_a_subtree
         calls = [
-            kernels.add.bind(target.out.reshape(-1), parts, merges, self._buckets.sums)
+            kernels.add.bind(out.reshape(-1), parts, merges, self._buckets.sums)
             for target, parts in terms
-            if not np.may_share_memory(target.out, parts[0])
+            if not np.may_share_memory(
+                out := sums.gradients.dense[target.piece.info.name], parts[0]
+            )
         ]
 
         def as_the_whole_sum() -> None:
@@ -231,10 +233,10 @@ class ReduceScatter:
         return value
 
     def _sparse(self, bucket: int, data: Array) -> Value:
-        row, dtype = self._sums.targets[bucket][0].out[0], self._buckets.dtype
-        count = len(data) // (4 + row.size * dtype.itemsize)
+        row, dtype = self._sums.targets[bucket][0].piece.shape[1:], self._buckets.dtype
+        count = len(data) // (4 + math.prod(row) * dtype.itemsize)
         rows, values = data[: 4 * count].view(np.int32), data[4 * count :].view(dtype)
-        return rows, kernels.widened(values).reshape(count, *row.shape)
+        return rows, kernels.widened(values).reshape(count, *row)
 
 
 def _merges(shipment: Shipment) -> tuple[int, ...]:

@@ -25,6 +25,7 @@ from samebits.store import Manifest, Store
 from samebits.zero.all_gather import Checksum, WeightShard
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
+from samebits.zero.summed_gradients import SummedGradients
 
 Reader = Callable[[Store, Manifest, Mapping[int, Sequence[Array]]], None]  # as `read_blocks` is
 
@@ -34,7 +35,7 @@ class _Stretch(NamedTuple):
 
     checksum: Checksum  # of these rows of the working copy
     arrays: list[Array]  # the master weights, then the moments
-    gradient: Array
+    gradient: Callable[[], Array]  # if it is trainable
     within: slice  # of the rows that the rank owns of the parameter
     blocks: list[tuple[Block, list[Array]]]
     state_checksums: dict[int, int]  # by index in `arrays`, for all but the working copy
@@ -80,24 +81,17 @@ class ShardedOptimizer:
     ) -> None:
         self._spec, self._rank = spec, rank
         pieces = [piece for runs in memory.partition.runs for piece in runs.get(rank, {}).values()]
-        self.gradients: dict[str, Array] = {}
+        self.gradients = SummedGradients(spec.graph, layout.tp, rank, memory, pieces)
         shapes = []
         for piece in pieces:
             info = piece.info
             count = optimizer.slots(spec, info)  # how many arrays to allocate for this piece
             if not info.downcast:
                 count -= 1  # the master weights are in the working copy
-            if (use := memory.buckets.in_place.get(info.name)) is not None:
-                whole = memory.gradients[rank].dense(use, 0)
-                self.gradients[info.name] = whole[piece.local_rows(layout.tp)]
-            elif info.trainable:
-                count += 1  # the summed gradient
             shapes.append((count, *piece.shape))
         held = {}
         for piece, space in zip(pieces, _carve(shapes), strict=True):
             name, arrays = piece.info.name, list(space)
-            if piece.info.trainable and name not in self.gradients:
-                self.gradients[name] = arrays.pop()
             if not piece.info.downcast:
                 arrays.insert(0, memory.weights[name][piece.rows])
             held[name] = piece, arrays
@@ -109,7 +103,7 @@ class ShardedOptimizer:
                 (block, [array[piece.within(block.start, block.stop)] for array in arrays])
                 for block in checksum.stretch.blocks
             ]
-            gradient = self.gradients.get(piece.info.name, arrays[0])[rows]
+            gradient = self.gradients.reader(piece.info.name, rows)
             return _Stretch(checksum, [array[rows] for array in arrays], gradient, rows, blocks, {})
 
         self._buckets = [[stretch(checksum) for checksum in shard.checksums] for shard in shards]
@@ -118,9 +112,9 @@ class ShardedOptimizer:
             self._by_name.setdefault(each.piece.info.name, []).append(each)
         self._gradient_blocks = [
             [
-                each.gradient[each.piece.within(block.start, block.stop)]
+                self.gradients.reader(x.parameter, held[x.parameter][0].within(x.start, x.stop))
                 for each in stretches
-                for block, _ in each.blocks
+                for x, _ in each.blocks
             ]
             for stretches in self._buckets
         ]
@@ -154,20 +148,22 @@ class ShardedOptimizer:
 
     def squares(self, bucket: int) -> int | None:
         """The sum of squares of the gradients that this bucket finishes."""
-        return clipping.add_squares(map(clipping.squares, self._gradient_blocks[bucket]))
+        return clipping.add_squares(clipping.squares(x()) for x in self._gradient_blocks[bucket])
 
     def write_direction(self, decision: optimizer.Decision, name: str, out: Array) -> None:
         """Muon's first stage, on this rank's rows of a matrix. It touches only their momentum."""
         for each in self._by_name[name]:
             each.check_state(self._rank, first=1)
-            optimizer.direction(self._spec, decision, out[each.within], each.arrays, each.gradient)
+            optimizer.direction(
+                self._spec, decision, out[each.within], each.arrays, each.gradient()
+            )
             each.renew_state(first=1)
 
     def layer_squares(self) -> Iterator[tuple[str, metrics.Total]]:
         """What this rank's blocks add to their layers' norms. Ask before the update."""
         for each in self._stretches():
             for block, arrays in each.blocks if each.piece.info.trainable else ():
-                gradient = each.gradient[each.piece.within(block.start, block.stop)]
+                gradient = each.gradient()[each.piece.within(block.start, block.stop)]
                 yield from metrics.of_block(block.parameter, gradient, arrays[0])
 
     def update(
@@ -185,7 +181,7 @@ class ShardedOptimizer:
         for each in self._buckets[bucket]:
             each.check(self._rank)
             if decision and decision.applies:
-                info, gradient = each.piece.info, each.gradient
+                info, gradient = each.piece.info, each.gradient()
                 if orthogonalized and optimizer.is_muon(self._spec, info):
                     gradient = orthogonalized(info.name)[each.within]
                 copy = each.checksum.values if info.downcast else None
