@@ -41,8 +41,10 @@ SPEEDUP = {Format.FP32: 1, Format.BF16: 2, Format.INT8: 3}  # of a step, by its 
 LINK_BYTES = 3e9
 PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
 MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
-WAVE_SECONDS_AN_ELEMENT = 0.1e-9  # doing so for a micro-batch, instead of adding it in its product
-WAVE_SECONDS = 10e-3  # and the replicas' waits for each other
+# On one host, each further pass takes every replica's weights and gradient over one memory bus.
+BUS_SECONDS_AN_ELEMENT = 0.13e-9
+CACHED_ELEMENTS = 1 << 23
+WAVE_SECONDS = 10e-3  # handing over each further gradient, and the replicas' waits for each other
 PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # Each doubling of a TP group adds this over the model's width: for narrower products, traffic
 # between cores, and waiting for the slowest rank in calls that are too small to steal from.
@@ -369,8 +371,9 @@ def rough_seconds(
     elements = sum(dense_sizes(graph, tp))
     seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
     seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
-    if layout.waves:
-        seconds += (passes - 1) * (elements * WAVE_SECONDS_AN_ELEMENT + WAVE_SECONDS)
+    if layout.replicas > 1 and max(layout.ranks) == layout.size:
+        bus = max(0, elements - CACHED_ELEMENTS) * layout.size * BUS_SECONDS_AN_ELEMENT
+        seconds += (passes - 1) * (bus + WAVE_SECONDS * layout.waves)
     seconds *= 1 if all(map(layout.groups_fit_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS
     cores = [
         min(threads, max(1, host.cores // used))
