@@ -25,7 +25,7 @@ Planning that model showed three things that we had wrong:
 
 ## Two resolutions
 
-`layout/costs.py` times a step twice, from the same `leaf_seconds` and `slowdown`. `rough_seconds`
+`layout/` times a step twice, from the same `leaf_seconds` and `slowdown`. `rough_seconds`
 ranks every candidate layout, so it can't afford each one's buckets and shipped subtrees, and it adds
 the overheads that tell layouts apart. `CostModel.replica_seconds` times the one that was chosen, from
 a rate that includes those overheads. Ranking by the second would change which layouts are chosen, and

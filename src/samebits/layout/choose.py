@@ -10,8 +10,9 @@ from samebits.config import LayoutWishes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, evenly, leaves_in
-from samebits.layout.costs import CostModel, checkpoint_bytes, rough_seconds
+from samebits.layout.costs import CostModel, checkpoint_bytes
 from samebits.layout.layout import HostShape, Layout
+from samebits.layout.ranking import rough_seconds
 from samebits.layout.stages import MOST_SUBTREES
 from samebits.spec import Spec
 
@@ -104,7 +105,7 @@ def _spare(costs: CostModel, host: int, room: int, shape: HostShape) -> int:
     for nbytes in costs.save_bytes(host), held * shape.diskless:
         room -= nbytes if nbytes <= room else 0
     busiest = max(costs.memory(each).activations for each in costs.hosts)
-    useful = SPARE_PASSES * (busiest + costs.level_bytes(host))
+    useful = SPARE_PASSES * (busiest + costs.level_bytes(host)) + costs.program_bytes(host)
     return min(room, useful)
 
 

@@ -1,18 +1,17 @@
 """The cost model: a layout's memory, traffic, balance and time, from the spec alone."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import cached_property
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
-from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
-from samebits.layout.assignment import BatchAssignment, leaves_in
-from samebits.layout.layout import HostShape, Layout
-from samebits.layout.overhead import process_bytes
-from samebits.layout.search import Room, even_stages, fastest
+from samebits.layout.assignment import BatchAssignment
+from samebits.layout.layout import Layout
+from samebits.layout.overhead import PROGRAM_BYTES_A_NODE, process_bytes
+from samebits.layout.search import PIPELINE_PASSES, Room, even_stages, fastest
 from samebits.layout.stages import by_replica
 from samebits.layout.timing import Speeds, Workload, expected, predict
 from samebits.optim import newton_schulz, optimizer
@@ -33,27 +32,6 @@ FIXED_WHEN_RECOMPUTING = 0.6
 # Of a host's cores, for each byte that it sends, with the one that it receives and adds. Fitted on
 # virtual machines whose network runs on their own cores.
 CORE_SECONDS_A_BYTE = 3.5e-9
-
-# For `rough_seconds`, which only ranks layouts: ratios matter, and absolute values don't.
-CORE_FLOPS = 1e11  # in float32
-SPEEDUP = {Format.FP32: 1, Format.BF16: 2, Format.INT8: 3}  # of a step, by its linear layers
-# Without layout.link_gbit, on the fast side: a slow link is a guess, and what it buys a sure cost.
-LINK_BYTES = 3e9
-PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
-MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
-# On one host, each further pass takes every replica's weights and gradient over one memory bus.
-BUS_SECONDS_AN_ELEMENT = 0.13e-9
-CACHED_ELEMENTS = 1 << 23
-WAVE_SECONDS = 10e-3  # handing over each further gradient, and the replicas' waits for each other
-PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
-# Each doubling of a TP group adds this over the model's width: for narrower products, traffic
-# between cores, and waiting for the slowest rank in calls that are too small to steal from.
-COST_OF_DOUBLING_TP = 36
-COST_OF_SPANNING_HOSTS = 3.0
-# A replica that holds one leaf at a time is idle while another host computes some of its layers. So
-# hosts can't be evened out. That counts if a pass takes this long: short ones aren't worth moving.
-COST_OF_ONE_LEAF = 1.1
-LONG_PASS_SECONDS = 1.0
 COST_OF_RECOMPUTING = 4 / 3
 THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 
@@ -226,7 +204,12 @@ class CostModel:
     def _beside_stages(self, host: int) -> int:
         ring = self._buckets.ring_size * self._buckets.dtype.itemsize
         sparse = self._sparse_bytes(self.layout.micro_batch) * (1 + SPARSE_COPIES)
-        return (ring + sparse) * self.layout.ranks[host]
+        return (ring + sparse) * self.layout.ranks[host] + self.program_bytes(host)
+
+    def program_bytes(self, host: int) -> int:
+        """What the lanes of a pipeline add, which each have a program."""
+        nodes = len(self.spec.graph.nodes) * self.layout.ranks[host]
+        return PIPELINE_PASSES * PROGRAM_BYTES_A_NODE * nodes
 
     def traffic(self, host: int) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
@@ -349,45 +332,6 @@ def slowdown(layout: Layout, cores: float) -> float:
     """What recomputing, and having so many `cores` a rank, multiply the time of compute by."""
     speed = min(cores, math.pow(cores, THREAD_SCALING))
     return (COST_OF_RECOMPUTING if layout.recompute else 1) / speed
-
-
-def rough_seconds(
-    spec: Spec,
-    layout: Layout,
-    hosts: Sequence[HostShape],
-    busiest: list[tree.Span],
-    link_gbit: float | None,
-) -> float:
-    """The `busiest` replica's step, without a `CostModel`, so that every layout can be ranked.
-
-    It adds the overheads that tell layouts apart, which a rate measured over whole steps includes.
-    """
-    graph, tp = spec.graph, layout.tp
-    passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
-    seconds = leaves_in(busiest) * leaf_seconds(graph, layout, CORE_FLOPS)
-    seconds /= SPEEDUP[PRECISIONS[graph.precision].linear]
-    width = max(math.prod(info.shape[1:]) for info in graph.parameters)
-    seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / width
-    elements = sum(dense_sizes(graph, tp))
-    seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
-    seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
-    if layout.replicas > 1 and max(layout.ranks) == layout.size:
-        bus = max(0, elements - CACHED_ELEMENTS) * layout.size * BUS_SECONDS_AN_ELEMENT
-        seconds += (passes - 1) * (bus + WAVE_SECONDS * layout.waves)
-    seconds *= 1 if all(map(layout.groups_fit_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS
-    cores = [
-        min(threads, max(1, host.cores // used))
-        for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)
-        if used
-    ]
-    seconds *= slowdown(layout, min(cores))
-    if len(cores) > 1 and layout.micro_batch == 1 and seconds > passes * LONG_PASS_SECONDS:
-        seconds *= COST_OF_ONE_LEAF
-    # Transfers hide behind one pass only: the last backward, and the next step's first forward.
-    # They are capped, or on a link that is the limit every layout would tie.
-    link = LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8
-    transfer = least_traffic(spec, len(cores)) / link
-    return seconds + max(0, min(transfer, seconds) - seconds / passes)
 
 
 def least_traffic(spec: Spec, hosts: int) -> int:

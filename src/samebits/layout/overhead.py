@@ -12,7 +12,7 @@ BYTES_A_BLOCK = 1200
 RANK_BYTES = 12 << 20
 THREAD_BYTES = 6 << 20  # the kernels' scratch space
 RANK_BYTES_A_BLOCK = 100  # what the allocator keeps of a manifest, and inherited pages it copies
-RANK_BYTES_A_NODE = 8000  # its programs
+PROGRAM_BYTES_A_NODE = 10_000
 CONNECTION_BYTES = 128 << 10  # in the kernel. The send window keeps the average under this.
 PAGE_TABLES = 512  # bytes of small pages that one byte of page table maps
 
@@ -25,7 +25,7 @@ def process_bytes(graph: Graph, layout: Layout, host: int, tensors: int) -> int:
         RANK_BYTES
         + THREAD_BYTES * layout.threads[host]
         + RANK_BYTES_A_BLOCK * blocks
-        + RANK_BYTES_A_NODE * len(graph.nodes)
+        + PROGRAM_BYTES_A_NODE * len(graph.nodes)
         + CONNECTION_BYTES * len(layout.hosts_after(host))
     )
     once = INTERPRETER_BYTES + AGENT_BYTES + BYTES_A_BLOCK * blocks

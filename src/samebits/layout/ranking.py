@@ -1,0 +1,71 @@
+"""A quick estimate of a step that only ranks layouts: ratios matter, and absolute values don't."""
+
+import math
+from collections.abc import Sequence
+
+from samebits.arithmetic import tree
+from samebits.arithmetic.precision import PRECISIONS, Format
+from samebits.layout.assignment import leaves_in
+from samebits.layout.costs import leaf_seconds, least_traffic, slowdown
+from samebits.layout.layout import HostShape, Layout
+from samebits.spec import Spec
+from samebits.zero.buckets import dense_sizes
+
+CORE_FLOPS = 1e11  # in float32
+SPEEDUP = {Format.FP32: 1, Format.BF16: 2, Format.INT8: 3}  # of a step, by its linear layers
+# Without layout.link_gbit, on the fast side: a slow link is a guess, and what it buys a sure cost.
+LINK_BYTES = 3e9
+PASS_SECONDS_AN_ELEMENT = 0.6e-9  # reading and packing a weight twice, and adding its gradient
+MERGE_SECONDS_AN_ELEMENT = 0.6e-9  # handing a replica's gradient to its owner
+# On one host, each further pass takes every replica's weights and gradient over one memory bus.
+BUS_SECONDS_AN_ELEMENT = 0.13e-9
+CACHED_ELEMENTS = 1 << 23
+WAVE_SECONDS = 10e-3  # handing over each further gradient, and the replicas' waits for each other
+PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
+# Each doubling of a TP group adds this over the model's width: for narrower products, traffic
+# between cores, and waiting for the slowest rank in calls that are too small to steal from.
+COST_OF_DOUBLING_TP = 36
+COST_OF_SPANNING_HOSTS = 3.0
+# A replica that holds one leaf at a time is idle while another host computes some of its layers. So
+# hosts can't be evened out. That counts if a pass takes this long: short ones aren't worth moving.
+COST_OF_ONE_LEAF = 1.1
+LONG_PASS_SECONDS = 1.0
+
+
+def rough_seconds(
+    spec: Spec,
+    layout: Layout,
+    hosts: Sequence[HostShape],
+    busiest: list[tree.Span],
+    link_gbit: float | None,
+) -> float:
+    """The `busiest` replica's step, without a `CostModel`, so that every layout can be ranked.
+
+    It adds the overheads that tell layouts apart, which a rate measured over whole steps includes.
+    """
+    graph, tp = spec.graph, layout.tp
+    passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
+    seconds = leaves_in(busiest) * leaf_seconds(graph, layout, CORE_FLOPS)
+    seconds /= SPEEDUP[PRECISIONS[graph.precision].linear]
+    width = max(math.prod(info.shape[1:]) for info in graph.parameters)
+    seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / width
+    elements = sum(dense_sizes(graph, tp))
+    seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
+    seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
+    if layout.replicas > 1 and max(layout.ranks) == layout.size:
+        bus = max(0, elements - CACHED_ELEMENTS) * layout.size * BUS_SECONDS_AN_ELEMENT
+        seconds += (passes - 1) * (bus + WAVE_SECONDS * layout.waves)
+    seconds *= 1 if all(map(layout.groups_fit_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS
+    cores = [
+        min(threads, max(1, host.cores // used))
+        for threads, host, used in zip(layout.threads, hosts, layout.ranks, strict=True)
+        if used
+    ]
+    seconds *= slowdown(layout, min(cores))
+    if len(cores) > 1 and layout.micro_batch == 1 and seconds > passes * LONG_PASS_SECONDS:
+        seconds *= COST_OF_ONE_LEAF
+    # Transfers hide behind one pass only: the last backward, and the next step's first forward.
+    # They are capped, or on a link that is the limit every layout would tie.
+    link = LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8
+    transfer = least_traffic(spec, len(cores)) / link
+    return seconds + max(0, min(transfer, seconds) - seconds / passes)
