@@ -182,5 +182,8 @@ def _training_set(vocab: int, table: config.Table) -> datasets.Dataset:
 def _weights(table: config.Table) -> models.Weights:
     weights = models.from_table(table, Path.cwd())[1]
     if weights is None:
-        raise Refused("The run started from weights, but doesn't say where they were.")
+        raise Refused(
+            "The run started from weights, but doesn't say where they were. "
+            "Bring its job, with --config or --script."
+        )
     return weights

@@ -65,7 +65,10 @@ def check_run(
 ) -> Verification:
     """`verify`, for a log that has been surveyed."""
     if head is not None and not re.fullmatch(r"[0-9a-f]{64}", head := head.strip().lower()):
-        raise Refused(f"A head hash has 64 hexadecimal digits, unlike {head!r}.")
+        raise Refused(
+            f"A head hash has 64 hexadecimal digits, unlike {head!r}. "
+            "Give the whole of one that `verify` or `status` printed."
+        )
     records = [record for record in found if isinstance(record, Record)]
     state = last_good_state(found)
     problems = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]

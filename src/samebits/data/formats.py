@@ -163,7 +163,10 @@ def open_tokens(path: File, bare: str | None) -> ArrayFile:
         )
     dtype = np.dtype(bare).newbyteorder("<")
     if size % dtype.itemsize:
-        raise Refused(f"{path} has {size} bytes, which is not a whole number of {bare} tokens.")
+        raise Refused(
+            f"{path} has {size} bytes, which is not a whole number of {bare} tokens. "
+            "Check data.dtype, or copy the file again."
+        )
     return ArrayFile(Extent(path, 0, size), dtype, (size // dtype.itemsize,))
 
 

@@ -258,10 +258,15 @@ def _boundaries(paths: Sequence[File]) -> list[File]:
 def _masks(paths: Sequence[File], arrays: Sequence[ArrayFile]) -> list[ArrayFile]:
     masks = open_all(paths, "uint8")
     if len(masks) != len(arrays):
-        raise Refused(f"There are {len(arrays)} token files but {len(masks)} mask files.")
+        raise Refused(
+            f"There are {len(arrays)} token files but {len(masks)} mask files. "
+            "Name one for each, in the same order."
+        )
     for mask, array in zip(masks, arrays, strict=True):
         if mask.extent.path == array.extent.path:
-            raise Refused(f"{mask.extent.path} is named as both tokens and mask.")
+            raise Refused(
+                f"{mask.extent.path} is named as both tokens and mask. Narrow the patterns."
+            )
         if mask.shape != array.shape:
             raise Refused(
                 f"The mask {mask.extent.path} has the shape {mask.shape}, but its tokens in "

@@ -24,7 +24,9 @@ def for_peft(
 ) -> tuple[dict[str, naming.LazyTensor], Table]:
     """The tensors, and the keys of `adapter_config.json`. `places` are the base model's."""
     if (config := trained.lora) is None:
-        raise Refused(f"{trained.name} was trained without [lora], so it has no adapter.")
+        raise Refused(
+            f"{trained.name} was trained without [lora], so it has no adapter. Leave out --adapter."
+        )
     whole, infos = naming.tensors_at(trained, places), {i.name: i for i in trained.graph.parameters}
     layers: dict[str, list[str]] = {}
     for weight in sorted(places.keys() & set(lora.adapted(trained.graph))):

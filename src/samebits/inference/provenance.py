@@ -55,7 +55,10 @@ def verify_export(
     """Computes an export's weights again from `run`, or the run that it names, and compares."""
     provenance = _read(export := expanded(export))
     if not provenance.spec or not provenance.steps or not (run := run or provenance.run):
-        raise Refused(f"{export} was exported from a config, so no run can vouch for it.")
+        raise Refused(
+            f"{export} was exported from a config, so no run can vouch for it. "
+            "Export step 0 of the run instead."
+        )
     log = RunLog.open(run)
     spec = Spec.decode(log.spec())
     weights = folder.ADAPTER_WEIGHTS if provenance.adapter else WEIGHTS

@@ -168,7 +168,8 @@ class Job:
             if dataset.fields != self.data.fields:
                 raise Refused(
                     f"The {name} has the fields {dict(dataset.fields)}, "
-                    f"but the training data has {dict(self.data.fields)}."
+                    f"but the training data has {dict(self.data.fields)}. "
+                    "Make both in the same way."
                 )
 
     def _held_out(self) -> dict[str, datasets.Dataset]:
@@ -297,7 +298,8 @@ class Job:
         if schedule.decay and schedule.warmup + schedule.decay > steps:
             raise Refused(
                 f"schedule.warmup and schedule.decay take {schedule.warmup + schedule.decay} "
-                f"steps together, but train.steps is {steps}."
+                f"steps together, but train.steps is {steps}. "
+                "Shorten one of them."
             )
         for group in self._spec.optimizer.groups:
             if not any(fnmatchcase(name, group.match) for name in names):

@@ -131,7 +131,10 @@ class RunLog:
         if found:
             return found[-1]
         if not self.state.checkpoints:
-            raise Refused(f"The run in {self.store.url} has no checkpoint yet.")
+            raise Refused(
+                f"The run in {self.store.url} has no checkpoint yet. "
+                "Try again once it has saved one."
+            )
         kept = ", ".join(map(str, sorted({c.step for c in self.state.checkpoints})))
         raise Refused(f"{self.store.url} has no checkpoint of step {step}. It has steps {kept}.")
 

@@ -184,7 +184,10 @@ class PublishedWeights:
     def _check(self, folder: Path, zeros: Collection[str]) -> None:
         for name, place in self._places.items():
             if place.tensor not in self._tensors:
-                raise Refused(f"The weights in {folder} have no {place.tensor}.")
+                raise Refused(
+                    f"The weights in {folder} have no {place.tensor}. "
+                    "Check that its config.json belongs to them."
+                )
             entry = self._tensors[place.tensor][1]
             if entry.dtype not in TYPES:
                 raise Refused(
@@ -214,7 +217,8 @@ class PublishedWeights:
                 )
         if unused := unused - {_HEAD, *zeros}:
             raise Refused(
-                f"The weights in {folder} have {min(unused)}, which the model has no place for."
+                f"The weights in {folder} have {min(unused)}, which the model has no place for. "
+                "Check that its config.json belongs to them."
             )
 
     def _is_copy(self, copied: str, original: str) -> bool:
