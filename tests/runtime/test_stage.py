@@ -53,9 +53,7 @@ def run_in_stages(graph, batch, tp, edges, rng):
     for stage in stages:
         run(stage, None)
     assert all(accumulator.finished == len(graph.uses) for accumulator in accumulators)
-    return losses, [
-        [gradient.tobytes() for gradient in accumulator.gradients] for accumulator in accumulators
-    ]
+    return losses, [[gradient.tobytes() for gradient in each.gradients] for each in accumulators]
 
 
 class Chain(nn.Module):

@@ -101,11 +101,8 @@ class Dissection:
             left, right = (self.sums(visit, half) for half in span.halves())
             for total, value in zip(left.by_use, right.by_use, strict=True):
                 total += value
-            loss, targets, by_use = (
-                left.loss + right.loss,
-                left.targets + right.targets,
-                left.by_use,
-            )
+            loss, targets = left.loss + right.loss, left.targets + right.targets
+            by_use = left.by_use
         else:
             leaf = self.leaf(span.lo)
             loss, targets, by_use = leaf.loss, leaf.targets, [x.copy() for x in leaf.backward()]

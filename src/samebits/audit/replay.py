@@ -84,7 +84,8 @@ def replay(
     seed = None if seed is None else printable(str(seed))
     _require_choices(sample, seed, hosts, scratch, min_hosts, address)
     wishes, overrides = split_layout(overrides, tp=tp, threads=threads)
-    shared, cluster = None if scratch is None else open_store(scratch), None
+    shared = None if scratch is None else open_store(scratch)
+    cluster = None
     compute: _Compute
     if plain:
         if max(ranks or 1, wishes.tp or 1, hosts) > 1 or shared:
@@ -104,13 +105,12 @@ def replay(
             cluster = Hosts(spread(ranks, hosts), settings, shared, where, on_event)
             compute = cluster.compute
     log = RunLog.open(run)
-    records, spec = list(log.history()), log.state.start.spec if log.state.start else ""
+    records = list(log.history())
+    spec = log.state.start.spec if log.state.start else ""
     if shared:
         _range(log, first, last)  # A mistake must not take up the scratch store.
-        parent = log.state.start and log.state.start.parent
-        runs = [open_store(each).url for each in (run, *parents, *([parent.url] if parent else []))]
         request = Request(log.head, spec, first, last, sample, seed)
-        records = go_back(log, records, agree_on_head(shared, request, runs))
+        records = go_back(log, records, agree_on_head(shared, request, _runs_read(log, parents)))
     first, last = _range(log, first, last)
     stretches, among = list(stretches_of(log, records, first, last, parents)), None
     if shared or sample:
@@ -174,6 +174,12 @@ def _require_choices(
         raise Refused("--min-hosts and --address are for hosts that meet in a --scratch store.")
     if scratch is not None and hosts > 1:
         raise Refused("With --scratch each machine is one host, so leave out --hosts.")
+
+
+def _runs_read(log: RunLog, parents: Sequence[Run]) -> list[str]:
+    recorded = log.state.start and log.state.start.parent
+    places = [*parents, recorded.url] if recorded else parents
+    return [log.store.url, *(open_store(place).url for place in places)]
 
 
 def _range(log: RunLog, first: int | None, last: int | None) -> tuple[int, int]:
@@ -245,7 +251,10 @@ def recompute(
     usable = [checkpoint for checkpoint in stretch.checkpoints() if checkpoint.step < first]
     checkpoint = max(reversed(usable), key=lambda c: c.step, default=None)
     if checkpoint is None and state.origin:
-        raise Damaged(f"The fork in {log.store.url} has no checkpoint left before step {first}.")
+        raise Damaged(
+            f"The fork in {log.store.url} has no checkpoint left before step {first}. "
+            "Replay from a later step, with --from."
+        )
     spec = Spec.decode(log.spec())
     job = inputs.job(log, spec, checkpoint is None, ancestor)
 

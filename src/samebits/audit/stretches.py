@@ -11,6 +11,7 @@ from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.state.record import StepRecord
 from samebits.store import Checkpoint, Parent, Record, RunLog
+from samebits.store.checkpoints import manifest_name
 from samebits.store.log import committed, last_good_state
 from samebits.store.retention import kept_for_good
 
@@ -28,7 +29,7 @@ class Stretch(NamedTuple):
         state, size = self.log.state, self.log.store.size
         # The user may have deleted a voided checkpoint, which is no damage.
         voided = [c for c in state.voided if c in state.stored]
-        voided = [c for c in voided if size(f"{c.folder}/manifest.json") is not None]
+        voided = [c for c in voided if size(manifest_name(c)) is not None]
         return [
             c
             for c in (*voided, *state.checkpoints)

@@ -12,7 +12,7 @@ from samebits.config import Table
 from samebits.data import hub
 from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer
 from samebits.errors import Refused, SamebitsError
-from samebits.inference.contents import contents_of
+from samebits.inference.contents import ExportContents, contents_of
 from samebits.inference.opening import from_config
 from samebits.inference.provenance import Provenance, Step
 from samebits.models import LanguageModel
@@ -58,31 +58,10 @@ def export(
     checkpoints = _checkpoints(run, step, average)
     trained = checkpoints[-1]
     out = expanded(out)
-    if out.exists() and not out.is_dir():
-        raise Refused(f"{out} is a file. Name a folder to export to.")
-    if not overwrite and any(not path.name.startswith(".") for path in out.glob("*")):
-        raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
-    for what, place in _inputs(trained) if out.exists() else ():
-        if place.exists() and place.samefile(out):
-            raise Refused(
-                f"{out} holds the run's {what}, which a resume or a replay needs unchanged. "
-                "Export to another folder."
-            )
+    _require_free(out, trained, overwrite)
     notes: list[str] = []
     contents = contents_of(checkpoints, adapter, notes)
-    extras: dict[str, bytes] = {}
-    config = contents.config
-    if contents.model:
-        config, extras = _describe(contents.model, trained, tokenizer, notes)
-        if config.get("attention_bias") and not isinstance(contents.model, GPT2):
-            contents = contents.with_zeros(llama.zero_biases(contents.model.config))
-    elif config and not adapter:
-        beside = _tokenizer_files(trained, tokenizer, config["model_type"], notes)
-        extras = beside.files if beside else {}
-    if config and adapter:
-        extras[folder.ADAPTER_CONFIG] = folder.encoded(config)
-    elif config:
-        extras[folder.CONFIG] = folder.encoded(config | {"dtype": dtype, "torch_dtype": dtype})
+    contents, extras = _files_beside(contents, trained, adapter, dtype, tokenizer, notes)
     weights, hasher = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS, blake3()
     with written(out / weights) as file:
         for piece in contents.encoded(dtype, on_progress):
@@ -90,7 +69,7 @@ def export(
             hasher.update(piece)
         # Only now that the new weights are whole, but before they take the old ones' place.
         other = out / (WEIGHTS if adapter else folder.ADAPTER_WEIGHTS)
-        old = folder.model_files(out) + [other] * other.is_file()
+        old = folder.model_files(out) + ([other] if other.is_file() else [])
         for path in old:
             path.unlink()
     hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
@@ -112,6 +91,44 @@ def export(
             file.write(content)
     files = tuple(out / name for name in (weights, *extras))
     return Exported(trained.step or 0, files, tuple(notes))
+
+
+def _require_free(out: Path, trained: Trained, overwrite: bool) -> None:
+    if out.exists() and not out.is_dir():
+        raise Refused(f"{out} is a file. Name a folder to export to.")
+    if not overwrite and any(not path.name.startswith(".") for path in out.glob("*")):
+        raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
+    for what, place in _inputs(trained) if out.exists() else ():
+        if place.exists() and place.samefile(out):
+            raise Refused(
+                f"{out} holds the run's {what}, which a resume or a replay needs unchanged. "
+                "Export to another folder."
+            )
+
+
+def _files_beside(
+    contents: ExportContents,
+    trained: Trained,
+    adapter: bool,
+    dtype: tensors.FloatName,
+    tokenizer: str | os.PathLike[str] | None,
+    notes: list[str],
+) -> tuple[ExportContents, dict[str, bytes]]:
+    """The tokenizer's files and the config, by name, and `contents` with what that config needs."""
+    extras: dict[str, bytes] = {}
+    config = contents.config
+    if contents.model:
+        config, extras = _describe(contents.model, trained, tokenizer, notes)
+        if config.get("attention_bias") and not isinstance(contents.model, GPT2):
+            contents = contents.with_zeros(llama.zero_biases(contents.model.config))
+    elif config and not adapter:
+        beside = _tokenizer_files(trained, tokenizer, config["model_type"], notes)
+        extras = beside.files if beside else {}
+    if config and adapter:
+        extras[folder.ADAPTER_CONFIG] = folder.encoded(config)
+    elif config:
+        extras[folder.CONFIG] = folder.encoded(config | {"dtype": dtype, "torch_dtype": dtype})
+    return contents, extras
 
 
 def _checkpoints(

@@ -41,9 +41,8 @@ class Compiled:
         rows = len(next(iter(batch.values())))
         if rows not in self._programs:
             self._programs[rows] = Program(self._graph, rows, Alone(), self._working, self._seed)
-        accumulator = _Dense(
-            [np.zeros_like(self._masters[use.parameter]) for use in self._graph.uses]
-        )
+        zeros = [np.zeros_like(self._masters[use.parameter]) for use in self._graph.uses]
+        accumulator = _Dense(zeros)
         loss, count = self._programs[rows].run(batch, step, first_row, accumulator)
         self.metrics = self._programs[rows].metrics()
         return loss, count, accumulator.values
