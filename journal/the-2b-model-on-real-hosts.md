@@ -36,7 +36,7 @@ host is about 15% slower, and the slowest host costs another quarter.
 | one of 16 lost, three rows a host | 1.1x | not measured after a loss. With all 16 and saves running, 44 to 56 s against an ideal of 33 |
 | one host at half speed | 1.1x | not measured on real hosts |
 | memory with one row | 14 GiB | 13.4 to 14.1 GiB, and up to 15.2 after recoveries |
-| from a loss until steps run | 20 s | 53 s: 2.5 to notice and 51 to load. The hosts were nearly full, so they presumably held no shards |
+| from a loss until steps run | 20 s | 53 s: 2.5 to notice and 51 to load. The hosts [dropped their shards before loading](recovery-from-memory.md#on-real-hosts-it-didnt-work) |
 | `plan` | 15% | 56.5 s for 58.4 at batch 64, which it wasn't fitted to |
 | 64 hosts for 20 steps, through a loss and a pause | | 13 steps and the loss; no pause |
 
