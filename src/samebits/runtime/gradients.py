@@ -31,6 +31,6 @@ def add_sparse(left: Sparse, right: Sparse, sums: Format) -> Sparse:
         return left if len(left[0]) else right
     rows = np.union1d(left[0], right[0])
     values = np.zeros((len(rows), *left[1].shape[1:]), np.float32)
-    values[np.searchsorted(rows, left[0])] = left[1]
-    values[np.searchsorted(rows, right[0])] += right[1]
+    for own, terms in (left, right):  # no term is -0, so 0 + x is x
+        kernels.scatter_add(values, np.searchsorted(rows, own).astype(np.int32), terms)
     return rows, kernels.rounded(values, sums)
