@@ -19,7 +19,7 @@ class Stopwatch:
         return perf_counter() - self._started
 
     @contextmanager
-    def paused(self, name: str = "buffer wait") -> Iterator[None]:
+    def paused(self, name: str) -> Iterator[None]:
         began = perf_counter()
         with self._timeline.span(name):
             yield

@@ -72,7 +72,7 @@ class GradientAccumulator:
             if taken.stop <= room.start or room.stop <= taken.start:
                 kept.append((taken, earlier))
             elif not self._queue.is_released(earlier, self._steps):
-                with self._clock.paused("gradient wait"):
+                with self._clock.paused("buffer wait"):
                     self._queue.wait_for_release(earlier, self._steps)
         self._in_ring = kept
 
