@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from samebits import text
 from samebits.audit.receipts import Audits, Replay, check
-from samebits.audit.spot_checks import SpotChecks, summarize
+from samebits.audit.spot_checks import SpotCheckSummary, summarize
 from samebits.audit.status import Period, Run, describe_layout, period_of
 from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
@@ -61,7 +61,7 @@ class Report(Struct, frozen=True):
     events: tuple[LoggedEvent, ...]
     steps: tuple[StepRecord, ...]
     audits: Audits
-    spot_checks: SpotChecks
+    spot_checks: SpotCheckSummary
 
 
 def gather(

@@ -11,7 +11,7 @@ from samebits.store.faults import Fault
 from samebits.store.log import committed
 
 
-class SpotChecks(Struct, frozen=True):
+class SpotCheckSummary(Struct, frozen=True):
     """A step is `cleared` once every host that computed it has passed a full sweep after it.
 
     That rules out a lasting fault. It is no replay: only some pieces of the step were recomputed.
@@ -23,7 +23,7 @@ class SpotChecks(Struct, frozen=True):
     faults: tuple[Fault, ...]
 
 
-def summarize(records: Sequence[Record]) -> SpotChecks:
+def summarize(records: Sequence[Record]) -> SpotCheckSummary:
     # Steps in order, by the hosts that have yet to pass a sweep after them.
     waiting: dict[frozenset[str], deque[int]] = defaultdict(deque)
     hosts, cleared, last = frozenset[str](), set[int](), 0
@@ -46,7 +46,7 @@ def summarize(records: Sequence[Record]) -> SpotChecks:
                     while steps and steps[-1] > last:
                         steps.pop()
     present = committed(records)
-    return SpotChecks(
+    return SpotCheckSummary(
         passed,
         spans(each for each in present if each.step in cleared),
         spans(each for each in present if each.step not in cleared),

@@ -10,7 +10,7 @@ from samebits.config import LayoutWishes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, evenly, leaves_in
-from samebits.layout.costs import CostModel, checkpoint_bytes
+from samebits.layout.costs import CostModel, checkpoint_part
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.ranking import rough_seconds
 from samebits.layout.stages import MOST_SUBTREES
@@ -72,11 +72,10 @@ class _Fit(NamedTuple):
 
 def _best(fitting: Sequence[_Fit]) -> Layout:
     """Between hosts the pass isn't cut to save memory: it would hide less of the link."""
-    fastest: dict[tuple[object, ...], _Fit] = {}
+    fastest: dict[object, _Fit] = {}
     for fit in sorted(fitting, key=lambda fit: fit.seconds):
         layout = fit.layout
-        alone = max(layout.ranks) == layout.size
-        fastest.setdefault((layout.ranks, layout.tp, alone and layout), fit)
+        fastest.setdefault(layout if layout.on_one_host else (layout.ranks, layout.tp), fit)
     return min(fastest.values(), key=lambda fit: fit.seconds * fit.tensors**WORTH_OF_MEMORY).layout
 
 
@@ -101,7 +100,7 @@ def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape])
 
 
 def _spare(costs: CostModel, host: int, room: int, shape: HostShape) -> int:
-    held = checkpoint_bytes(costs.spec) * costs.layout.ranks[host] // costs.layout.size
+    held = checkpoint_part(costs.spec, costs.layout, host)
     for nbytes in costs.save_bytes(host), held * shape.diskless:
         room -= nbytes if nbytes <= room else 0
     busiest = max(costs.memory(each).activations for each in costs.hosts)
@@ -158,7 +157,7 @@ def _candidates(
 
 def _can_wave(spec: Spec, layout: Layout) -> bool:
     """Between hosts, each wave would cost the link a whole gradient."""
-    if max(layout.ranks) < layout.size or layout.replicas == 1:
+    if not layout.on_one_host or layout.replicas == 1:
         return False
     if not 1 < spec.graph.leaves / layout.replicas / layout.micro_batch <= MOST_SUBTREES:
         return False

@@ -198,7 +198,7 @@ class CostModel:
 
     def save_bytes(self, host: int) -> int:
         """What a copy of the host's whole part of a checkpoint would add."""
-        part = checkpoint_bytes(self.spec) * self.layout.ranks[host] // self.layout.size
+        part = checkpoint_part(self.spec, self.layout, host)
         return max(0, part - self.memory(host).snapshot)
 
     def _beside_stages(self, host: int) -> int:
@@ -343,6 +343,11 @@ def least_traffic(spec: Spec, hosts: int) -> int:
 
 def checkpoint_bytes(spec: Spec) -> int:
     return sum(4 * _size(info) * optimizer.slots(spec, info) for info in spec.graph.parameters)
+
+
+def checkpoint_part(spec: Spec, layout: Layout, host: int) -> int:
+    """The bytes of a checkpoint that a host's ranks own."""
+    return checkpoint_bytes(spec) * layout.ranks[host] // layout.size
 
 
 def _size(info: ParameterInfo) -> int:

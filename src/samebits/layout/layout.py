@@ -38,6 +38,10 @@ class Layout(msgspec.Struct, frozen=True):
     waves: bool = False  # whether a lone host's replicas take the micro-batches in turn
 
     @property
+    def on_one_host(self) -> bool:
+        return max(self.ranks) == self.size
+
+    @property
     def size(self) -> int:
         return sum(self.ranks)
 

@@ -52,7 +52,7 @@ def rough_seconds(
     elements = sum(dense_sizes(graph, tp))
     seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
     seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
-    if layout.replicas > 1 and max(layout.ranks) == layout.size:
+    if layout.replicas > 1 and layout.on_one_host:
         bus = max(0, elements - CACHED_ELEMENTS) * layout.size * BUS_SECONDS_AN_ELEMENT
         seconds += (passes - 1) * (bus + WAVE_SECONDS * layout.waves)
     seconds *= 1 if all(map(layout.groups_fit_on, range(len(hosts)))) else COST_OF_SPANNING_HOSTS

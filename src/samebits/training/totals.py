@@ -19,7 +19,7 @@ from samebits.training.spot_checks import tally
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh
 
-Named = dict[str, tuple[str | None, int]]
+NamedSums = dict[str, tuple[str | None, int]]
 
 
 class Totals(msgspec.Struct, frozen=True, array_like=True):
@@ -44,7 +44,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     paces: dict[int, float] = {}
     byte: float = 0.0
     stages: tuple[Stage, ...] = ()
-    named: Named = {}  # the sums for metrics, layers' norms and held-out sets
+    named: NamedSums = {}  # the sums for metrics, layers' norms and held-out sets
     checks: Tally = Tally()
 
     @property
@@ -72,7 +72,7 @@ def in_decimal(exact_sum: int | None) -> str | None:
     return None if exact_sum is None else str(exact_sum)
 
 
-def named(parts: Iterable[tuple[str, metrics.Total]]) -> Named:
+def named(parts: Iterable[tuple[str, metrics.Total]]) -> NamedSums:
     sums = metrics.add_by_name(parts)
     return {name: (in_decimal(units), count) for name, (units, count) in sums.items()}
 

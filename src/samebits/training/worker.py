@@ -32,7 +32,7 @@ from samebits.training.rebalancing import Rebalancing
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.spot_checks.tally import Tally
 from samebits.training.stage_runner import Losses, StageRunner
-from samebits.training.totals import Named, Totals, TotalsAllReduce, in_decimal, merge, named
+from samebits.training.totals import NamedSums, Totals, TotalsAllReduce, in_decimal, merge, named
 from samebits.transport.mesh import Mesh
 from samebits.zero.accumulator import GradientAccumulator
 from samebits.zero.all_gather import WeightAllGather
@@ -208,7 +208,7 @@ class Worker:
         if told or leaves != self.assignment.root.size:
             self.adopt(told or BatchAssignment.even(self.layout, leaves, segments).stages)
 
-    def _named_sums(self, norms: bool) -> Named:
+    def _named_sums(self, norms: bool) -> NamedSums:
         # Every rank of a replica has the same metrics.
         sums = self._runner.sums if self._micro_batches and not self.group.index else []
         return named([*sums, *self.optimizer.layer_squares()] if norms else sums)

@@ -55,7 +55,7 @@ class Buckets:
         self.shapes = [local_shape(infos[use.parameter], layout.tp) for use in graph.uses]
         dense = [_aligned(size) for size in dense_sizes(graph, layout.tp)]
         self.dense_size = sum(dense)
-        self._one_host = one_host = max(layout.ranks) == layout.size
+        self._one_host = one_host = layout.on_one_host
         elements = OWNER_ELEMENTS if one_host else _between_hosts(graph, layout, self.dense_size)
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
         found = cuts.find(graph)

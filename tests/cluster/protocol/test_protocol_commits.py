@@ -103,7 +103,7 @@ def test_every_saves_exactly_those_steps_and_slow_saves_never_pile_up():
 def slow_deletes(world, seconds):
     leader, perform = world.leader, world.leader._perform
     leader._perform = lambda request: world.after(
-        seconds * (request.lane == "garbage"), lambda: leader.alive and perform(request)
+        seconds * (request.queue == "garbage"), lambda: leader.alive and perform(request)
     )
 
 
@@ -366,7 +366,7 @@ def test_late_heartbeats_keep_a_leader_whose_lease_is_held_up(seed):
     leader = world.leader
     perform = leader._perform
     leader._perform = lambda request: world.after(
-        3 * TIMEOUT * (request.lane == "lease"), perform, request
+        3 * TIMEOUT * (request.queue == "lease"), perform, request
     )
     for _ in range(20):
         leader.pause(TIMEOUT / 3, ranks_too=False)

@@ -280,7 +280,7 @@ def test_a_leader_that_misreads_the_log_ends_alone():
     bad.excused, perform = True, bad.store_client._answer
 
     def misread(request):
-        if request.lane == "log":
+        if request.queue == "log":
             raise Damaged("A log entry has the wrong checksum.")
         return perform(request)
 
@@ -301,7 +301,7 @@ def test_heartbeats_go_on_while_a_layout_is_chosen():
             perform(request)
             performing.clear()
 
-        host._perform = lambda r: world.after(2 * TIMEOUT * (r.lane == "layout"), later, r)
+        host._perform = lambda r: world.after(2 * TIMEOUT * (r.queue == "layout"), later, r)
 
     world, performing = World(place=slowly), []
     for host in world.launch(3):

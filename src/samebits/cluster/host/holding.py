@@ -9,7 +9,7 @@ from typing import NamedTuple
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import GenerationPlan
 from samebits.layout.choose import HEADROOM
-from samebits.layout.costs import CostModel, checkpoint_bytes
+from samebits.layout.costs import CostModel, checkpoint_part
 from samebits.layout.layout import Layout
 from samebits.spec import Spec
 from samebits.store import Checkpoint, Manifest, Store
@@ -22,7 +22,7 @@ from samebits.system.shared import Barriers
 DISK_SHARE = 0.5  # of the free space, at most
 
 
-class Place(NamedTuple):
+class HeldBlock(NamedTuple):
     """Where a block lies in a `HeldFiles`."""
 
     start: int
@@ -53,7 +53,7 @@ class Holding:
             room = int(DISK_SHARE * (local_disk.free_bytes(other.fd) + self.loaded.nbytes))
         else:
             room = _unused_memory(spec, layout, host, host_shapes(plan.hosts)[host].memory)
-        part = checkpoint_bytes(spec) * layout.ranks[host] // layout.size
+        part = checkpoint_part(spec, layout, host)
         both_fit = max(self.loaded.nbytes, part) + part <= room
         self._turns = cycle([other] * both_fit + [self.loaded] * (part <= room))
         self._most_loaded = room - part * both_fit
@@ -70,13 +70,13 @@ class Holding:
         data = os.pread(self._manifest, os.fstat(self._manifest).st_size, 0)
         return decode_manifest(store, checkpoint, data or store.read(manifest_name(checkpoint)))
 
-    def blocks(self, manifest: Manifest) -> dict[int, Place]:
+    def blocks(self, manifest: Manifest) -> dict[int, HeldBlock]:
         """Those that are in `loaded`, by id. Of two copies, the later was read for a reason."""
         extents: dict[str, list[Extent]] = defaultdict(list)
         for extent in self._extents:
             extents[extent.name].append(extent)
         return {
-            block.id: Place(extent.start + offset - extent.offset, block.size)
+            block.id: HeldBlock(extent.start + offset - extent.offset, block.size)
             for shard in manifest.shards
             for extent in extents.get(shard.name, ())
             for offset, block in located(shard)

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
-from samebits.cluster.host.holding import Holding, Place
+from samebits.cluster.host.holding import HeldBlock, Holding
 from samebits.store import Manifest, Store, read_blocks
 from samebits.store.files import Buffer, in_threads
 from samebits.store.loading import Source
@@ -78,7 +78,7 @@ class ShardExchange:
             from_store(wrong)
 
     def _ask(
-        self, step: int, wanted: Wanted, lacking: set[int], here: Mapping[int, Place]
+        self, step: int, wanted: Wanted, lacking: set[int], here: Mapping[int, HeldBlock]
     ) -> list[tuple[Transfer, list[int]]]:
         """The frames that will come, each with its blocks."""
         relays = self._relays if wanted else []
@@ -97,7 +97,7 @@ class ShardExchange:
             self._send_ids(relay, step, "blocks wanted", ids)
         return arriving
 
-    def _serve(self, step: int, here: Mapping[int, Place]) -> None:
+    def _serve(self, step: int, here: Mapping[int, HeldBlock]) -> None:
         """Frames are copies, so that the mesh's thread never waits for a disk."""
         leaving: deque[Transfer] = deque()
         for owner in self._owners:

@@ -29,13 +29,13 @@ class StoreClient:
 
     def perform(self, request: Request) -> Reply:
         try:
-            return Reply(request.lane, self._answer(request))
+            return Reply(request.queue, self._answer(request))
         except (Incomplete, ShardLost) as error:
-            return Reply(request.lane, Failure.of(error))
+            return Reply(request.queue, Failure.of(error))
         except SamebitsError as error:
             if isinstance(request, requests.CollectGarbage):  # Files left over cost only space.
-                return Reply(request.lane, str(error))
-            return Reply(request.lane, failure=Failure.of(error))
+                return Reply(request.queue, str(error))
+            return Reply(request.queue, failure=Failure.of(error))
 
     def _answer(self, request: Request) -> object:
         match request:

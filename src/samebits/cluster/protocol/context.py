@@ -64,11 +64,11 @@ class Setup(Struct, frozen=True):
         )
 
 
-class _Lane:
+class _Queue:
     """Requests that are done in order, each retried until it is answered."""
 
     def __init__(self) -> None:
-        self.queue: deque[tuple[Request, Then, Then]] = deque()
+        self.waiting: deque[tuple[Request, Then, Then]] = deque()
         self.began = self.failing_from = 0.0
         self.retry_at: float | None = None
         self.problem = ""
@@ -97,7 +97,7 @@ class Context:
         self.clock = float("inf")  # the real time, pauses included
         self.generation = 0  # the last one that this host was in
         self.pings = 0  # counted across spells as leader, so that no old answer looks new
-        self._lanes = {name: _Lane() for name in ("lease", "log", "garbage", "layout")}
+        self._queues = {name: _Queue() for name in ("lease", "log", "garbage", "layout")}
 
     def set_clock(self, clock: float) -> None:
         self.now += max(0.0, min(clock - self.clock, 2 * self.beat))
@@ -141,23 +141,23 @@ class Context:
 
         A failure that retrying can't mend goes to `otherwise`, or else ends the agent.
         """
-        lane = self._lanes[request.lane]
-        lane.queue.append((request, then, otherwise or self.finish))
-        if len(lane.queue) == 1:
-            self._begin(lane)
+        queue = self._queues[request.queue]
+        queue.waiting.append((request, then, otherwise or self.finish))
+        if len(queue.waiting) == 1:
+            self._begin(queue)
 
-    def asking(self, lane: str) -> bool:
-        return bool(self._lanes[lane].queue)
+    def asking(self, queue: str) -> bool:
+        return bool(self._queues[queue].waiting)
 
     def on_reply(self, reply: Reply) -> None:
-        lane = self._lanes[reply.lane]
+        queue = self._queues[reply.queue]
         if reply.failure and reply.failure.exit_code == Unavailable.exit_code:
-            lane.problem, lane.retry_at = reply.failure.text, self.now + self.beat
-            lane.failing_from = min(lane.failing_from, self.now)
+            queue.problem, queue.retry_at = reply.failure.text, self.now + self.beat
+            queue.failing_from = min(queue.failing_from, self.now)
             return
-        _, then, otherwise = lane.queue.popleft()
-        if lane.queue:
-            self._begin(lane)
+        _, then, otherwise = queue.waiting.popleft()
+        if queue.waiting:
+            self._begin(queue)
         if reply.failure:
             otherwise(reply.failure)
         else:
@@ -166,20 +166,22 @@ class Context:
     def retry_store_requests(self) -> float:
         """Retry what is due. Returns how long the store has been failing the lease or the log."""
         longest = 0.0
-        for lane in (self._lanes["lease"], self._lanes["log"]):
-            if not lane.queue:
+        for queue in (self._queues["lease"], self._queues["log"]):
+            if not queue.waiting:
                 continue
-            longest = max(longest, self.now - lane.failing_from)
-            if self.now > lane.failing_from + STORE_PATIENCE * self.timeout:
-                text = f"The store has not worked for {self.now - lane.began:.0f} s. {lane.problem}"
+            longest = max(longest, self.now - queue.failing_from)
+            if self.now > queue.failing_from + STORE_PATIENCE * self.timeout:
+                text = (
+                    f"The store has not worked for {self.now - queue.began:.0f} s. {queue.problem}"
+                )
                 self.finish(m.Failure(text, Unavailable.exit_code))
-            elif lane.retry_at is not None and self.now >= lane.retry_at:
-                lane.retry_at = None
-                self.actions.append(lane.queue[0][0])
+            elif queue.retry_at is not None and self.now >= queue.retry_at:
+                queue.retry_at = None
+                self.actions.append(queue.waiting[0][0])
         return longest
 
-    def _begin(self, lane: _Lane) -> None:
+    def _begin(self, queue: _Queue) -> None:
         # Slow is not down: one small fsync can queue behind a whole checkpoint.
-        lane.began, lane.failing_from = self.now, self.now + self.setup.settings.cluster.watchdog
-        lane.problem = "It doesn't answer. Nothing saved is lost: run the same command again."
-        self.actions.append(lane.queue[0][0])
+        queue.began, queue.failing_from = self.now, self.now + self.setup.settings.cluster.watchdog
+        queue.problem = "It doesn't answer. Nothing saved is lost: run the same command again."
+        self.actions.append(queue.waiting[0][0])

@@ -52,7 +52,7 @@ class LogWriter:
         self.collection_due = True
 
     def collect_if_due(self, then: Then) -> None:
-        """Garbage has a lane of its own, so that deleting it never holds up the log."""
+        """Garbage has a queue of its own, so that deleting it never holds up the log."""
         if self.collection_due and not self._context.asking("garbage"):
             self.collection_due, self.collection_began = False, self._context.now
             self._context.ask(requests.CollectGarbage(self.state), then)

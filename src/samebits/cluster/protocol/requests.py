@@ -1,7 +1,7 @@
 """The store operations that the protocol asks for as values. The host's store client does them.
 
-A request may be repeated after a failure, even if it took effect. Requests of one lane never
-overlap. Those of different lanes do, so a slow log can't hold up the lease.
+A request may be repeated after a failure, even if it took effect. Requests of one queue never
+overlap. Those of different queues do, so a slow log can't hold up the lease.
 """
 
 from collections.abc import Callable
@@ -16,26 +16,26 @@ from samebits.store.lease import Lease
 
 
 class Request(Struct, frozen=True):
-    lane: ClassVar[str] = "log"
+    queue: ClassVar[str] = "log"
 
 
 class ReadLease(Request, frozen=True):
     """Answers with the lease."""
 
-    lane = "lease"
+    queue = "lease"
 
 
 class WriteLease(Request, frozen=True):
     """Answers with the lease afterwards, which is this one unless someone else was first."""
 
-    lane = "lease"
+    queue = "lease"
     lease: Lease
 
 
 class WriteProof(Request, frozen=True):
     """Creates the file that a leader asked for, to show that this host shares its store."""
 
-    lane = "lease"
+    queue = "lease"
     name: str
 
 
@@ -78,18 +78,18 @@ class WriteManifest(Request, frozen=True):
 class CollectGarbage(Request, frozen=True):
     """Deletes what `state` shows to be garbage. Answers with what went wrong, if anything."""
 
-    lane = "garbage"
+    queue = "garbage"
     state: RunState
 
 
 class ChooseLayout(Request, frozen=True):
     """Answers with what `choose` returns. It can take seconds, which heartbeats can't wait for."""
 
-    lane = "layout"
+    queue = "layout"
     choose: Callable[[], object]
 
 
 class Reply(Struct, frozen=True):
-    lane: str
+    queue: str
     answer: Any = None
     failure: Failure | None = None
