@@ -238,10 +238,8 @@ def test_what_would_differ_is_refused(source):
 
 # What describes or runs a model, and computes nothing in one.
 MACHINERY = {
-    "metric",
-    *("Alone", "Arena", "Decoder", "Field", "GradientSink", "Graph", "Group", "Init", "Loss"),
-    *("Module", "Parameter", "ParameterInfo", "Predictor", "Program", "Tensor", "Use", "trace"),
-    *("activation_bytes", "add_sparse", "initial_rows", "normal", "uniform", "position_limit"),
+    *("Init", "Loss", "Module", "Parameter", "Tensor"),
+    *("initial_rows", "metric", "normal", "trace", "uniform"),
 }
 NO_VALUE = {"axis", "dtype", "node", "type", "unmasked", "item", "numpy", "tolist"}
 

@@ -78,6 +78,23 @@ def _of_integers(function: Callable[[Call], Any]) -> Callable[[Call], Any]:
     return lambda c: None if c[0].dtype.kind == "f" else function(c)
 
 
+_BINARY: Mapping[str, Callable[..., Any]] = {
+    "add": np.add,
+    "sub": np.subtract,
+    "mul": np.multiply,
+    "floor_divide": np.floor_divide,
+    "remainder": np.remainder,
+    "maximum": np.maximum,
+    "minimum": np.minimum,
+    "eq": np.equal,
+    "ne": np.not_equal,
+    "lt": np.less,
+    "le": np.less_equal,
+    "gt": np.greater,
+    "ge": np.greater_equal,
+    "and": np.bitwise_and,
+    "or": np.bitwise_or,
+}
 _RULES: Mapping[str, Callable[[Call], Any]] = {
     "arange": lambda c: (c["start"] or 0) + (c["step"] or 1) * np.arange(c.shape[0]),
     "eye": lambda c: np.eye(c.shape[0], c.shape[1]),
@@ -118,29 +135,7 @@ _RULES: Mapping[str, Callable[[Call], Any]] = {
     "reciprocal": _wide(np.reciprocal),
     "sqrt": _wide(np.sqrt),
     **{name: _wide(getattr(elementary, name)) for name in ("exp", "log", "sin", "cos")},
-    **{
-        name: _pair(getattr(np, function or name))
-        for name, _, function in (
-            each.partition(":")
-            for each in [
-                "add",
-                "sub:subtract",
-                "mul:multiply",
-                "floor_divide",
-                "remainder",
-                "maximum",
-                "minimum",
-                "eq:equal",
-                "ne:not_equal",
-                "lt:less",
-                "le:less_equal",
-                "gt:greater",
-                "ge:greater_equal",
-                "and:bitwise_and",
-                "or:bitwise_or",
-            ]
-        )
-    },
+    **{name: _pair(function) for name, function in _BINARY.items()},
 }
 FOLDED = _RULES.keys() - {"outer"}  # which PyTorch can define for tensors too
 

@@ -6,6 +6,7 @@ from itertools import product
 
 from samebits.models.pytorch.calls import Call, either_way, in_order, is_op, number
 
+RMS_NORM_EPS = 2.0**-23  # PyTorch's default: the epsilon of float32
 PARTS = ("nll_loss", "nll_loss_nd", "erf")  # what only a pattern can take
 
 
@@ -51,7 +52,7 @@ def _power_of(call: object, exponent: float) -> Call | None:
 
 def _rms_norm(call: Call) -> None:
     if call.op in ("layer_norm", "rms_norm") and len(call["normalized_shape"]) == 1:
-        eps = 2.0**-23 if call["eps"] is None else call["eps"]
+        eps = RMS_NORM_EPS if call["eps"] is None else call["eps"]
         kind = call.op.removesuffix("_norm")
         call.become(
             "norm_", x=call[0], weight=call["weight"], bias=call["bias"], eps=eps, kind=kind
