@@ -72,6 +72,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Election: a lease to find each other, the log to be safe](election.md)
 - [What hosts prove to each other](what-hosts-prove.md)
 - [One failure policy: does the failure follow the host, or the work?](failure-policy.md)
+- [Spot checks: what to redo, and how often](spot-checks.md)
 - [Voiding the steps of a host that computes wrongly](voiding-steps.md)
 - [False alarms on starved cores](starvation.md)
 - [A late rank, or a cut](late-or-cut.md)
