@@ -58,12 +58,12 @@ store took, and 10 s more. Copies are now ranges of files, so what a load reads 
 
 [`rehearse_a_loss.py`](experiments/rehearse_a_loss.py) runs 207M parameters on 8 hosts of 2 ranks, in network namespaces on 8 vCPUs of a busy machine. A host's part is a
 fifth of the 2B job's. So are the links, 480 Mbit/s, and MinIO's rate, 0.1 GB/s. Hosts are told how much memory they have: it isn't enforced.
-The last host is killed as a save commits. One run each, from the generation's start until steps run:
+The last host is killed as a save commits. Single runs, from the generation's start until steps run:
 
 | | From own copies, other hosts and the store, MiB | Seconds |
 |---|---|--:|
 | before, with no room after the loss | not reported; by the code, 0, 0, 2,370 | 28.8 |
-| on the disk | 1,185, 889, 296 | 10.3, 10.5 |
+| on the disk | 1,185, 889, 296 | 10.3, 10.3, 10.5 |
 | and dropped from the page cache first | the same | 9.9 |
 | in memory, with no room after the loss | the same | 9.8 |
 | on the disk, with the links' queues 5 ms long instead of 100 | the same | 8.5 |
@@ -75,6 +75,9 @@ the store fills its link the other way, presumably because acks wait in that que
 
 For the 2B model add about 2 s of one core: up to 0.8 for the layout, 0.9 for the partition, and 0.1 for the manifest. That projects 10 to 16 s for a host whose loss is noticed in 2.5 s.
 A silent host costs `cluster.timeout` on top, so it misses 20 s by default.
+
+`benchmarks.recovery`, with a tiny model on the same busy machine, reached a step 0.35, 0.33 and 0.41 s after a rank, a host and the leader were killed. Release 0.1.0 took
+0.26, 0.26 and 0.32 s on another day. They weren't run side by side, and this run was stopped before it had compared its digests.
 
 ## Memory across generations
 
