@@ -90,3 +90,5 @@ independent jitter, and 1 s for each change:
 With 5% of jitter the old rule was up to 1% faster, and with jitter that lasts some steps they tie. The slowest of 16 such hosts is 1.24
 times the median, so no split made before the step can do much better. Going further needs a split that changes during the step, and so
 a giver with work that it hasn't begun, which two rows in one pass don't leave. `plan` was short for the same reason, and now has a jitter term.
+
+[A later entry](beyond-the-slowest-host.md) has what real hosts showed, and simulations of splits that change during a step.
