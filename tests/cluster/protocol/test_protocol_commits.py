@@ -160,6 +160,18 @@ def test_a_damaged_checkpoint_is_named_passed_over_and_retired():
     assert any(isinstance(e, Retired) and e.damage for e in world.promises.entries)
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_damage_that_every_host_sees_is_held_against_none(seed):
+    """Their reports race, so each generation ends with a few, and often not with new ones alone."""
+    world = World(seed, ENDLESS, Checkpoints(4, keep=2), Cluster(TIMEOUT, 4 * TIMEOUT, 7))
+    world.launch(8, joining=True)
+    world.run(5 * TIMEOUT)
+    schedules.damage(world, world.leader)
+    world.run(10 * TIMEOUT)
+    assert [g.cause for g in world.promises.generations if "left out" in g.cause] == []
+    assert last_hosts(world) == names(world.hosts)
+
+
 def test_with_no_whole_checkpoint_left_the_run_stops_every_time_and_deletes_nothing():
     world = training()
     for host in world.hosts:

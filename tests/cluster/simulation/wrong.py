@@ -28,7 +28,7 @@ def make_world(seed):
     checkpoint = Checkpoints(choose([None, 1, 4]), keep=2, keep_every=choose([0, 10]))
     # Only a long run goes on by itself after a redone step has differed.
     steps = 130 if seed % 5 == 0 else 30
-    world = World(seed, steps, checkpoint, Cluster(TIMEOUT, 4 * TIMEOUT, choose([1, 1, 2])))
+    world = World(seed, steps, checkpoint, Cluster(TIMEOUT, 4 * TIMEOUT, choose([1, 1, 3])))
     world.sweep, world.step_seconds = choose([2, 5]), 0.3
     world.excuses.add(Diverged)
     return world

@@ -25,20 +25,22 @@ class Rule(Struct, frozen=True):
 
     A host is `allowed` so many such failures before it is quarantined. They are the job's once
     there have been `tries`, and either every host has had one, or `groups` of them had no host in
-    common. The count starts again at each new step, or `until_saved` at each new checkpoint.
+    common. Where no host can cause another's failure, each is `first_hand`, and any new witness
+    makes a group. The count starts again at each new step, or `until_saved` at each new checkpoint.
     """
 
     allowed: int
     tries: int
     groups: int = 3
     until_saved: bool = False
+    first_hand: bool = False
 
 
 RULES = {
     "error": Rule(allowed=1, tries=1),
     "corrupt": Rule(allowed=0, tries=1),
     "unavailable": Rule(allowed=0, tries=3, until_saved=True),  # It has been retried already.
-    "damaged": Rule(allowed=1, tries=2, groups=2, until_saved=True),
+    "damaged": Rule(allowed=1, tries=2, groups=2, until_saved=True, first_hand=True),
     "not finite": Rule(allowed=1, tries=2),
     "crashed": Rule(allowed=1, tries=3),
     "stuck": Rule(allowed=1, tries=3),
@@ -184,7 +186,8 @@ class FailurePolicy:
 
     def _confirms(self, case: _Case, plan: m.GenerationPlan, names: list[str], rule: Rule) -> bool:
         """Hosts that have yet to make a checkpoint can't outvote those that have made one."""
-        case.groups += case.witnesses.keys().isdisjoint(names)
+        new = [name not in case.witnesses for name in names]
+        case.groups += any(new) if rule.first_hand else all(new)
         case.witnesses.update(names)
         hosts = self._membership.members.keys() | plan.workers  # One just lost has yet to agree.
         proven = self._proven & hosts
