@@ -60,6 +60,9 @@ At first one agreed piece of each kind cleared a step. But a piece may be the ha
 than the one that was drawn, as with Muon's tiles. A void goes back only to the cleared step, so that must err on the safe side. Now each
 rank counts its own pieces, and a step is cleared by three of each kind. Skipped steps don't count for the update.
 
+That showed how often a draw missed. An embedding's calls depend on the data, and with the last step's count a small job was first cleared
+in step 29. A call is now drawn from the fewest that its kind had in eight steps.
+
 ## No false alarms
 
 Instruction sets differ in a NaN's bits, and in how far one spreads in attention. So a difference counts only if all inputs are below 2^32

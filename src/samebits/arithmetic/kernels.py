@@ -41,6 +41,8 @@ Watcher = Callable[[NativeCall, Call], Call]
 
 
 class _Watching:
+    """One for the process, as the instruction set is, so that no caller of a kernel escapes it."""
+
     watcher: Watcher | None = None
 
 

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Collection
 from functools import partial
 from random import Random
@@ -11,6 +12,8 @@ from samebits.state.spot_checks import Kind, Phase, Result
 from samebits.training.spot_checks.pieces import PACK, Capture, Piece
 
 Key = tuple[Phase, str]  # a `Kind` that is quick to make
+# How many calls a kind has may depend on the data. One is drawn from the fewest in so many steps.
+_STEPS_COUNTED = 8
 
 
 class Sample:
@@ -36,7 +39,7 @@ class Sampler:
         self.phase: Phase = "forward"
         self._result, self._thread = result, threading.get_ident()
         self._sample: Sample | None = None
-        self._counts: dict[Key, int] = {}
+        self._counts = deque[dict[Key, int]](maxlen=_STEPS_COUNTED)
 
     def watched(self, described: NativeCall, call: Call) -> Call:
         """For `kernels.watch`."""
@@ -47,19 +50,20 @@ class Sampler:
         random, wanted = Random(step), {}
         for kind in kinds:
             key = kind.phase, kind.kernel
-            wanted[key] = int(random.random() * self._counts.get(key, 0))
+            fewest = min(counts.get(key, 0) for counts in self._counts)
+            wanted[key] = int(random.random() * fewest)
         self._sample = Sample(step, wanted, affordable)
 
     def stop(self) -> Sample | None:
         sample, self._sample = self._sample, None
         if sample:
-            self._counts = dict(sample.counts)
+            self._counts.append(dict(sample.counts))
         return sample
 
     @property
     def kinds(self) -> list[Kind]:
         """Those of the last step that was watched."""
-        return [Kind(*key) for key in self._counts]
+        return [Kind(*key) for key in self._counts[-1]] if self._counts else []
 
     def _run(self, described: NativeCall, call: Call) -> None:
         if (sample := self._sample) is None:
