@@ -107,6 +107,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Inspecting a step, and a model that stays loaded](using-a-model.md)
 - [First use](first-use.md)
 - [Finding the design from the README: a model's reading](finding-the-design.md)
+- [A review of the source's style, by a model](style-review.md)
 
 ## Measurements
 
