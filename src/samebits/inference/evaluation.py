@@ -20,7 +20,7 @@ from samebits.data.formats import Paths, documents_beside, find_anywhere
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.ranks import Arrangement, Rank, micro_batch
+from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, counting, runner_for
 from samebits.state import held_out, metrics
 from samebits.text import first_few
@@ -141,7 +141,7 @@ def _totals(
 
 
 def _work(
-    graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], rank: Rank
+    graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], rank: RankState
 ) -> list[list[metrics.Total]]:
     scorer_for = partial(rank.scorer, graph, metrics=True)
     parts = []

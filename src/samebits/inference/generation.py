@@ -22,7 +22,7 @@ from samebits.graph.graph import Graph
 from samebits.graph.nodes import padded_size
 from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.prompts import Prompt, encode, has_text, listed, require_known
-from samebits.inference.ranks import Rank
+from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
@@ -136,7 +136,7 @@ def generate(
     return [done[task.number] for task in tasks]
 
 
-def _work(request: _Request, rank: Rank) -> dict[int, Completion]:
+def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
     """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
     waiting = deque(request.tasks[rank.replica])
     # Rounded up, so that a loaded model's next request may fit the same decoder.

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from samebits import data as datasets
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.inference.ranks import Rank, micro_batch
+from samebits.inference.ranks import RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.runtime.program import Predictor
 from samebits.system import shared
@@ -58,7 +58,7 @@ def _work(
     dataset: datasets.Dataset,
     rows: int,
     by_replica: list[list[int]],
-    rank: Rank,
+    rank: RankState,
 ) -> list[NDArray[np.float32]]:
     make = partial(Predictor, graph, rows, rank.group, rank.weights)
     predictor, outputs = rank.programs.get(("predict", id(graph), rows), make), []

@@ -50,7 +50,7 @@ class Programs:
         return program
 
 
-class Rank(NamedTuple):
+class RankState(NamedTuple):
     """What one rank works with. `tell` sends a message to the caller's `on_message`."""
 
     replica: int
@@ -97,7 +97,7 @@ def run_on_ranks(
     graph: Graph,
     source: WeightReader,
     layout: Arrangement,
-    work: Callable[[Rank], Result],
+    work: Callable[[RankState], Result],
     on_message: Callable[[Any], None],
 ) -> list[Result]:
     """What `work` returns for each replica."""
@@ -116,7 +116,7 @@ def run_on_ranks(
         replica, index = divmod(rank, layout.tp)
         group = SharedGroup(groups[replica], index, mesh.spin) if layout.tp > 1 else Alone()
         tell = mesh.tell if index == 0 else lambda _: None
-        return work(Rank(replica, group, weights, tell, Programs()))
+        return work(RankState(replica, group, weights, tell, Programs()))
 
     results = run_ranks([count], prepare, be_rank, threads=layout.threads, on_message=on_message)
     return results[:: layout.tp]

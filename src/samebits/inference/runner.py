@@ -19,7 +19,7 @@ from samebits.inference.opening import open_model
 from samebits.inference.ranks import (
     Arrangement,
     Programs,
-    Rank,
+    RankState,
     Result,
     arrange,
     load_weights,
@@ -73,7 +73,7 @@ class Runner:
         self,
         graph: Graph,
         layout: Arrangement,
-        work: Callable[[Rank], Result],
+        work: Callable[[RankState], Result],
         on_message: Callable[[Any], None] = lambda _: None,
     ) -> list[Result]:
         """What `work` returns for each replica."""
@@ -104,7 +104,7 @@ class Resident(Runner):
         self,
         graph: Graph,
         layout: Arrangement,
-        work: Callable[[Rank], Result],
+        work: Callable[[RankState], Result],
         on_message: Callable[[Any], None] = lambda _: None,
     ) -> list[Result]:
         with using_threads(layout.threads):  # Calls from other threads wait here.
@@ -116,7 +116,7 @@ class Resident(Runner):
             weights, programs = self._held
             self._busy = True
             try:
-                return [work(Rank(0, Alone(), weights, on_message, programs))]
+                return [work(RankState(0, Alone(), weights, on_message, programs))]
             finally:
                 self._busy = False
 

@@ -18,7 +18,7 @@ from samebits.data.encoding import in_turns, prompt_tokens
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
-from samebits.inference.ranks import Arrangement, Rank, micro_batch
+from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
 from samebits.system import shared
@@ -181,7 +181,7 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
     return [list(compress(batches, owners == own)) for own in range(replicas)]
 
 
-def _work(by_replica: Sequence[Sequence[_Batch]], rank: Rank) -> dict[int, Likelihood]:
+def _work(by_replica: Sequence[Sequence[_Batch]], rank: RankState) -> dict[int, Likelihood]:
     found = {}
     for graph, data, indices, numbers in by_replica[rank.replica]:
         _, *entropy = rank.scorer(graph, len(indices)).run(data.read(indices))
