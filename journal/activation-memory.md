@@ -16,6 +16,19 @@ MiB that are live at the start of backward, in bf16 at TP 8, counted from the pr
 
 With packed operands and gaps, the arenas went from 5,916 to 5,508 MiB.
 
+## Holes
+
+First fit in the order of time put kept values above temporaries, which then left holes. Now what is live at the fullest moment is stacked from one end, longest-lived
+first, and the rest comes from the other end. A deferred weight gradient's panels are also packed only when it runs. MiB for a TP group of 16, counted from the program:
+
+| | First fit | From both ends | With late packing | Least possible, before late packing |
+|---|--:|--:|--:|--:|
+| one row of the 2B model, int8 | 6,014 | 5,533 | 5,489 | 5,532 |
+| eight rows of 1B, bf16 | 4,378 | 4,012 | 3,884 | 4,011 |
+| one row of six layers of 2B, bf16 | 2,095 | 1,892 | 1,849 | 1,892 |
+
+Placing takes about 25 ms more for the 2B model.
+
 ## Why smaller models take more than PyTorch
 
 PyTorch is fastest there as one process, with one gradient and a few rows at a time. We are fastest

@@ -11,7 +11,7 @@ BYTES_A_BLOCK = 1200
 # What a fork comes to own: its threads' stacks, frames to decode, and part-used huge pages.
 RANK_BYTES = 12 << 20
 THREAD_BYTES = 6 << 20  # the kernels' scratch space
-RANK_BYTES_A_BLOCK = 100  # what the allocator keeps of a manifest, and inherited pages it copies
+RANK_BYTES_A_BLOCK = 140  # what the allocator keeps of a manifest, and inherited pages it copies
 PROGRAM_BYTES_A_NODE = 10_000
 CONNECTION_BYTES = 128 << 10  # in the kernel. The send window keeps the average under this.
 PAGE_TABLES = 512  # bytes of small pages that one byte of page table maps
