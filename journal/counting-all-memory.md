@@ -26,12 +26,13 @@ The first guess was the partition's 130,000 blocks. They are only 43 MiB, once i
 |---|--:|--:|
 | 64 x 16 before, worst drift | 14,554 | 13,245 |
 | without the manifest and the waiting weights | 13,559 | |
-| with [no holes between activations](activation-memory.md#holes), worst drift | 13,084 | 13,367 |
-| the same, hosts in step | 11,535 | 13,367 |
-| 16 x 8, worst drift | 14,216 | 14,382 |
+| with [no holes between activations](activation-memory.md#holes), worst drift | 13,084 | 13,467 |
+| the same, hosts in step | 11,535 | 13,467 |
+| 16 x 8, worst drift | 14,216 | 14,446 |
 
 The first two rows are from an earlier form of the script. The worst drift has half of the hosts a whole pass late, which costs 1.5 GiB. With float32
-gradients it would cost twice that, and `plan` says 15.3 GiB. None of this has run on real hosts yet.
+gradients it would cost twice that, and `plan` says 15.4 GiB. The constants were fitted to these runs and to
+[those on one host](waves.md#against-pytorch), and raised until none was under. None of this has run on real hosts yet.
 
 ## The choice after a loss
 

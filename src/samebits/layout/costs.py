@@ -25,6 +25,7 @@ from samebits.zero.snapshot import shards_at_once
 
 # An embedding's gradient has a row for each token. Summing and sending it makes so many copies.
 SPARSE_COPIES = 3
+POOL_ROUNDING = 9 / 8  # an owner's pool rounds sizes up by this much at most
 # Backward's own values take about as much as this many segments' activations, in a stage of any
 # length. With recomputation, they take this fraction of a whole pass's.
 FIXED_SEGMENTS = 4
@@ -121,6 +122,9 @@ class CostModel:
         exchange = buckets.dtype.itemsize * self._dense * owned * waiting
         if layout.waves and waiting:
             exchange -= 4 * sum(map(self._dense_in, buckets.wait_in_place))
+            # The subtree that arrives takes an array of the pool, which keeps one of each size.
+            sizes = set(map(self._dense_in, range(len(buckets.buckets))))
+            exchange += buckets.dtype.itemsize * sum(sizes) * POOL_ROUNDING
         if owned < 1:
             exchange += owned * sum(info.copy_bytes for info in spec.graph.parameters)
         queues = whole_matrices.queues(self._homes[host], layout, host)
