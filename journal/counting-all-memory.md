@@ -28,7 +28,7 @@ The first guess was the partition's 130,000 blocks. They are only 43 MiB, once i
 | without the manifest and the waiting weights | 13,559 | |
 | with [no holes between activations](activation-memory.md#holes), worst drift | 13,084 | 13,467 |
 | the same, hosts in step | 11,535 | 13,467 |
-| 16 x 8, worst drift | 14,216 | 14,446 |
+| 16 x 8, worst drift | 14,216 | 14,445 |
 
 The first two rows are from an earlier form of the script. The worst drift has half of the hosts a whole pass late, which costs 1.5 GiB. With float32
 gradients it would cost twice that, and `plan` says 15.4 GiB. The constants were fitted to these runs and to
