@@ -198,6 +198,29 @@ def reporting():
     return Job(Reporting(), data, train, Optimizer(lr=5e-3), held_out=a, held_out_sets={"b": b})
 
 
+class Patches(nn.Module):
+    """Convolutions with and without overlap, before linear layers that are wide enough for int8."""
+
+    def __init__(self):
+        self.first, self.bias = nn.Parameter((4, 2, 3, 3), nn.normal(0.3)), nn.Parameter(4)
+        self.second = nn.Parameter((8, 4, 2, 2), nn.normal(0.3))
+        self.up, self.down = nn.ColumnLinear(32, 128), nn.RowLinear(128, 8)
+        self.out = nn.Linear(8, 3)
+
+    def forward(self, batch):
+        x = nn.relu(nn.conv2d(batch["x"], self.first, self.bias, padding=2, dilation=2))
+        x = nn.conv2d(x, self.second, stride=2).flatten(1)
+        return nn.cross_entropy(self.out(self.down(nn.gelu(self.up(x)))), batch["label"])
+
+
+def patches():
+    """int8 with biases and no sequence axis, and with bfloat16 gradients under SGD."""
+    x = random.normal(11, "x", 0, 0, 200 * 32).reshape(200, 2, 4, 4)
+    train = Train(STEPS, 96, seed=11, precision="int8", gradients="bf16", leaf_rows=32, max_tp=4)
+    data = {"x": x, "label": x[:, 0, 0, :3].argmax(-1)}
+    return Job(Patches(), data, train, Optimizer("sgd", lr=0.01))
+
+
 JOBS = {
     f"{job.__name__}-{precision}": partial(job, precision)
     for job in (llama, gpt2, everything, numbers)
@@ -212,3 +235,4 @@ JOBS["piecewise-fp32"] = partial(
 JOBS |= {f"packed-{precision}": partial(packed, precision) for precision in ("fp32", "bf16")}
 JOBS["llama-int8"] = quantized
 JOBS |= {"lora-bf16": adapters, "metrics-fp32": reporting}
+JOBS["patches-int8"] = patches
