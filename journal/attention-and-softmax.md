@@ -110,6 +110,38 @@ neither [making and using probabilities in chunks](experiments/attention-in-chun
 prefetching gained anything beyond the noise. The exp looked bound by latency, but eight vectors at a time were again no faster than four.
 What is left is the exp itself (a third of S's forward time), packing, and the fifth product.
 
+## Inside a step
+
+Alone on a core, backward took 2.6 times as long as forward at 2,048 x 80, where their instructions would give 2.4. In a
+step, beside seven other ranks, it took 3.0 to 3.1 times as long. Each block of 32 queries read and wrote all of dK and dV,
+and a head's 3.6 MB no longer stayed in the shared third-level cache. So the memory was a limit after all, but not in the probe.
+
+Backward now keeps P and dS of four blocks, in place of their scores, and runs the chains of dK and dV through all four. Keys are packed
+so that a tile's rows are a constant apart: GCC had kept the rows' offsets on the stack. Heads of over 512 keys prefetch their buffers.
+
+Time over the old code's, forward / backward. The two took turns step by step in one run, on 8 busy Zen 5 vCPUs with 8 ranks. Repeats differ by about 0.05.
+
+| | 256 x 32 (S) | 512 x 64 (M) | 2,048 x 80 |
+|---|--:|--:|--:|
+| four blocks in a pass, with packers of its own and prefetches of the next rows | 1.00 / 0.94 | 0.95 / 0.97 | 1.01 / 1.02 |
+| that, constant distances, and prefetches of the buffers | 1.00 / 0.90 | 0.98 / 0.93 | 0.95 / 0.92 |
+| the same with eight blocks | 1.23 / 0.90 | 0.99 / 1.07 | 1.00 / 0.96 |
+| the same with two | 1.03 / 0.99 | 0.89 / 0.95 | 1.04 / 0.92 |
+| **kept:** four blocks, the products' packers, and no prefetch of the next rows | 0.96 / 0.94 | 1.01 / 1.03 | 1.01 / 0.93 |
+
+We expected 0.75 backward, and got about 0.93. With AVX2 it was 0.92 to 0.98 at 2,048 tokens, and 1.00 on short heads. There the constant
+distances, tried together with the new packers, cost 4 to 13% forward, so only AVX-512 has them. Scratch memory grew from 3.6 to 4.5 MB.
+
+Tried on one core, and left out:
+
+| | Forward | Backward |
+|---|--:|--:|
+| a masked multiply to end the exp, and no flush when rounding e, which is never tiny. Only AVX-512 could have it | 0.95 to 0.99 | 1.00 |
+| that, and the next keys' range reduction beside this polynomial | 0.97 to 0.98 | 0.98 to 1.00 |
+| that first change, and the maximum from registers | 0.95 to 0.98 | 1.00 |
+
+The first would shorten a step by under 0.2%. Counting the exp and the fifth product, attention now runs at about 80% of the rate of a bf16 product in the same step.
+
 ## Cross-entropy
 
 With one maximum for the whole row, a split vocabulary needs two collectives (the maximum, then the

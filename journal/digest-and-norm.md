@@ -36,6 +36,19 @@ everything after it. A probe on one core of a shared Zen 4 machine, three arrays
 So the label goes last, followed by its length so that it can't be confused with data. Blocks of
 65,536 would hash a little faster, but S would then have too few for 1,024 ranks to share.
 
+Giving the three arrays one by one had the same fault, unless each was a power of two long. A copy of them end to end is
+cheaper than that. Microseconds a block on one Zen 5 core, best of 300:
+
+| Elements in a block | One by one | Copied together |
+|--:|--:|--:|
+| 16,384 | 31.4 | 32.3 |
+| 16,128 (M) | 54.3 | 37.7 |
+| 15,360 (the 2B model) | 42.1 | 33.3 |
+
+The whole update of a layer of the 2B model went from 129 to 118 ms a rank. By leaving parts out, about 63 ms of that are BLAKE3, 32 the checksums with
+the first read from memory, 12 AdamW and 11 its Python. Prefetching the next blocks from AdamW's loop gained nothing (97.9 against 98.8 ms).
+Working out a parameter's rule and rates once a step could save only a part of those 11 ms, so it was left.
+
 ## Skipped steps
 
 A skipped step could leave Adam's step count alone, as PyTorch's loss scaler does. Then the count
