@@ -49,6 +49,52 @@ The classifier showed 2.42x PyTorch, and 1.15x once the machine was quiet. S in 
 showed 2.09x, with the peer's set-up for 16 cores, and 1.97x after a sweep for 32. With other work on a
 few of those 32 cores, the peer fell to a tenth of its speed, so such runs were thrown away.
 
+## Beside the products, in int8
+
+Faster products made the rest weigh more. Each call of a step was timed on 8 ranks, on 8 busy Zen 5 vCPUs. Shares of a mean rank's step:
+
+| | S | M | A layer of the 2B model, TP 8, one row |
+|---|--:|--:|--:|
+| products and packing | 57% | 70% | 56% |
+| attention | 8% | 7% | 10% |
+| norms, SwiGLU, rotary, cross-entropy | 12% | 6% | 3% |
+| the update and its hashes | 3% | 5% | 15% |
+| helping other ranks, mostly with products | 7% | 7% | 6% |
+| waiting, merging gradients and the rest | 13% | 5% | 10% |
+
+Python took about 6% of S, spread over those rows, and no function much over 1%. The update's share falls with more rows or more hosts.
+
+| Change | Its own gain |
+|---|---|
+| [Stealing while the gradients are merged](work-stealing.md#a-wait-that-didnt-steal) | 7% of a step of S through `train`, and 15% with pinned ranks |
+| Prefetching in the kernels that work along rows | 10 to 30% of those kernels: about 2% of a step of S, and 1% of M |
+| [Attention's backward pass](attention-and-softmax.md#inside-a-step) | up to 7% of that kernel |
+| [Hashing a block as one input](digest-and-norm.md#the-digest) | 8% of the update |
+| Adding an embedding's sparse gradients with `scatter_add` | 11.1 to 8.7 ms in a probe, for the owner of M's most frequent tokens among 16 replicas |
+
+All but the last together, in int8 through `train` on 16 vCPUs of an idle Zen 3 machine, in four alternated runs with equal digests: S went from 392 ms
+(368-428) to 354 (346-388). Two layers of M went from 1,114 (1,012-1,242) to 1,030 (1,002-1,203), which is inside the noise.
+
+Inside a step, every kernel along rows moved about 11 GB/s, whatever its arithmetic. So they were waiting for memory, which a probe of one kernel
+on a warm cache doesn't show. They now ask for inputs and outputs 1,024 elements ahead. Milliseconds of a step of S, with the two versions taking turns in one run:
+
+| | Norm | Its backward | SwiGLU | Its backward | Rotary | Cross-entropy | Its backward |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| before | 2.45 | 2.53 | 2.21 | 3.21 | 2.09 | 2.00 | 1.75 |
+| after | 2.01 | 2.33 | 1.75 | 2.85 | 1.40 | 1.45 | 1.45 |
+
+Rotary also loads a row's angles once for all heads. That took a quarter off for heads of 32, and added 10 to 20% for wider ones, where it is under 0.5% of a step.
+
+| Tried, and left out | Result |
+|---|---|
+| prefetching 512 or 2,048 elements ahead | 512 gained about half as much, and 2,048 the same |
+| a second prefetch, to the first-level cache | no clear gain |
+| taking the next row's moments before writing a norm's row, to hide the square root | 1.01 to 1.12 of the time |
+| one merge of all replicas' sparse gradients, which adds only the rows that two have | 5.7 ms in that probe, but slower for two replicas and for S no faster, in three times the code |
+
+Not built: the gain's column sums inside the norm's backward pass (about 0.4% of M, and rows could no longer be divided), and writing a result straight
+into a TP group's shared memory (the copies are 0.5% of a layer).
+
 ## TP
 
 [Sharing a group's activations](tp-inside-a-host.md) took TP 8 on S from 66% of TP 1 to 78%, and TP 4 from

@@ -77,6 +77,20 @@ On the busy machine, with 16 ranks on 4 cores, a pass took 1,706 ms against 1,19
 each core changed nothing. Asking Linux for time slices of 40 ms gave 1,526, inside the noise, and needs
 Linux 6.12, so it was left out.
 
+## A wait that didn't steal
+
+A thread merges gradients behind backward. A replica that had finished waited for that thread's `Future`, which is no counter, so it took no blocks
+just when the slowest replica needed it. We found it by timing each call of a step: in S, a mean rank was outside its passes for 42 ms of 235, and helped
+for about 3. `shared.result_of` waits as a counter does. Milliseconds a step, on 8 busy Zen 5 vCPUs with 8 ranks:
+
+| | Before | After | After, spinning before each nap |
+|---|--:|--:|--:|
+| S in bf16, pinned; the three took turns in one run | 256 | 217 | 212 |
+| four layers of M in int8, the same way | 953 | 815 | 889 |
+| S in int8 through `train`, so with rotation; four alternated runs | 137 (134-139) | 128 (120-130) | |
+
+It doesn't spin, since the thread that it waits for needs the core.
+
 ## It doesn't replace taking turns
 
 We hoped to drop [the rotation of replicas over cores](taking-turns.md). With stealing on, through the
@@ -89,3 +103,6 @@ command line, on 16 cores of the idle Zen 3 machine in bf16. Tokens/s, median an
 | the same, TP 4, micro-batch 4 | 5,600 (5,239-5,948) | 6,054 (5,448-6,060) |
 
 So it stays. Our guess is that a late replica has many short calls left, and thieves can only share the one at hand.
+
+Once every wait stole, rotation was switched on and off inside one run on the 8 Zen 5 vCPUs, in int8. It no longer showed: S took 145 ms with it and 148 without,
+and three layers of M 564 and 550. That is one machine, and those differences are noise, so it stays for now.
