@@ -69,8 +69,9 @@ def test_a_late_owner_holds_the_next_wave_back():
     assert sharded(job, waves(3), range(1, 3), slow) == reference(job, 2)
 
 
-@pytest.mark.parametrize(("ranks", "batch"), [(2, 16), (3, 11)])
-def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch):
+@pytest.mark.parametrize(("ranks", "batch", "most"), [(2, 16, 3), (3, 11, 4)])
+def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch, most):
+    """Of three replicas, the last shares no subtree with the others, so it can be waves behind."""
     job, layout = job_of(*llama(), batch=batch), waves(ranks)
 
     def work(worker):
@@ -82,11 +83,12 @@ def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch):
             held.append(sum(each == bucket for each, _ in sums._waiting))
 
         sums.add = noting
+        time.sleep(0.3 * (worker.rank == ranks - 1))
         worker.step(1)
         return max(held)
 
-    most = CostModel(job.spec, layout)._most_waiting(0)
-    assert 0 < max(on_workers(job, layout, work)) <= most <= 4
+    assert CostModel(job.spec, layout)._most_waiting(0) == most
+    assert 0 < max(on_workers(job, layout, work)) <= most
 
 
 def test_the_loss_borrows_the_ring_and_takes_less_of_the_arena():

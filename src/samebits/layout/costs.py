@@ -1,7 +1,7 @@
 """The cost model: a layout's memory, traffic, balance and time, from the spec alone."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -286,18 +286,9 @@ class CostModel:
     def _most_waiting(self, tp_rank: int) -> int:
         """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
         in the worst way. Hosts that keep in step hold a few buckets of each."""
-        if self.layout.waves:
-            return max(map(_most_waiting_in_waves, (self.assignment, *self._ramp)))
         if tp_rank not in self._waiting:
-            nodes = {n for host in self.hosts for n in self.assignment.shipped_by(host, tp_rank)}
-
-            def unfinished(node: tree.Span) -> int:
-                if node in nodes:
-                    return 0
-                left, right = map(unfinished, node.halves())
-                return max(left + max(1, right), max(1, left) + right)
-
-            self._waiting[tp_rank] = unfinished(self.assignment.root)
+            steps = (self.assignment, *self._ramp) if self.layout.waves else (self.assignment,)
+            self._waiting[tp_rank] = max(_most_waiting(x, self.hosts, tp_rank) for x in steps)
         return self._waiting[tp_rank]
 
     def _pass_bytes(self, leaves: int, pooled: bool, loan: int = 0) -> int:
@@ -316,15 +307,20 @@ class CostModel:
         )
 
 
-def _most_waiting_in_waves(assignment: BatchAssignment) -> int:
-    """Waves come in order, and the subtrees of one in any. The last to come never waits."""
-    done: list[tree.Span] = []
-    most = 0
-    for stages in assignment.waves_on(assignment.layout.host_of(0), 0):
-        arriving = tree.join(assignment.root, (each.leaves for each in stages))
-        most = max(most, len(done) + len(arriving) - 1)
-        done = tree.join(assignment.root, [*done, *arriving])
-    return most
+def _most_waiting(assignment: BatchAssignment, hosts: Sequence[int], tp_rank: int) -> int:
+    """Subtrees may come in any order, unless each is a whole wave, for which all replicas work."""
+    root, nodes = assignment.root, [x for h in hosts for x in assignment.shipped_by(h, tp_rank)]
+    if assignment.layout.waves and len(nodes) == len(assignment.waves_on(hosts[0], tp_rank)):
+        return max(len(tree.join(root, nodes[:count])) for count in range(len(nodes)))
+    shipped = set(nodes)
+
+    def unfinished(node: tree.Span) -> int:
+        if node in shipped:
+            return 0
+        left, right = map(unfinished, node.halves())
+        return max(left + max(1, right), max(1, left) + right)
+
+    return unfinished(root)
 
 
 def leaf_seconds(graph: Graph, layout: Layout, core_flops: float) -> float:
