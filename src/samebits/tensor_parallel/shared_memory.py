@@ -51,7 +51,10 @@ class SharedGroup:
 
     def wait(self) -> None:
         rounds, barrier = divmod(self._waits, MOST_AHEAD)
-        with self._timeline.tally("TP wait"):
+        if self._timeline.on:  # even an empty context would cost a small model 2% of its step
+            with self._timeline.tally("TP wait"):
+                self._memory.barriers.wait(self._first + barrier, rounds + 1, self._spin)
+        else:
             self._memory.barriers.wait(self._first + barrier, rounds + 1, self._spin)
         self._waits += 1
 

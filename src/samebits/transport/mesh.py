@@ -188,7 +188,7 @@ class Mesh:
                     raise BadFrame("it sent an ack that nothing had asked for")
                 self._window.ack(link.peer, time.monotonic(), link.round_trip)
             return [], self._release
-        tag = header.tag._replace(operation=operation & ~_ASKS)
+        tag = Tag(self._generation, header.tag.step, operation & ~_ASKS)
         parts, arrived = self._room_for((link.peer, tag), header.size)
 
         def answer() -> None:
@@ -211,7 +211,9 @@ class Mesh:
         if listener := self._listeners.get(key[1].operation):
             buffers, arrived = listener[1](size)
             parts = views(buffers)
-            return parts, partial(self._finish, Transfer(("receive", listener[0]), parts, arrived))
+            if self.timeline.on:
+                arrived = partial(self._finish, Transfer(("receive", listener[0]), parts, arrived))
+            return parts, arrived
         data = bytearray(size)
         return views([data]), partial(self._arrived, key, data)
 
@@ -219,7 +221,7 @@ class Mesh:
         with self._lock:
             frames = [] if self._failure else list(self._window.release(time.monotonic()))
         for (link, tag, parts, sent), asks in frames:
-            link.send(tag._replace(operation=tag.operation | _ASKS * asks), parts, sent)
+            link.send(Tag(tag.generation, tag.step, tag.operation | _ASKS * asks), parts, sent)
 
     def _key(self, listener: int) -> bytes:
         return derive_key(self._secret, f"generation {self._generation} rank {listener}")
