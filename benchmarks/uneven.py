@@ -107,6 +107,7 @@ def main(config: Path, reference: str, hosts: int, steps: int, overrides: Sequen
         fleet.stop()
     samebits.train_reference(config, reference, until=fleet.step, overrides=overrides)
     check([commit.record for commit in fleet.commits], reference)
+    print(f"All {len(fleet.commits)} steps equal the reference.")
 
 
 if __name__ == "__main__":

@@ -44,3 +44,18 @@ of three runs:
 On a machine whose cores are all alike this can only cost: a refill of the caches at each move. We
 had no such machine, so that cost is unmeasured. The trick is not particular to samebits, and a
 PyTorch job of several processes might gain from it too. The peer doesn't use it.
+
+## What answers "cores differ in speed" now
+
+Three mechanisms are left. [Work stealing](work-stealing.md) replaced the claimed blocks of pooled products and the threads' weights.
+[Stages](handing-over-layers.md) replaced the pacer, and [named subtrees](sharded-gradients.md) the early messages. The third is this one.
+
+Once a replica that has finished could steal from a slower one, we tried again to do without it. S in bf16 on 8 ranks of a busy Zen 5 machine,
+median seconds a step in alternated runs:
+
+| | Taking turns | Pinned |
+|---|---|---|
+| no rival | 0.300, 0.294, 0.289, 0.278 | 0.277, 0.307, 0.302, 0.275 |
+| a busy loop on one core | 0.310, 0.269, 0.312 | 0.354, 0.329, 0.371 |
+
+It costs nothing that these runs show, and gains 15% where one core is slow. So it stays.
