@@ -53,7 +53,9 @@ def test_threads_change_no_bit(name):
         (1100, 40, 2, [3]),
         (2, 2100, 3, [70]),
         (5, 7, 2, [0]),
-        (17, 35, 3, [701, 300]),  # chunks that end inside a leaf
+        (17, 35, 3, [701, 300]),  # chunks of one leaf or two
+        (17, 35, 2, [4900, 300]),  # chunks that end inside a leaf
+        (17, 35, 11, [1300]),  # sums that wait through several chunks
         (17, 1030, 3, [684]),  # more columns than keep their stacks
     ],
 )
