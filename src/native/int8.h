@@ -202,7 +202,7 @@ INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
     const float *a_scales = p->a;
     const UnalignedFloats *b_scales = (const UnalignedFloats *)p->b;
     Mask dots[INT8_ROWS][TILE_VECTORS];
-    CELLS(i, j, INT8_ROWS) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
+    CELLS(i, j, p->rows) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
     p->a += HEADER * INT8_ROWS;
     p->b += HEADER * TILE_COLUMNS;
     ask_ahead(p, HEADER);
@@ -211,7 +211,8 @@ INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
         UNROLLED(k, 4) {
             const uint32_t *a = (const uint32_t *)p->a;
             const UnalignedFloats *b = (const UnalignedFloats *)p->b;
-            CELLS(i, j, INT8_ROWS)
+            if (p->cold) UNROLLED(i, TILE_COLUMNS / 16) prefetch(p->b + AHEAD / 4 + 16 * i);
+            CELLS(i, j, p->rows)
                 dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], (Words)b[j]);
             p->a += INT8_ROWS;
             p->b += TILE_COLUMNS;
@@ -223,7 +224,7 @@ INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
     OPAQUE(last); // or GCC loads these before the loop, and spills
     OPAQUE(a_scales);
     OPAQUE(b_scales);
-    CELLS(i, j, INT8_ROWS) {
+    CELLS(i, j, p->rows) {
         const Floats scale = splat(a_scales[i]) * b_scales[j];
         const Floats sum = (i < INT8_HELD_ROWS ? sums : last)[i].at[j];
         sums[i].at[j] = fmadd(converted(dots[i][j], Floats), scale, sum);

@@ -15,6 +15,7 @@ enum {
     STACK_SIDE = 1024, // with several chunks, every tile of a block saves its sums between them
     STREAMS = LANES == 16 ? 2 : 0, // narrower tiles have no loads to spare for prefetching
     INT8_STREAMS = LANES >= 8 ? 2 : 0,
+    ASKING_ROWS = 64, // the tiles of fewer rows can't ask for all of the next block of B
     HELD_ROWS = LANES == 16 ? 6 : 0,
     THIN_ROWS = LANES == 16 ? 16 : 4,
 };
@@ -66,29 +67,31 @@ INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p) {
         Line sums[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
         const Line *last = s->resumes ? top : zeros;
         if (!s->words) { // only empty slices were left of the leaf
-            CELLS(i, j, INT8_ROWS) sums[i].at[j] = last[i].at[j];
+            CELLS(i, j, p.rows) sums[i].at[j] = last[i].at[j];
         } else {
-            CELLS(i, j, INT8_HELD_ROWS) sums[i].at[j] = last[i].at[j];
+            CELLS(i, j, p.rows) if (i < INT8_HELD_ROWS) sums[i].at[j] = last[i].at[j];
             for (;; s++, last = top) {
                 int8_kernel(sums, last, &p, s->words);
                 if (s + 1 == end || !s[1].resumes) break;
-                CELLS(i, j, INT8_ROWS) if (i >= INT8_HELD_ROWS) top[i].at[j] = sums[i].at[j];
+                CELLS(i, j, p.rows) if (i >= INT8_HELD_ROWS) top[i].at[j] = sums[i].at[j];
             }
         }
-        merge(top, sums, INT8_ROWS, s->merges, chunk->rounds);
+        merge(top, sums, p.rows, s->merges, chunk->rounds);
     }
 }
 
 // Not inlined, so that the accumulators have the registers to themselves.
-#define TILE_RUNNER(name, streams, follow, ...)                                                    \
+#define TILE_RUNNER(name, rows, streams, cold, run)                                                \
     static __attribute__((noinline)) void name(Line *stack, const Chunk *chunk, const float *a,    \
                                                const float *b, Upcoming next_a, Upcoming next_b) { \
-        const Panels panels = {a, b, TILE_ROWS, 1, TILE_ROWS, streams, {next_a, next_b}};          \
-        follow(stack, chunk, panels, ##__VA_ARGS__);                                               \
+        const Panels p = {a, b, rows, 1, TILE_ROWS, streams, {next_a, next_b}, cold};              \
+        run;                                                                                       \
     }
-TILE_RUNNER(float_tile, STREAMS, follow_schedule, AS_IS)
-TILE_RUNNER(paired_tile, STREAMS, follow_schedule, BF16_PAIRS)
-TILE_RUNNER(int8_tile, INT8_STREAMS, follow_blocks)
+TILE_RUNNER(float_tile, TILE_ROWS, STREAMS, 0, follow_schedule(stack, chunk, p, AS_IS))
+TILE_RUNNER(paired_tile, TILE_ROWS, STREAMS, 0, follow_schedule(stack, chunk, p, BF16_PAIRS))
+TILE_RUNNER(int8_tile, INT8_ROWS, INT8_STREAMS, 0, follow_blocks(stack, chunk, p))
+TILE_RUNNER(cold_int8_tile, INT8_ROWS, INT8_STREAMS, 1, follow_blocks(stack, chunk, p))
+TILE_RUNNER(cold_int8_row, 1, 0, 1, follow_blocks(stack, chunk, p)) // a decoder's one token
 
 // Asks for a tile's output and addends, which arrive while its chains run.
 INLINE void prefetch_tile(const Job *job, long row, long column) {
@@ -138,6 +141,7 @@ typedef struct {
     const float *a, *b;
     long a_stride, b_stride, row, rows, column, columns;
     long next_columns; // of B, that lie packed after these
+    int cold;          // nothing has asked for these panels of B
     int last;          // chunk, after which the sums are written out
     float *stack;      // of the tile that is running, which so stays in the first-level cache
     float *saved;      // the next tile's sums that wait for a later chunk
@@ -166,6 +170,9 @@ static void run_block(const Job *job, const Chunk *chunk, Block *x, Mode mode) {
     for (long i = 0; i < down; i++) {
         const long row = x->row + i * tall, b_asked = (down - 1 - i) * b_pace;
         const long rows = min(x->rows - i * tall, tall);
+        __auto_type run_tile = mode == INT8 ? int8_tile : paired(mode) ? paired_tile : float_tile;
+        if (mode == INT8 && x->cold && i == 0)
+            run_tile = rows == 1 ? cold_int8_row : cold_int8_tile;
         for (long j = 0; j < over; j++, x->saved += x->saved_level ? TILE : 0) {
             const long column = x->column + j * TILE_COLUMNS;
             const long count = min(x->columns - j * TILE_COLUMNS, TILE_COLUMNS);
@@ -178,8 +185,7 @@ static void run_block(const Job *job, const Chunk *chunk, Block *x, Mode mode) {
             for (long level = chunk->lowest; level < max(found, left); level++)
                 UNROLLED(p, TILE / 16) prefetch(x->saved + level * x->saved_level + TILE + 16 * p);
             copy_levels(x->stack, TILE, x->saved, x->saved_level, chunk->lowest, found);
-            (mode == INT8 ? int8_tile : paired(mode) ? paired_tile : float_tile)(
-                (Line *)x->stack, chunk, a, b, next_a, next_b);
+            run_tile((Line *)x->stack, chunk, a, b, next_a, next_b);
             if (!x->last)
                 copy_levels(x->saved, x->saved_level, x->stack, TILE, chunk->lowest, left);
             else if (rows == TILE_ROWS && count == TILE_COLUMNS)
@@ -294,7 +300,9 @@ static int matmul(const Job *job) {
                 block.a = panels_of(a, &chunk, 0, row, block.rows, mode, room);
                 for (block.column = left; block.column < right; block.column += nc) {
                     block.columns = min(nc, right - block.column);
-                    block.next_columns = b.packed ? right - block.column - block.columns : 0;
+                    const int asks = b.packed && (mode != INT8 || block.rows >= ASKING_ROWS);
+                    block.next_columns = asks ? right - block.column - block.columns : 0;
+                    block.cold = b.packed && (!asks || block.column == left);
                     if (!one_b_block || row == 0)
                         block.b = panels_of(b, &chunk, 1, block.column, block.columns, mode, room);
                     run_block(job, &chunk, &block, mode);

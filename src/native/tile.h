@@ -51,8 +51,9 @@ INLINE Floats words_along(Row line, long k, Mode mode) {
 // values that are needed soon.
 INLINE Floats take_across(Operand *x, long ahead) {
     OPAQUE(x->at);
+    if (x->depth-- <= 0) return splat(0);
     long item = x->half ? 2 : 4;
-    Row row = {x->at, x->depth-- > 0 ? x->width : 0, x->half};
+    Row row = {x->at, x->width, x->half};
     x->at += x->k_step;
     prefetch(row.at + ahead);
     if (__builtin_expect(x->line_step == item, 1)) return load(row, 0);
@@ -109,9 +110,11 @@ INLINE void read_block(Destination dest, Operand x, int along, long line, long k
     Floats block[LANES + ACROSS];
     const int count = along ? LANES : ACROSS, words = words_for(x.depth, mode);
     UNROLLED(i, count) {
-        if (along) {
+        if (along && i >= x.width) {
+            block[i] = splat(0); // even a masked load or a prefetch is slow where there is no page
+        } else if (along) {
             OPAQUE(x.at);
-            block[i] = words_along((Row){x.at, i < x.width ? x.depth : 0, x.half}, 0, mode);
+            block[i] = words_along((Row){x.at, x.depth, x.half}, 0, mode);
             prefetch(x.at + ahead);
             if (paired(mode) && !x.half) prefetch(x.at + ahead + 64);
             x.at += x.line_step;
@@ -215,6 +218,7 @@ typedef struct {
     long rows, row_step, k_step;
     int streams; // how many of these there are
     Upcoming upcoming[2];
+    int cold; // B comes from main memory, and nothing has asked for it
 } Panels;
 
 INLINE void ask_ahead(Panels *p, long words) {
