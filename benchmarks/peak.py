@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 
-CHAINS, ROUNDS = 12, 1 << 22
+PER_ROUND, ROUNDS = 24, 1 << 21
 # Of one instruction.
 FLOPS = {"avx2_fp32": 16, "avx512_fp32": 32, "avx512_bf16": 64, "avx512_int8": 128}
 
@@ -54,7 +54,7 @@ def peak(cores: Sequence[int], precision: str, isa: str | None = None) -> float:
         while (seconds := time.perf_counter() - began) < 0.3:
             spin(ctypes.c_long(ROUNDS))
             calls += 1
-        return calls * ROUNDS * CHAINS * FLOPS[loop] / seconds / 1e9
+        return calls * ROUNDS * PER_ROUND * FLOPS[loop] / seconds / 1e9
 
     with ThreadPoolExecutor(len(cores)) as threads:
         return statistics.mean(threads.map(rate, cores))
