@@ -198,11 +198,11 @@ enum { INT8_HELD_ROWS = LANES == 16 ? 5 : 0 };
 
 // One block of a tile: each sum becomes fma(its dot product, a's scale * b's scale, the last sum).
 // The rows that aren't held are read from `last`. Moves the panels past the block.
-INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
+INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int rows, int words) {
     const float *a_scales = p->a;
     const UnalignedFloats *b_scales = (const UnalignedFloats *)p->b;
     Mask dots[INT8_ROWS][TILE_VECTORS];
-    CELLS(i, j, p->rows) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
+    CELLS(i, j, rows) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
     p->a += HEADER * INT8_ROWS;
     p->b += HEADER * TILE_COLUMNS;
     ask_ahead(p, HEADER);
@@ -212,7 +212,7 @@ INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
             const uint32_t *a = (const uint32_t *)p->a;
             const UnalignedFloats *b = (const UnalignedFloats *)p->b;
             if (p->cold) UNROLLED(i, TILE_COLUMNS / 16) prefetch(p->b + AHEAD / 4 + 16 * i);
-            CELLS(i, j, p->rows)
+            CELLS(i, j, rows)
                 dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], (Words)b[j]);
             p->a += INT8_ROWS;
             p->b += TILE_COLUMNS;
@@ -224,7 +224,7 @@ INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int words) {
     OPAQUE(last); // or GCC loads these before the loop, and spills
     OPAQUE(a_scales);
     OPAQUE(b_scales);
-    CELLS(i, j, p->rows) {
+    CELLS(i, j, rows) {
         const Floats scale = splat(a_scales[i]) * b_scales[j];
         const Floats sum = (i < INT8_HELD_ROWS ? sums : last)[i].at[j];
         sums[i].at[j] = fmadd(converted(dots[i][j], Floats), scale, sum);

@@ -61,37 +61,38 @@ INLINE void follow_schedule(Line *stack, const Chunk *chunk, Panels p, Mode mode
     }
 }
 
-INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p) {
+// `rows` is an argument of its own: as a field of `p`, it makes GCC spill the sums.
+INLINE void follow_blocks(Line *stack, const Chunk *chunk, Panels p, int rows) {
     static const Line zeros[TILE_ROWS];
     for (const Stretch *s = chunk->stretch, *end = s + chunk->stretches; s < end; s++) {
         Line sums[TILE_ROWS], *top = stack + s->top * TILE_ROWS;
         const Line *last = s->resumes ? top : zeros;
         if (!s->words) { // only empty slices were left of the leaf
-            CELLS(i, j, p.rows) sums[i].at[j] = last[i].at[j];
+            CELLS(i, j, rows) sums[i].at[j] = last[i].at[j];
         } else {
-            CELLS(i, j, p.rows) if (i < INT8_HELD_ROWS) sums[i].at[j] = last[i].at[j];
+            CELLS(i, j, rows) if (i < INT8_HELD_ROWS) sums[i].at[j] = last[i].at[j];
             for (;; s++, last = top) {
-                int8_kernel(sums, last, &p, s->words);
+                int8_kernel(sums, last, &p, rows, s->words);
                 if (s + 1 == end || !s[1].resumes) break;
-                CELLS(i, j, p.rows) if (i >= INT8_HELD_ROWS) top[i].at[j] = sums[i].at[j];
+                CELLS(i, j, rows) if (i >= INT8_HELD_ROWS) top[i].at[j] = sums[i].at[j];
             }
         }
-        merge(top, sums, p.rows, s->merges, chunk->rounds);
+        merge(top, sums, rows, s->merges, chunk->rounds);
     }
 }
 
 // Not inlined, so that the accumulators have the registers to themselves.
-#define TILE_RUNNER(name, rows, streams, cold, run)                                                \
+#define TILE_RUNNER(name, streams, cold, run)                                                      \
     static __attribute__((noinline)) void name(Line *stack, const Chunk *chunk, const float *a,    \
                                                const float *b, Upcoming next_a, Upcoming next_b) { \
-        const Panels p = {a, b, rows, 1, TILE_ROWS, streams, {next_a, next_b}, cold};              \
+        const Panels p = {a, b, TILE_ROWS, 1, TILE_ROWS, streams, {next_a, next_b}, cold};         \
         run;                                                                                       \
     }
-TILE_RUNNER(float_tile, TILE_ROWS, STREAMS, 0, follow_schedule(stack, chunk, p, AS_IS))
-TILE_RUNNER(paired_tile, TILE_ROWS, STREAMS, 0, follow_schedule(stack, chunk, p, BF16_PAIRS))
-TILE_RUNNER(int8_tile, INT8_ROWS, INT8_STREAMS, 0, follow_blocks(stack, chunk, p))
-TILE_RUNNER(cold_int8_tile, INT8_ROWS, INT8_STREAMS, 1, follow_blocks(stack, chunk, p))
-TILE_RUNNER(cold_int8_row, 1, 0, 1, follow_blocks(stack, chunk, p)) // a decoder's one token
+TILE_RUNNER(float_tile, STREAMS, 0, follow_schedule(stack, chunk, p, AS_IS))
+TILE_RUNNER(paired_tile, STREAMS, 0, follow_schedule(stack, chunk, p, BF16_PAIRS))
+TILE_RUNNER(int8_tile, INT8_STREAMS, 0, follow_blocks(stack, chunk, p, INT8_ROWS))
+TILE_RUNNER(cold_int8_tile, INT8_STREAMS, 1, follow_blocks(stack, chunk, p, INT8_ROWS))
+TILE_RUNNER(cold_int8_row, 0, 1, follow_blocks(stack, chunk, p, 1)) // a decoder's one token
 
 // Asks for a tile's output and addends, which arrive while its chains run.
 INLINE void prefetch_tile(const Job *job, long row, long column) {
