@@ -51,6 +51,10 @@ Three of S's 20 kinds had 10.8 of a sweep's 17.5 MB: the two of the cross-entrop
 arithmetic for a byte. So all but products are now cut to the bytes that two steps can pay for. With 32 ranks crowded on a busy machine's
 16 cores, the four planted faults took 66, 53, 48 and 42 steps to catch before that, and 18, 17, 23 and 38 after it, on the smaller budget.
 
+For the larger models, the benchmark's noise is still greater than the cost. They were charged 0.7 to 1.2%. Short runs of one or two layers of the
+2B model in bf16, with a row a host on 8 cores of a busy machine, came out at -2.0% ± 0.3 (with the first budget), 10% ± 6.5 and 3.1% ± 2.5.
+Nothing was measured on a real link.
+
 A slow link raises the price of a byte. We first took its rate while frames waited, and one stall on a busy machine made a piece cost 40 ms.
 It is now the time that frames waited, over all bytes sent.
 
@@ -69,4 +73,4 @@ Instruction sets differ in a NaN's bits, and in how far one spreads in attention
 in size, and the checker got no NaN. That is tested only after hashes differ, so it costs nothing.
 
 We ran 80 seeded jobs of `tests/combinations`, with every kind checked in every step and each piece redone on a random instruction set.
-All 8,329 pieces agreed, over all 18 kernels that can be pieces.
+All 8,329 pieces agreed, over all 18 kernels that can be pieces. Four minutes of the soak had 60 faults, 18,006 pieces and no alarm.
