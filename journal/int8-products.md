@@ -73,7 +73,7 @@ Two things were wrong:
 - **Stacks in main memory.** With several chunks, every tile worked on a stack of its own, so even levels that lived for one leaf missed the cache.
   Now all tiles use one stack, and copy in and out only the levels that wait for another chunk. Chunks end with whole subtrees, so those are one or two.
 - **Every sum was stored after every block.** Five of a tile's eight rows now stay in registers through a leaf. By itself, in a loop on cached operands,
-  that gained 5% on a core of its own and 2% beside a sibling. With six, GCC spills.
+  that gained 5% on a core of its own and 2% beside a sibling. With six, GCC spills. So it did when the count of rows came from a struct, which cost leaves of 32 a fifth of their speed.
 
 The epilogue now also has a path for whole tiles. It wasn't timed apart from those two.
 
