@@ -69,9 +69,9 @@ def test_a_late_owner_holds_the_next_wave_back():
     assert sharded(job, waves(3), range(1, 3), slow) == reference(job, 2)
 
 
-@pytest.mark.parametrize(("ranks", "batch", "most"), [(2, 16, 3), (3, 11, 4)])
+@pytest.mark.parametrize(("ranks", "batch", "most"), [(2, 16, 3), (3, 8, 3)])
 def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch, most):
-    """Of three replicas, the last shares no subtree with the others, so it can be waves behind."""
+    """Waves of three don't fit a tree of eight, so its subtrees may come in any order."""
     job, layout = job_of(*llama(), batch=batch), waves(ranks)
 
     def work(worker):
