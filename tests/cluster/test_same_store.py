@@ -74,6 +74,7 @@ def test_a_backup_that_is_restored_under_live_hosts_keeps_a_whole_log(run, tmp_p
     run.wait(lambda: run.state.latest.step == run.state.step // 5 * 5, "the writes to end")
     run.wait(lambda: not to_retire(run.state), "the old checkpoints to be retired")
     folders, kept = Path(run.url, "checkpoints"), len(run.state.checkpoints)
+    assert 2 <= kept <= 2 + 2  # `keep`, and those for spot checks
     run.wait(lambda: len(os.listdir(folders)) == kept, "the deletions to end")
     Path(run.url).rename(tmp_path / "replaced")
     backup.rename(run.url)

@@ -14,9 +14,13 @@ import click
 
 from tests.promises.check import broken_promises, summary
 from tests.promises.jobs import LARGE_JOBS
+from tests.promises.miscomputing import Miscomputing
+from tests.promises.scratch import Scratch
 from tests.promises.stores import STORES
 from tests.promises.storm import Storm
 from tests.promises.troubles import Troubles
+
+KINDS = {"troubles": Troubles, "wrong": Miscomputing, "scratch": Scratch}
 
 
 @click.command(help=__doc__)
@@ -24,16 +28,16 @@ from tests.promises.troubles import Troubles
 @click.option("--minutes", default=6.0, help="Shared between the stores.")
 @click.option("--store", "stores", multiple=True, type=click.Choice(STORES))
 @click.option("--large", type=click.Choice(list(LARGE_JOBS)), help="[default: a small job]")
-@click.option("--troubles", is_flag=True, help="Bad hosts, copies, strangers and readers.")
+@click.option("--troubles", "kind", flag_value="troubles", help="Bad hosts, copies and readers.")
+@click.option("--wrong", "kind", flag_value="wrong", help="One machine computes wrongly.")
+@click.option("--scratch", "kind", flag_value="scratch", help="Local disks fail. Not on a bucket.")
 @click.option("--timeout", default=4.0, help="The jobs' cluster.timeout.")
 @click.option("--records", type=Path, help="A folder to keep the records in. [default: if broken]")
-def main(seed, minutes, stores, large, troubles, timeout, records):
+def main(seed, minutes, stores, large, kind, timeout, records):
     stores, failed = stores or STORES, False
     for index, store in enumerate(stores):
         with tempfile.TemporaryDirectory() as folder:
-            storm = (Troubles if troubles else Storm)(
-                Path(folder), seed + index, store, timeout, large
-            )
+            storm = KINDS.get(kind, Storm)(Path(folder), seed + index, store, timeout, large)
             record = storm.run(60 * minutes / len(stores))
         broken = broken_promises(record)
         print(summary(record), *broken[:30], f"{len(broken)} broken promises.", sep="\n")

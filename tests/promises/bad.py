@@ -11,13 +11,16 @@ import socketserver
 import threading
 import time
 from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
 
 DENIED = b"<Error><Code>AccessDenied</Code><Message>Access Denied.</Message></Error>"
 
 
 def illness(file):
-    return Path(file).read_text() if Path(file).exists() else None
+    with suppress(FileNotFoundError):
+        return Path(file).read_text()
+    return None
 
 
 class Proxy(socketserver.ThreadingTCPServer):
@@ -56,12 +59,40 @@ class Proxy(socketserver.ThreadingTCPServer):
             host.shutdown(socket.SHUT_RDWR)
 
 
-def environment(file):
+def environment(file, how="infect"):
     """Infects each interpreter of a host, since a job may be handed to a new one."""
     (site := file.with_suffix(".site")).mkdir()
-    (site / "sitecustomize.py").write_text(f"import {__name__} as bad\nbad.infect({str(file)!r})")
+    (site / "sitecustomize.py").write_text(f"import {__name__} as bad\nbad.{how}({str(file)!r})")
     paths = [site, Path(__file__).parents[2], *filter(None, [os.environ.get("PYTHONPATH")])]
     return [f"PYTHONPATH={os.pathsep.join(map(str, paths))}", "OPENBLAS_NUM_THREADS=1"]
+
+
+def miscompute(file):
+    """Each rank errs in the phases that `file` names, and writes down the steps in which it did."""
+    from tests.training.spot_checks.bad_core import KERNELS, SpotChecks, plant
+
+    original = SpotChecks.__init__
+
+    def errs(phase, step):
+        if wrong := phase in phases_in(step):
+            note(step)
+        return wrong
+
+    @cache
+    def phases_in(step):
+        return (illness(file) or "").split()
+
+    @cache
+    def note(step):
+        with Path(file).with_suffix(".errors").open("a") as errors:
+            errors.write(f"{step}\n")
+
+    def init(*arguments):
+        for phase, kernels in (KERNELS | {"redo": ("matmul",)}).items():
+            plant(phase, partial(errs, phase), kernels)
+        original(*arguments)
+
+    SpotChecks.__init__ = init
 
 
 def infect(file):

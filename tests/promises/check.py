@@ -6,7 +6,9 @@ import re
 import tomllib
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from functools import cache
+from functools import cache, cached_property
+
+from tests.promises import voids
 
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
@@ -42,9 +44,16 @@ class History:
         self.job, self.over = self.of["job"][0], self.of["over"][0]["at"]
         self.said = [line | told(line["text"]) for line in self.of["line"]]
         self.reference = {row["step"]: row for row in self.last("reference")}
-        self.entries = [row["entry"] | {"index": row["index"]} for row in self.last("entries")]
+        self.entries = [
+            row["entry"] | {"index": row["index"], "hash": row.get("hash")}
+            for row in self.last("entries")
+        ]
         self.traces = [host for event in self.of["traces"] for host in event["hosts"]]
         self.damaged = {key(fault["checkpoint"]): fault for fault in self.faults("damage")}
+
+    @cached_property
+    def ledger(self):
+        return voids.Ledger(self)
 
     def calls(self, *names):
         return [call for call in self.of["call"] if call["name"] in names and call["code"] == 0]
@@ -81,17 +90,25 @@ def folder(checkpoint):
 
 
 def every_step_equals_the_reference(history):
-    """README, promises 1 and 3: on the screen, in callbacks, in the log, and redone ones too."""
+    """README, promises 1 and 3: on the screen, in callbacks, in the log, and redone ones too.
+
+    Only a step that a bad machine touched may differ, if it is voided and no reader shows it after.
+    """
     rows = [(f"client {e['client']}", e) for e in history.said if e["event"] == "Step"]
     rows += [("the log", r) for entry in history.logged("steps") for r in entry["records"]]
     rows += [("a checkpoint", entry["checkpoint"]) for entry in history.logged("saved")]
-    lines = {line for call in history.calls("log") for line in call["lines"]}
-    rows += [("`log`", parse(line)) for line in lines]
     rows += [("a copy", parse(line)) for c in history.calls("copy's log") for line in c["lines"]]
-    rows += [("`status`", parse(call["lines"][0])["last"]) for call in history.calls("status")]
+    rows = [(where, row, 0) for where, row in rows]
+    lines = {line: call["began"] for call in history.calls("log") for line in call["lines"]}
+    rows += [("`log`", parse(line), began) for line, began in lines.items()]
+    rows += [
+        ("`status`", parse(c["lines"][0])["last"], c["began"]) for c in history.calls("status")
+    ]
     held_out = {}  # The reference doesn't measure it, but every layout must agree.
     every = tomllib.loads(history.job["config"]).get("eval", {}).get("every")
-    for where, row in rows:
+    for where, row, began in rows:
+        if row and history.ledger.excuses(row, began):
+            continue
         if row and "eval_loss" in row:
             due = bool(every) and row["step"] % every == 0
             if due != (row["eval_loss"] is not None):
@@ -163,10 +180,17 @@ def nothing_shown_is_lost(history):
         reads.append((call, facts))
         seen += [(call["at"], what, step) for what, step in facts.items()]
     # News from before a rewind may still be on its way until the hosts have recovered.
-    voids = [(history.after(f["at"], "recovered"), f) for f in history.faults("rewind", "damage")]
+    losses = [(history.after(f["at"], "recovered"), f) for f in history.faults("rewind", "damage")]
+    for entry, _ in voids.faults(history):
+        first, last = (
+            history.ledger.not_before(entry["index"]),
+            history.ledger.not_after(entry["index"]),
+        )
+        losses.append((history.after(last, "recovered"), {"at": first, "step": entry["step"]}))
+    losses.sort(key=lambda loss: loss[0])
     highs = defaultdict(list)  # each new high, by how many voidings were over by then
     for at, what, step in sorted(seen):
-        rising = highs[what, sum(end <= at for end, _ in voids)]
+        rising = highs[what, sum(end <= at for end, _ in losses)]
         if not rising or step > rising[-1][1]:
             rising.append((at, step))
     for call, facts in reads:
@@ -174,7 +198,7 @@ def nothing_shown_is_lost(history):
             if what in facts and (count := bisect_left(rising, (call["began"],))):
                 floors = [
                     0 if what == "saved" else fault.get("step", math.inf)
-                    for _, fault in voids[over:]
+                    for _, fault in losses[over:]
                     if fault["at"] < call["at"]
                 ]
                 if facts[what] < (due := min([rising[count - 1][1], *floors])):
@@ -220,8 +244,6 @@ def resumes_use_the_last_sound_checkpoint(history):
             case "saved":
                 kept.append(key(entry["checkpoint"]))
             case "rewound":
-                if entry.get("fault"):
-                    yield f"{where} voids steps, though no host computes wrongly: {entry['reason']}"
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
             case "generation":
                 loaded, began = key(entry["checkpoint"]), entry["index"]
@@ -286,6 +308,8 @@ def hosts_end_as_documented(history):
             allowed.add(75)
         if history.store_failed(end["at"], end["at"]):
             allowed.add(75)
+        if voids.may_have_stopped(history, start["at"], end["at"]):
+            allowed.add(4)
         if code not in allowed:
             yield f"{start['role']} {who} ended with {code} at {end['at']:.1f} s: {output[-300:]}"
         if code == 2 and start["field"] and start["field"] not in output:
@@ -323,6 +347,7 @@ def gentle_changes_lose_no_step(history):
             "end",
             "hand over",
             "reshape",
+            "bad scratch",
         ):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
@@ -364,6 +389,8 @@ def the_store_holds_what_the_log_says(history):
         if save["index"] < rewind["index"] and save["checkpoint"]["step"] > rewind["step"]
     }
     retired |= voided & {each["folder"] for each in history.of["deleted"]}  # by the user
+    for _, fault in voids.faults(history):
+        retired |= {folder({"step": s, "generation": g}) for s, g in fault["checkpoints"]}
     planted = {fault["file"].partition("/")[2] for fault in history.damaged.values()}
     for left in history.of["left"]:
         kept = saved - retired
@@ -449,6 +476,15 @@ def a_copy_is_a_run_of_its_own(history):
         logs = [call for call in history.calls("copy's log") if call["at"] > copy["at"]]
         if not logs or len(logs[0]["lines"]) != copy["until"]:
             yield f"the copy made at {copy['at']:.1f} s didn't end at step {copy['until']}"
+
+
+def held_copies_leave_nothing_behind(history):
+    """protocol.md: their files have no name, and the disk gets its space back after any death."""
+    for disk in history.of["scratch"]:
+        if disk["files"] or disk["taken"]:
+            yield f"{disk['files']} and {disk['taken']} bytes were left on a scratch disk"
+    if history.of["scratch"] and not any(disk["held"] for disk in history.of["scratch"]):
+        yield "no copy was held on a scratch disk"
 
 
 def each_round_did_its_work(history):
@@ -547,6 +583,8 @@ PROMISES = [
     each_round_did_its_work,
     a_bad_host_is_named_and_no_other,
     a_copy_is_a_run_of_its_own,
+    held_copies_leave_nothing_behind,
+    *voids.PROMISES,
 ]
 
 
@@ -567,6 +605,12 @@ def summary(record):
         for name in MECHANISMS
     }
     ended = len(cut_short_handovers(history))
+    found = Counter(voids.kind_of(fault) for _, fault in voids.faults(history))
+    wrong = sum(
+        r["digest"] != history.reference.get(step, {}).get("digest")
+        for step, rs in history.ledger.voided.items()
+        for r, _ in rs
+    )
     traces = f"\nTraced steps: {steps}. {ended} generations ended in a handover."
     return (
         f"Seed {history.job['seed']}, {history.job['store']}, {history.job['name']}: "
@@ -576,5 +620,6 @@ def summary(record):
         f"{sum(line['event'] == 'Step' for line in history.said)} deliveries, "
         f"{len(history.of['call'])} calls. The longest calm took {max(waits, default=0):.1f} s.\n"
         + ", ".join(f"{name}: {count}" for name, count in sorted(faults.items()))
+        + f"\nVoids: {dict(found)}, with {wrong} wrong steps." * bool(found)
         + traces * bool(history.traces)
     )

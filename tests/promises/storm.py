@@ -46,6 +46,7 @@ class Storm(Recorder):
     """Unless `store` is "bucket", it is a small disk, and the hosts are in network namespaces."""
 
     rounds = tuple(ROUNDS)
+    machines, victims = MACHINES, ("host",)
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__()
@@ -102,10 +103,10 @@ class Storm(Recorder):
         if self.store == "bucket":
             self.network, self._server = None, Bucket(self.folder, stack)
         else:
-            self.network = stack.enter_context(Network(self.folder, MACHINES))
+            self.network = stack.enter_context(Network(self.folder, self.machines))
             if rate := LINKS.get(self.large):
                 limit = f"tc qdisc add dev eth0 root tbf rate {rate} burst 128k latency 50ms"
-                for machine in range(MACHINES):
+                for machine in range(self.machines):
                     subprocess.run([*self.network.inside(machine), *limit.split()], check=True)
             size = DISKS.get(self.large, "8g")
             self._server = Disk(self.folder, self.network, self.store, size)
@@ -119,7 +120,7 @@ class Storm(Recorder):
 
         Hosts of one job must agree on the layout, so it is drawn anew only when none is running.
         """
-        pick, url = self._choice, url or self.url
+        pick, url, machine = self._choice, url or self.url, options.pop("machine", None)
         shapes = {"ranks": [1, 2, 3], "threads": [1], "tp": [None, 1, 2, 4]} | self._shapes
         if not self.running(*MEMBERS):
             wishes = pick([{}, {"layout.micro_batch": 3}, {"layout.recompute": True}])
@@ -128,7 +129,7 @@ class Storm(Recorder):
         options = {name: value for name, value in options.items() if value is not None}
         settings = self.settings | self._layout[1] | dict(settings)
         used = [self._machines[client] for client in self.running("host", "twin", "bad")]
-        machine = min(range(MACHINES), key=used.count)
+        machine = machine or min(range(MACHINES), key=used.count)
         if not self.network and role != "twin":
             options["address"] = "127.0.0.1"
         if role != "twin" and not program and pick([True, False]):
@@ -143,10 +144,13 @@ class Storm(Recorder):
             command += [f"--run={url}"]
             command += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
             command += [f"--set={key}={json.dumps(value)}" for key, value in settings.items()]
-        prefix = self.network.inside(machine) if self.network else []
+        prefix = self._prefix(machine)
         client = self.start(role, prefix + command, field=field)
         self._machines[client] = machine
         return client
+
+    def _prefix(self, machine):
+        return self.network.inside(machine) if self.network else []
 
     def _status(self):
         began = self.now()
@@ -197,7 +201,7 @@ class Storm(Recorder):
 
     def _victim(self, part, leader=False):
         """A host whose agent is up, and the ids of one `part` of it."""
-        found = {client: client.processes() for client in self.running("host")}
+        found = {client: client.processes() for client in self.running(*self.victims)}
         found = {c: names for c, names in found.items() if "sb-agent-0" in names.values()}
         if leader and self._leader:
             found = {c: names for c, names in found.items() if self._leader in names} or found
@@ -207,8 +211,8 @@ class Storm(Recorder):
         pids = [pid for pid, name in found[client].items() if name.startswith(part)]
         return client, [self._choice(pids)] if part and pids else pids
 
-    def _strike(self, number, part, seconds=None):
-        client, pids = self._victim(part, leader=self.random.random() < 0.5)
+    def _strike(self, number, part, seconds=None, leader=False):
+        client, pids = self._victim(part, leader=self.random.random() < 0.5 or leader)
         if pids:
             self._signal(client, number, part, pids)
         if pids and seconds:
@@ -216,7 +220,7 @@ class Storm(Recorder):
         return client
 
     def _kill_everything(self):
-        clients = self.running("host")
+        clients = self.running(*self.victims)
         for client in clients:
             self._signal(client, SIGKILL, "")
         self._ended(clients)
@@ -226,10 +230,11 @@ class Storm(Recorder):
             self._signal(client, SIGTERM, "launcher", [client.pid])
 
     def _cut(self, seconds):
-        one, other = self.random.sample(range(MACHINES), 2)
-        rest = set(range(MACHINES)) - {one}
+        machines = range(self.machines)
+        one, other = self.random.sample(machines, 2)
+        rest = set(machines) - {one}
         out, back = [(one, r) for r in rest], [(r, one) for r in rest]
-        halves = [(a, b) for a in range(MACHINES) for b in range(MACHINES) if (a < 2) != (b < 2)]
+        halves = [(a, b) for a in machines for b in machines if (a < 2) != (b < 2)]
         lost = self.random.choice([out + back, out, back, [(one, other)], halves])
         self.note("fault", name="cut", lost=lost)
         for pair in lost:

@@ -217,7 +217,7 @@ def stall(record):
 START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
 BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES[:12]
-NAMED, COPY = check.PROMISES[12:]
+NAMED, COPY, SCRATCH, BLAME, BARRED, VOID, TRUTH, FALLBACK = check.PROMISES[12:]
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
@@ -281,7 +281,7 @@ TROUBLE_DOCTORS = [
     (put("exit", {"client": 4}, code=3), ENDS, "host 4 ended with 3"),
     (put("call", {"name": "live export"}, code=3), DAMAGE, "`live export`"),
     (put("fault", {"name": "pin"}, step=3), RESUME, "had to be kept"),
-    (edit_entry("rewound", lambda all: all[0].update(fault={"step": 1})), RESUME, "voids steps"),
+    (edit_entry("rewound", lambda all: all[0].update(fault={"hosts": []})), BLAME, "voids steps"),
     (edit_entry("retired", lambda all: all[0].update(damage="x")), RESUME, "calls the sound"),
     (edit_entry("retired", lambda all: all[0].update(damage="x")), FILES, "went without"),
     (edit("copy's log", list.pop), COPY, "didn't end at step"),

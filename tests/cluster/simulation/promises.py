@@ -25,6 +25,7 @@ class Promises:
         self.entries = []
         self.generations = []
         self.logged = {}  # (generation, step): time
+        self.logged_digests = {}  # by the same key
         self.kept = []
         self.saved = set()  # (generation, step)
         self.damaged = set()  # by a fault, on purpose
@@ -90,13 +91,17 @@ class Promises:
     def _on_steps(self, entry):
         require(entry.generation == len(self.generations), "a replaced leader committed steps")
         ranks = list(self.world.generations[entry.generation].values())
+        loaded = self.generations[-1].checkpoint
+        inherited = loaded and loaded.digest != reference(loaded.step)[1]
         for record in entry.records:
             applied = sum(host.step >= record.step for host in ranks)
             require(applied == ranks[0].workers, "a step was committed before all had applied it")
             first = self.digests.setdefault(record.step, record.digest)
             require(first == record.digest, f"step {record.step} has two digests")
-            wrong = record.digest != reference(record.step)[1] and not self.world.wrong
-            require(not wrong, f"step {record.step} differs from the reference")
+            erred = any(step <= record.step for host in ranks for step in host.erred)
+            right = record.digest == reference(record.step)[1]
+            require(right or erred or inherited, f"step {record.step} differs from the reference")
+            self.logged_digests[entry.generation, record.step] = record.digest
             self.logged[entry.generation, record.step] = self.world.now
 
     def _on_saved(self, checkpoint):
@@ -133,8 +138,8 @@ class Promises:
         if isinstance(news, m.Committed):
             for record in news.records:
                 require((news.generation, record.step) in self.logged, "an unlogged step was shown")
-                right = record.digest == reference(record.step)[1]
-                require(right or self.world.wrong, "a wrong step was shown")
+                logged = self.logged_digests[news.generation, record.step]
+                require(record.digest == logged, "a wrong step was shown")
             saved = news.saved is None or (news.generation, news.saved) in self.saved
             require(saved, "a checkpoint was reported before it was committed")
         elif isinstance(news, m.Voided):

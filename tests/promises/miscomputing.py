@@ -1,0 +1,172 @@
+"""A storm in which one machine computes wrongly, while any host may be killed, paused or cut off.
+
+The storm plays the scheduler, which starts hosts again, and the user, who follows the guide.
+"""
+
+import json
+import os
+import re
+from itertools import count
+from signal import SIGKILL, SIGSTOP, SIGTERM
+
+from tests.cluster.real import agent_of
+from tests.promises.bad import environment
+from tests.promises.recorder import SAMEBITS
+from tests.promises.storm import MACHINES, PARTS, Storm
+
+HOSTNAME = f"host{MACHINES}"
+PHASES = ["forward", "backward", "update", "forward reduction", "backward redo"]
+MOMENTS = ["calm", "erred", "unheard", "shown", "shown", "vanishes", "pair"]
+
+
+class Miscomputing(Storm):
+    rounds = ("wrong", "wrong", "wrong", "wrong", "rough")
+    machines, victims = MACHINES + 1, ("host", "bad")
+
+    def __init__(self, folder, seed, store, timeout, large=None):
+        super().__init__(folder, seed, store, timeout, large)
+        # The fewer the checks, the more steps and saves lie between an error and its void.
+        self.settings["cluster.spot_checks"] = self.random.choice([0.05, 0.2, 1])
+        self._shapes = {"ranks": [1, 2], "tp": [1]} | self._shapes
+        self.moments = self.random.sample(MOMENTS, len(MOMENTS))
+        self._core, self._names = folder / "core", count()
+        self._errors = self._core.with_suffix(".errors")
+        self._program = ["env", *environment(self._core, "miscompute"), *SAMEBITS]
+        if store == "bucket":
+            script = f'hostname {HOSTNAME}; exec "$@"'
+            self._program[:0] = ["unshare", "--uts", "sh", "-ec", script, "sh"]
+
+    def _delete_voided(self):
+        """The job must do that itself."""
+
+    def _bad_host(self):
+        """With two ranks it is in a TP group of either size."""
+        return self._host("bad", program=self._program, machine=MACHINES, ranks=2)
+
+    def _has_bad_host(self, hosts):
+        own = {pid for client in self.running("bad") for pid in client.processes()}
+        return any(agent_of(host.name) in own for host in hosts)
+
+    def _said(self, pattern, since, client=None):
+        lines = (event for event in self.events[since:] if event["kind"] == "line")
+        return any(client in (None, e["client"]) and re.search(pattern, e["text"]) for e in lines)
+
+    def _first_error(self):
+        return min(map(int, self._errors.read_text().split()), default=None)
+
+    def _dismiss(self, clients):
+        for client in clients:
+            self._signal(client, SIGTERM, "launcher", [client.pid])
+        self._ended(clients)
+
+    def _wrong(self):
+        """From a sound job, through the machine's fault and its repair, to a sound job again."""
+        self.moments.append(moment := self.moments.pop(0))
+        leads = self.random.random() < 0.4
+        if leads or self._layout[0]["tp"] == 4:
+            self._dismiss(self.running("host"))
+        mark, bad = len(self.events), self._bad_host()
+        self._until(lambda: self._said("Generation|Waiting", mark, bad.number), "it to start")
+        self._calm()
+        if moment == "pair":
+            self._dismiss(self.running("host")[1:])
+        self._progress(self._has_bad_host)
+
+        self._errors.write_text("")
+        self._mark, phases = len(self.events), self.random.choice(PHASES)
+        facts = {"how": moment, "phases": phases, "hostname": HOSTNAME}
+        self.note("fault", name="wrong", **facts)
+        if moment == "unheard":  # The ranks run ahead, and find what no leader has yet heard of.
+            leader = self._strike(SIGSTOP, "sb-agent", self.timeout / 2, leader=True)
+        self._core.with_suffix(".new").write_text(phases)
+        os.replace(self._core.with_suffix(".new"), self._core)
+        if moment == "unheard":
+            self._idle(self.random.uniform(0, self.timeout / 4))
+            self._signal(leader, SIGKILL, "")
+        else:
+            self._until(self._first_error, "the first error", pause=0.002)
+        if moment == "shown":
+            self._until(lambda: self._said("wrongly|voided", self._mark), "a void", pause=0.002)
+        if moment in ("erred", "shown"):
+            self._assail()
+        if moment == "vanishes":
+            self._idle(self.random.uniform(0, 0.3))
+            self._signal(bad, SIGKILL, "")
+            self._ended([bad])
+            self._until(lambda: self._keep_up(bad=False), "the others to go on")
+            self._look()
+        if moment == "pair":
+            self._ended(self.running("host", "bad"))
+            self._look()
+        self._mend()
+        self._until(self._keep_up, "the host that computes wrongly to be barred")
+        self._settle()
+
+    def _assail(self):
+        self._idle(self.random.choice([0, 0, 0.05, 0.2]))
+        for _ in range(self.random.randint(1, 3)):
+            seconds = self.random.uniform(0.2, 1.8) * self.timeout
+            kinds, weights = ["kill", "pause", "cut", "all", "stop"], [6, 4, 3, 1, 1]
+            match self.random.choices(kinds, weights)[0]:
+                case "kill":
+                    self._strike(SIGKILL, self.random.choice(PARTS))
+                case "pause":
+                    self._strike(SIGSTOP, self.random.choice(PARTS), seconds)
+                case "cut" if self.network:
+                    self._cut(seconds)
+                case "all":
+                    self._kill_everything()
+                case "stop":
+                    self._strike(SIGTERM, "launcher")
+            self._idle(self.random.expovariate(3.0))
+
+    def _keep_up(self, bad=True):
+        """Starts what is missing. Says whether the machine is barred, or else the rest train."""
+        if not (status := self._status()):
+            return False
+        if any(host.confirmed for host in status.spot_checks.suspects):
+            return True
+        if status.condition == "failed" and "samebits replay" in status.cause:
+            self._ended(self.running("host", "bad"))
+            self._undo_errors()
+        if bad and not self.running("bad"):
+            self._bad_host()
+        for _ in range(3 - len(self.running("host"))):
+            self._host()
+        last = status.generations[-1]
+        sound = all(host.hostname != HOSTNAME for host in last.hosts)
+        return not bad and sound and (status.saved or 0) > last.step + last.redone
+
+    def _undo_errors(self):
+        """A user who has had a replay's verdict rewinds the run."""
+        first, status = self._first_error(), self._until(self._status, "a status")
+        self.note("fault", name="rewind", step=(step := min(first - 1, status.step)))
+        self.call("rewind", "rewind", self.url, "--to", step)
+
+    def _look(self):
+        """What a user asks after a wrong result."""
+        out = self.folder / f"look-{next(self._names)}"
+        self.call("status page", "status", self.url)
+        if self.call("report", "report", self.url, "-o", out.with_suffix(".html")) is not None:
+            facts = json.loads(out.with_suffix(".json").read_text())
+            self.note("report", head=facts["verification"]["head"], **facts["spot_checks"])
+        if self._status().saved and self.call(
+            "live fork", "fork", self.url, self.config, "--run", out
+        ):
+            self.call("fork's log", "log", "--entries", out)
+
+    def _settle(self):
+        self._look()
+        if self._status().spot_checks.faults[-1].kept >= self._first_error():
+            self._undo_errors()  # The check says whether the void should have reached so far.
+        self._calm()
+        for client in self.running("bad"):
+            self._signal(client, SIGKILL, "")
+            self._ended([client])
+        mark, bad = len(self.events), self._bad_host()
+        self._until(lambda: self._said("takes no part", mark, bad.number), "it to stay out")
+        self._core.unlink()
+        self.note("repaired")
+        self.call("readmit", "readmit", self.url, HOSTNAME)
+        self._progress(self._has_bad_host)
+        self._dismiss([bad, *self.running("host")[3:]])

@@ -1,0 +1,198 @@
+"""The promises of docs/guides/silent-faults.md, as pure tests of a record."""
+
+import json
+import math
+from functools import cache
+
+REMEMBERED = 1000  # steps, for which a host that has left answers for its work
+JUDGES = 3
+BITS = ("digest", "loss", "grad_norm")
+
+
+class Ledger:
+    """What the log held after each entry, worked out from the entries alone.
+
+    A record is `tainted` if the bad machine could have touched it: it was in that generation while
+    it was faulty, or the generation began from such a step's checkpoint.
+    """
+
+    def __init__(self, history):
+        self.spells = [
+            (fault["at"], history.after(fault["at"], "repaired"))
+            for fault in history.faults("wrong")
+        ]
+        self.hostname = next((fault["hostname"] for fault in history.faults("wrong")), None)
+        # No entry is older than the start of a reading that lacks it, or newer than its first one.
+        self._readings = [(c["began"], c["at"], len(c["lines"])) for c in history.calls("entries")]
+        places = {entry["hash"]: entry["index"] for entry in history.entries}
+        for call in history.calls("status"):
+            if (head := json.loads(call["lines"][0])["head"]) in places:
+                self._readings.append((call["began"], call["at"], places[head] + 1))
+        self.not_before, self.not_after = cache(self._not_before), cache(self._not_after)
+        self.heads, self.voided = {}, {}  # by hash; by step, each record with the void's index
+        steps, saves, wrong, exposed = [], [], [], False
+        for entry in history.entries:
+            match entry["type"]:
+                case "generation":
+                    began = (entry["checkpoint"] or {"step": 0})["step"]
+                    exposed = self.hostname in [host.get("hostname") for host in entry["hosts"]]
+                    inherited = bool(wrong) and wrong[0] <= began
+                case "steps":
+                    tainted = inherited or (exposed and self.in_a_spell(entry["index"]))
+                    for record in entry["records"]:
+                        true = history.reference.get(record["step"], {})
+                        if record["step"] > len(steps):
+                            steps.append([])
+                            wrong += [record["step"]] * (record["digest"] != true.get("digest"))
+                        steps[record["step"] - 1] += [record] * tainted
+                case "saved":
+                    saves.append(entry["checkpoint"])
+                case "retired":
+                    saves = [each for each in saves if each not in entry["checkpoints"]]
+                case "rewound":
+                    for records in steps[entry["step"] :]:
+                        for record in records:
+                            self.voided.setdefault(record["step"], []).append((record, entry))
+                    del steps[entry["step"] :]
+                    saves = [each for each in saves if each["step"] <= entry["step"]]
+                    wrong = [step for step in wrong if step <= entry["step"]]
+            first = wrong[0] if wrong else None
+            self.heads[entry["hash"]] = {"step": len(steps), "saves": [*saves], "wrong": first}
+
+    def _not_before(self, index):
+        return max((began for began, _, count in self._readings if count <= index), default=0)
+
+    def _not_after(self, index):
+        return min((at for _, at, count in self._readings if count > index), default=math.inf)
+
+    def in_a_spell(self, index):
+        return any(
+            began <= self.not_after(index) and self.not_before(index) <= ended
+            for began, ended in self.spells
+        )
+
+    def excuses(self, row, began=0):
+        """Whether `row` is of a tainted step that was voided, but not before its reader `began`."""
+        return any(
+            record["digest"].startswith(row["digest"])
+            and ("grad_norm" not in row or all(record[name] == row[name] for name in BITS))
+            and began <= self.not_after(void["index"])
+            for record, void in self.voided.get(row["step"], ())
+        )
+
+
+def faults(history):
+    return [(entry, entry["fault"]) for entry in history.logged("rewound") if entry.get("fault")]
+
+
+def kind_of(fault):
+    if not fault["hosts"]:
+        return "a redone step"
+    return "named" if fault["hosts"][0]["confirmed"] else "in doubt"
+
+
+def may_have_stopped(history, began, ended):
+    """Whether, in that time, the log ended the job with code 4 for a planted fault."""
+    stops = [entry for entry in history.logged("ended") if entry["exit_code"] == 4]
+    stops += [entry for entry, fault in faults(history) if fault["stops"]]
+    ledger = history.ledger
+    return any(
+        ledger.in_a_spell(index)
+        and ledger.not_before(index) <= ended
+        and began <= ledger.not_after(index)
+        for index in (entry["index"] for entry in stops)
+    )
+
+
+def the_wrong_host_is_named_and_no_other(history):
+    """No void without a planted fault. With one, that machine alone is barred, and is shown so."""
+    ledger = history.ledger
+    for entry, fault in faults(history):
+        where, names = f"entry {entry['index']}", {host["hostname"] for host in fault["hosts"]}
+        if not ledger.in_a_spell(entry["index"]):
+            yield f"{where} voids steps, though no host computes wrongly: {entry['reason']}"
+        elif names and ledger.hostname not in names:
+            yield f"{where} suspects only the sound {sorted(names)}"
+        elif any(host["confirmed"] for host in fault["hosts"]) and names != {ledger.hostname}:
+            yield f"{where} bars the sound {sorted(names - {ledger.hostname})}"
+    for began, ended in ledger.spells:
+        pages = [c["lines"] for c in history.calls("status page") if began < c["at"] < ended]
+        if not any(f"{ledger.hostname}, left out" in line for page in pages for line in page):
+            yield f"`status` didn't name the machine that went wrong at {began:.1f} s"
+
+
+def a_barred_host_stays_out(history):
+    """It neither trains nor leads until `readmit`. After code 4, two hosts are too few."""
+    barred, doubted = set(), set()
+    for entry in history.entries:
+        if hosts := (entry.get("fault") or {}).get("hosts"):
+            names = {host["hostname"] for host in hosts}
+            barred, doubted = (barred | names, set()) if hosts[0]["confirmed"] else (barred, names)
+        if (entry.get("passed") or {}).get("cleared"):
+            doubted = set()
+        barred -= set(entry.get("readmitted", ()))
+        if entry["type"] == "generation":
+            names = [host.get("hostname") for host in entry["hosts"]]
+            if back := barred & {*names, entry["leader"].rsplit("-", 2)[0]}:
+                yield f"the barred {sorted(back)} took part in generation {entry['number']}"
+            if doubted & set(names) and len(names) < JUDGES:
+                yield f"generation {entry['number']} has a host in doubt, and no third to judge"
+
+
+def a_void_leaves_no_wrong_step(history):
+    """A void that names the machine takes all its errors, unless it had been away for too long."""
+    ledger, own, cleared, forgotten = history.ledger, 0, 0, False
+    for entry in history.entries:
+        wrong = ledger.heads[entry["hash"]]["wrong"]
+        if entry["type"] == "generation":
+            present = ledger.hostname in [host.get("hostname") for host in entry["hosts"]]
+        if step := (entry.get("passed") or {}).get("cleared"):
+            cleared, own = step, step if present else own
+        forgotten = bool(wrong) and (forgotten or cleared - own > REMEMBERED)
+        if wrong and (entry.get("fault") or {}).get("hosts") and not forgotten:
+            yield f"the wrong step {wrong} outlasted the void in entry {entry['index']}"
+
+
+def readers_tell_the_truth(history):
+    """`status` and `fork` use nothing that was voided, and the report clears no first error."""
+    ledger = history.ledger
+    for call in history.calls("status"):
+        status = json.loads(call["lines"][0])
+        if not (head := ledger.heads.get(status["head"])):
+            continue  # MinIO may forget an entry that a reader has seen.
+        shown = status["step"], set(status["checkpoints"])
+        if shown != (due := (head["step"], {each["step"] for each in head["saves"]})):
+            yield f"`status` at {call['at']:.1f} s has the step and checkpoints {shown}, not {due}"
+    for report in history.of["report"]:
+        wrong = ledger.heads[report["head"]]["wrong"]
+        if wrong and not any(s["first"] <= wrong <= s["last"] for s in report["not_cleared"]):
+            yield f"the report at {report['at']:.1f} s calls the wrong step {wrong} cleared"
+    for call in history.calls("fork's log"):
+        start = json.loads(call["lines"][0])["entry"]
+        saves = ledger.heads[start["parent"]["head"]]["saves"]
+        if start["origin"]["digest"] not in {each["digest"] for each in saves}:
+            yield f"the fork at {call['at']:.1f} s began from a checkpoint that its parent lacked"
+
+
+def a_cleared_checkpoint_is_kept(history):
+    """formats.md: the last one that spot checks have cleared is there to go back to."""
+    cleared, saves = 0, []
+    for entry in history.entries:
+        cleared = max(cleared, (entry.get("passed") or {}).get("cleared") or 0)
+        if entry["type"] == "rewound":
+            cleared = min(cleared, entry["step"])
+        if entry["type"] == "retired" and not entry.get("damage"):
+            due = max((each["step"] for each in saves if each["step"] <= cleared), default=None)
+            left = {each["step"] for each in history.ledger.heads[entry["hash"]]["saves"]}
+            if due and due not in left:
+                yield f"entry {entry['index']} retires step {due}, the last cleared checkpoint"
+        saves = history.ledger.heads[entry["hash"]]["saves"]
+
+
+PROMISES = [
+    the_wrong_host_is_named_and_no_other,
+    a_barred_host_stays_out,
+    a_void_leaves_no_wrong_step,
+    readers_tell_the_truth,
+    a_cleared_checkpoint_is_kept,
+]
