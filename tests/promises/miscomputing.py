@@ -26,7 +26,7 @@ class Miscomputing(Storm):
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__(folder, seed, store, timeout, large)
         # The fewer the checks, the more steps and saves lie between an error and its void.
-        self.settings["cluster.spot_checks"] = self.random.choice([0.05, 0.2, 1])
+        self.settings["cluster.spot_checks"] = self.random.choice([0.01, 0.01, 0.03, 0.3])
         self._shapes = {"ranks": [1, 2], "tp": [1]} | self._shapes
         self.moments = self.random.sample(MOMENTS, len(MOMENTS))
         self._core, self._names = folder / "core", count()

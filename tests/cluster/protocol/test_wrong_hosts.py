@@ -184,6 +184,7 @@ def test_a_wrong_first_try_that_a_preemption_shows_is_voided(stays):
 def test_steps_that_keep_differing_with_no_host_to_blame_end_the_job():
     def flip_a_bit(ranks, step):
         ranks.blocks = {id: value ^ ranks.plan.generation for id, value in ranks.blocks.items()}
+        ranks.erred[step] = None  # in no kind of piece
         return False
 
     world = checked(checkpoint=Checkpoints(every=SWEEP))
@@ -198,7 +199,9 @@ def test_steps_that_keep_differing_with_no_host_to_blame_end_the_job():
 
 def test_a_host_that_passed_checks_by_luck_is_traced_back():
     def flip_a_bit(ranks, step):
-        ranks.blocks[ranks.index] ^= (ranks.host, ranks.plan.generation, step) == (bad, 1, 43)
+        if (ranks.host, ranks.plan.generation, step) == (bad, 1, 43):
+            ranks.blocks[ranks.index] ^= 1
+            ranks.erred[step] = None  # in no kind of piece
         return False
 
     world = checked(checkpoint=Checkpoints(every=20))
