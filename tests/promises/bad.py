@@ -112,20 +112,14 @@ def infect(file):
         return batch(*arguments)
 
     def bad_preadv(descriptor, buffers, *more):
+        """It can't find its own copies of shards either, and so has to read the store's."""
+        name, ill = os.readlink(f"/proc/self/fd/{descriptor}"), illness(file) == "misreads"
+        if ill and name.endswith("(deleted)"):
+            return 0
         count = preadv(descriptor, buffers, *more)
-        shard = os.readlink(f"/proc/self/fd/{descriptor}").endswith(".shard")
-        if count and shard and illness(file) == "misreads":
+        if ill and count and name.endswith(".shard"):
             memoryview(next(filter(len, buffers))).cast("B")[0] ^= 1
         return count
-
-    def bad_pread(descriptor, count, offset, pread=os.pread):
-        """It can't find its own copies of shards either, and so has to read the store's."""
-        own = os.readlink(f"/proc/self/fd/{descriptor}").startswith("/memfd:")
-        if own and illness(file) == "misreads":
-            return bytes(count)
-        return pread(descriptor, count, offset)
-
-    os.pread = bad_pread
 
     def bad_open(path, *more, **named):
         if "/disk/run" in str(path) and illness(file) == "store errors":

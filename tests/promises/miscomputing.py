@@ -15,19 +15,21 @@ from tests.promises.recorder import SAMEBITS
 from tests.promises.storm import MACHINES, PARTS, Storm
 
 HOSTNAME = f"host{MACHINES}"
-PHASES = ["forward", "backward", "update", "forward reduction", "backward redo"]
+# A host may be left with no rows. A core whose products are wrong then shows that only in a redo.
+PHASES = ["forward redo", "backward redo", "update", "reduction update"]
 MOMENTS = ["calm", "erred", "unheard", "shown", "shown", "vanishes", "pair"]
 
 
 class Miscomputing(Storm):
     rounds = ("wrong", "wrong", "wrong", "wrong", "rough")
+    relapses = 3
     machines, victims = MACHINES + 1, ("host", "bad")
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__(folder, seed, store, timeout, large)
         # The fewer the checks, the more steps and saves lie between an error and its void.
-        self.settings["cluster.spot_checks"] = self.random.choice([0.01, 0.01, 0.03, 0.3])
-        self._shapes = {"ranks": [1, 2], "tp": [1]} | self._shapes
+        self.settings["cluster.spot_checks"] = self.random.choice([0.001, 0.002, 0.004, 0.01])
+        self._shapes = {"ranks": [1, 2], "tp": [1]} | self._shapes  # for the first layout
         self.moments = self.random.sample(MOMENTS, len(MOMENTS))
         self._core, self._names = folder / "core", count()
         self._errors = self._core.with_suffix(".errors")
@@ -50,6 +52,12 @@ class Miscomputing(Storm):
     def _said(self, pattern, since, client=None):
         lines = (event for event in self.events[since:] if event["kind"] == "line")
         return any(client in (None, e["client"]) and re.search(pattern, e["text"]) for e in lines)
+
+    def _void_is_known(self):
+        """Any host has said so, or the log does, which is asked only now and then."""
+        return self._said("voided", self._mark) or (
+            next(self._names) % 200 == 0 and self._keep_up()
+        )
 
     def _first_error(self):
         return min(map(int, self._errors.read_text().split()), default=None)
@@ -85,12 +93,10 @@ class Miscomputing(Storm):
             self._signal(leader, SIGKILL, "")
         else:
             self._until(self._first_error, "the first error", pause=0.002)
-        if moment == "shown":
-            self._until(lambda: self._said("wrongly|voided", self._mark), "a void", pause=0.002)
         if moment in ("erred", "shown"):
-            self._assail()
+            self._assail(moment)
         if moment == "vanishes":
-            self._idle(self.random.uniform(0, 0.3))
+            self._idle(self.random.uniform(0, 1))
             self._signal(bad, SIGKILL, "")
             self._ended([bad])
             self._until(lambda: self._keep_up(bad=False), "the others to go on")
@@ -98,12 +104,29 @@ class Miscomputing(Storm):
         if moment == "pair":
             self._ended(self.running("host", "bad"))
             self._look()
-        self._mend()
-        self._until(self._keep_up, "the host that computes wrongly to be barred")
+        self._see_it_barred()
+        for _ in range(self.relapses):  # The user lets it back too soon.
+            self._errors.write_text("")
+            self.call("readmit", "readmit", self.url, HOSTNAME)
+            self._mark = len(self.events)
+            self._until(lambda: self._keep_up() or self._first_error(), "it to err again", 0.05)
+            self._assail(self.random.choice(["erred", "shown"]))
+            self._see_it_barred()
         self._settle()
 
-    def _assail(self):
-        self._idle(self.random.choice([0, 0, 0.05, 0.2]))
+    def _see_it_barred(self):
+        self._mend()
+        self._until(self._keep_up, "the host that computes wrongly to be barred")
+        if self._until(self._status, "a status").spot_checks.faults[-1].kept >= self._first_error():
+            self._look()
+            self._undo_errors()  # The check says whether the void should have reached so far.
+
+    def _assail(self, moment):
+        """Strikes among the wrong steps, or as soon as any host has been told of their void."""
+        if moment == "shown":
+            self._until(self._void_is_known, "a void", pause=0.002)
+        else:
+            self._idle(self.random.uniform(0, 1))
         for _ in range(self.random.randint(1, 3)):
             seconds = self.random.uniform(0.2, 1.8) * self.timeout
             kinds, weights = ["kill", "pause", "cut", "all", "stop"], [6, 4, 3, 1, 1]
@@ -157,8 +180,6 @@ class Miscomputing(Storm):
 
     def _settle(self):
         self._look()
-        if self._status().spot_checks.faults[-1].kept >= self._first_error():
-            self._undo_errors()  # The check says whether the void should have reached so far.
         self._calm()
         for client in self.running("bad"):
             self._signal(client, SIGKILL, "")

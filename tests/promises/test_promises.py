@@ -1,4 +1,4 @@
-"""Four short storms. Each record must keep every promise, and must break one when doctored."""
+"""Short storms. Each record must keep every promise, and must break one when doctored."""
 
 import json
 import uuid
@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 from samebits.store import open_store
 from tests.promises import check
+from tests.promises.miscomputing import Miscomputing
 from tests.promises.stores import Bucket
 from tests.promises.storm import Storm
 from tests.promises.troubles import Troubles
@@ -39,6 +40,15 @@ def test_int8_muon_a_ramp_and_a_mixture_keep_the_promises_too(tmp_path):
     record = Storm(tmp_path, 5, "directory", TIMEOUT, "recipes").run(0, ["ambush", "interrupt"])
     assert check.broken_promises(record) == []
     assert missed_by_the_check(record, RECIPE_DOCTORS) == []
+
+
+def test_a_machine_that_computes_wrongly_is_barred_though_the_leader_dies_unaware(tmp_path):
+    storm = Miscomputing(tmp_path, 7, "directory", TIMEOUT)
+    storm.moments, storm.settings["cluster.spot_checks"] = ["unheard"], 1
+    storm.relapses = 0
+    record = storm.run(0, ["wrong"])
+    assert check.broken_promises(record) == []
+    assert missed_by_the_check(record, VOID_DOCTORS) == []
 
 
 def missed_by_the_check(record, doctors):
@@ -209,6 +219,36 @@ def keep_one_replica(generations):
         each["layout"]["tp"] = sum(each["layout"]["ranks"])
 
 
+def edit_the_void(change):
+    """The one that names the bad machine."""
+    return edit_entry("rewound", lambda all: change([e for e in all if e["fault"]][-1]["fault"]))
+
+
+def spoil_the_first_step(record):
+    edit("reference", lambda rows: rows[0].update(digest=""))(record)
+
+
+def clear_a_wrong_step(record):
+    spoil_the_first_step(record)
+    put("report", {}, not_cleared=[])(record)
+
+
+def forget_the_readmission(retirements):
+    for each in retirements:
+        each["readmitted"] = []
+
+
+def retire_every_checkpoint(rows):
+    saves = [row["entry"]["checkpoint"] for row in rows if is_a(row, "saved")]
+    passed = {"type": "steps", "records": [], "passed": {"cleared": saves[-1]["step"]}}
+    for entry in passed, {"type": "retired", "checkpoints": saves}:
+        rows.append({"index": len(rows), "hash": str(len(rows)), "entry": entry})
+
+
+def leave_a_file(record):
+    record.append({"kind": "scratch", "held": 0, "files": ["a"], "taken": 0})
+
+
 def stall(record):
     for call in events(record, "call", name="status", code=0):
         call["lines"] = [json.dumps(json.loads(call["lines"][0]) | {"saved": None})]
@@ -274,6 +314,26 @@ RECIPE_DOCTORS = [
     (edit_traces(forward=False), TIMES, "against host"),
     (edit_traces(held=False), AIMS, "no trace shows a 'held' message"),
     (hand_nothing_over, AIMS, "while layers were being handed over"),
+]
+VOID_DOCTORS = [
+    (edit_the_void(lambda fault: fault["hosts"][0].update(hostname="a")), BLAME, "only the sound"),
+    (
+        edit_the_void(lambda fault: fault["hosts"].append({"hostname": "a", "confirmed": 1})),
+        BLAME,
+        "bars the sound",
+    ),
+    (put("fault", {"name": "wrong"}, at=1e9), BLAME, "no host computes wrongly"),
+    (put("call", {"name": "status page"}, lines=[]), BLAME, "didn't name"),
+    (edit_entry("retired", forget_the_readmission), BARRED, "took part"),
+    (spoil_the_first_step, VOID, "outlasted the void"),
+    (spoil_the_first_step, BITS, "another digest for step 1"),
+    (clear_a_wrong_step, TRUTH, "calls the wrong step 1 cleared"),
+    (edit("status", lambda rows: rows[0]["checkpoints"].append(0)), TRUTH, "step and checkpoints"),
+    (edit("fork's log", lambda rows: rows[0]["entry"]["origin"].update(digest="")), TRUTH, "fork"),
+    (edit("entries", retire_every_checkpoint), FALLBACK, "the last cleared"),
+    (put("exit", {"client": 4}, code=4, at=0), ENDS, "ended with 4"),
+    (leave_a_file, SCRATCH, "were left on a scratch disk"),
+    (leave_a_file, SCRATCH, "no copy was held"),
 ]
 TROUBLE_DOCTORS = [
     (put("call", {"name": "status page"}, lines=[]), NAMED, "didn't name"),
