@@ -70,7 +70,8 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
 def test_memory_is_never_over_the_estimate_nor_far_under_it(precision, layout, kind):
     with ProcessPoolExecutor(1, get_context("spawn")) as fresh:  # or ranks inherit pytest's heap
         estimated, measured = fresh.submit(memory_of, precision, layout, kind).result()
-    assert measured <= estimated <= 1.25 * measured
+    slack = 1.25 if len(layout.ranks) > 1 else 1.15  # sockets' buffers aren't measured
+    assert measured <= estimated <= slack * measured
 
 
 def memory_of(precision, layout, kind):
