@@ -29,7 +29,6 @@ class Miscomputing(Storm):
         super().__init__(folder, seed, store, timeout, large)
         # The fewer the checks, the more steps and saves lie between an error and its void.
         self.settings["cluster.spot_checks"] = self.random.choice([0.001, 0.002, 0.004, 0.01])
-        self._shapes = {"ranks": [1, 2], "tp": [1]} | self._shapes  # for the first layout
         self.moments = self.random.sample(MOMENTS, len(MOMENTS))
         self._core, self._names = folder / "core", count()
         self._errors = self._core.with_suffix(".errors")
@@ -37,6 +36,12 @@ class Miscomputing(Storm):
         if store == "bucket":
             script = f'hostname {HOSTNAME}; exec "$@"'
             self._program[:0] = ["unshare", "--uts", "sh", "-ec", script, "sh"]
+
+    def _open(self):
+        """At TP 4 the bad host could be left idle, and so never err."""
+        self._shapes = shapes = {"ranks": [1, 2]} | self._shapes | {"tp": [1, 2]}
+        super()._open()
+        self._shapes = shapes
 
     def _delete_voided(self):
         """The job must do that itself."""
@@ -70,8 +75,7 @@ class Miscomputing(Storm):
     def _wrong(self):
         """From a sound job, through the machine's fault and its repair, to a sound job again."""
         self.moments.append(moment := self.moments.pop(0))
-        leads = self.random.random() < 0.4
-        if leads or self._layout[0]["tp"] == 4:
+        if self.random.random() < 0.4:  # It comes first, and so leads.
             self._dismiss(self.running("host"))
         mark, bad = len(self.events), self._bad_host()
         self._until(lambda: self._said("Generation|Waiting", mark, bad.number), "it to start")

@@ -221,7 +221,17 @@ def keep_one_replica(generations):
 
 def edit_the_void(change):
     """The one that names the bad machine."""
-    return edit_entry("rewound", lambda all: change([e for e in all if e["fault"]][-1]["fault"]))
+
+    def edit(rewinds):
+        change([each["fault"] for each in rewinds if (each["fault"] or {}).get("hosts")][-1])
+
+    return edit_entry("rewound", edit)
+
+
+def fork_from_nowhere(record):
+    start = {"parent": {"head": events(record, "report")[0]["head"]}, "origin": {"digest": ""}}
+    lines = [json.dumps({"entry": start})]
+    record.append({"kind": "call", "name": "fork's log", "code": 0, "at": 0, "lines": lines})
 
 
 def spoil_the_first_step(record):
@@ -330,7 +340,7 @@ VOID_DOCTORS = [
     (spoil_the_first_step, BITS, "another digest for step 1"),
     (clear_a_wrong_step, TRUTH, "calls the wrong step 1 cleared"),
     (edit("status", lambda rows: rows[0]["checkpoints"].append(0)), TRUTH, "step and checkpoints"),
-    (edit("fork's log", lambda rows: rows[0]["entry"]["origin"].update(digest="")), TRUTH, "fork"),
+    (fork_from_nowhere, TRUTH, "that its parent lacked"),
     (edit("entries", retire_every_checkpoint), FALLBACK, "the last cleared"),
     (put("exit", {"client": 4}, code=4, at=0), ENDS, "ended with 4"),
     (leave_a_file, SCRATCH, "were left on a scratch disk"),

@@ -142,13 +142,18 @@ def a_barred_host_stays_out(history):
 def a_void_leaves_no_wrong_step(history):
     """A void that names the machine takes all its errors, unless it had been away for too long."""
     ledger, own, cleared, forgotten = history.ledger, 0, 0, False
+    present = False
     for entry in history.entries:
         wrong = ledger.heads[entry["hash"]]["wrong"]
         if entry["type"] == "generation":
             present = ledger.hostname in [host.get("hostname") for host in entry["hosts"]]
+            if present and (not own or cleared - own > REMEMBERED):  # It is as good as new.
+                own = max(cleared, (entry["checkpoint"] or {"step": 0})["step"])
         if step := (entry.get("passed") or {}).get("cleared"):
             cleared, own = step, step if present else own
-        forgotten = bool(wrong) and (forgotten or cleared - own > REMEMBERED)
+        if entry["type"] == "rewound":
+            cleared, own = min(cleared, entry["step"]), min(own, entry["step"])
+        forgotten = bool(wrong) and (forgotten or (0 < own < wrong and cleared - own > REMEMBERED))
         if wrong and (entry.get("fault") or {}).get("hosts") and not forgotten:
             yield f"the wrong step {wrong} outlasted the void in entry {entry['index']}"
 
