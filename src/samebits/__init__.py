@@ -6,7 +6,7 @@ Names are imported when they are first used, so that a command loads only what i
 import importlib
 from typing import Any
 
-__version__ = "0.1.0"
+__version__ = "0.2.0"
 
 _HOMES = {
     "api.reference": ["train_reference"],
