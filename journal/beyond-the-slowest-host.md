@@ -105,3 +105,20 @@ int8, and 1.35 and 1.12 in bf16. Their cores were 91 to 96% busy, so most of tha
 
 Memory levels off when stages change. Through 24 changes on 4 small hosts, shared memory came back to 389 MiB whenever the stages were even again. Private memory
 went from 280 to 319 MiB in the first nine, and to 324 by the end. Half of that is the owners' pool, since more subtrees wait for a sibling.
+
+## Small jobs against 0.1.0
+
+Both versions ran at the same time on the same cores, over loopback. Milliseconds of CPU time in a rank's step:
+
+| Job | 0.1.0 | Now | Where the difference is |
+|---|--:|--:|---|
+| S in bf16, 8 hosts | 503 | 521 | decoding weights, 18 |
+| M in bf16, 4 hosts of one row | 2,202 | 2,402 | decoding weights, 216 |
+| 3.3M parameters, 6 hosts at TP 16 | 11.2, 11.1, 11.1 | 13.2, and then 11.8 and 11.9 | the checks of the state, and owners that add frame by frame |
+
+The last row's second figures are after three cuts: no empty context around a TP wait, no transfer object for a frame that nobody waits for, and plain tuples for tags.
+These are a run's first steps, whose differences are the largest. Sending weights whole over loopback would remove the first two rows' loss.
+It would also take the differences out of every fault test, for a layout that only tests use, so they stay.
+
+**Open.** Through `samebits.train`, 1,024 ranks on 8 cores took 22.0 and 25.4 CPU seconds a step, where 0.1.0 took 17.0 and 19.8 in the runs beside them. Without spot checks, one run
+took 22.7 beside the second pair. These were steps 3 to 8. So the loss there is about 30%, and not the 7% above. The rest wasn't profiled.
