@@ -149,13 +149,14 @@ panel prefetch it themselves, and one token has a tile of one row. On one core:
 | 16 rows | 177 | 256 |
 | 1 row, AVX2 | 7 | 12 |
 
-| ms for a token of SmolLM2-135M, four threads, two runs | bf16 | int8 |
+| ms for a token of SmolLM2-135M, four threads | bf16 | int8 |
 |---|--:|--:|
-| one prompt | 10.1, 8.9 | 7.8, 7.7 |
-| 16 prompts | 19.6, 19.2 | 14.5, 16.5 |
-| one prompt, AVX2 | 8.3, 8.4 | 8.0, 8.5 |
-| 16 prompts, AVX2 | 19.1, 20.5 | 12.8, 14.4 |
+| one prompt, six runs | 8.9 (8.8-10.1) | 8.2 (6.9-9.1) |
+| 16 prompts, four runs | 19.4 (19.2-23.6) | 15.6 (14.5-16.8) |
+| one prompt, AVX2, two runs | 12.1, 13.7 | 12.7, 13.6 |
+| 16 prompts, AVX2, two runs | 46.6, 45.2 | 34.2, 32.5 |
 
+With one prompt, so small a model gains little: its threads wait between calls for longer than they spend in int8 tiles, and each quantizes the one row in a vector of 16.
 AVX2's panels have 16 bits a value, so one prompt gains nothing there.
 
 ## Not built
