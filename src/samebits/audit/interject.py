@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Unavailable
-from samebits.store import Entry, RunLog, RunState, Store
+from samebits.store import Entry, Rewound, RunLog, RunState, Store
 from samebits.store.lease import Lease, read_lease, write_lease
 
 Written = TypeVar("Written", bound=Entry)
@@ -21,31 +21,41 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
     """Returns the state after the entry, and the entry.
 
     A leader near the store takes every next slot before a writer far from it can. So such a writer
-    takes the lease: the leader resigns, and no host leads until the lease is released or lapses.
+    borrows the lease. The job trains on, and its leader leaves the log alone until the lease is
+    handed back or lapses. After a rewind it is released instead, since that leader is fenced.
     """
     holder = f"command-{os.urandom(4).hex()}"
+    lender, fenced = Lease(0, released=True), False
     try:
         for attempt in range(_ATTEMPTS):
             log = RunLog.open(store.url)
             if log.append(entry := entry_for(log)):
+                fenced = isinstance(entry, Rewound)
                 return log.state, entry
             if attempt + 1 >= _RACES:
-                _take_lease(store, holder)
+                lender = _borrow_lease(store, holder) or lender
     finally:
         if (lease := read_lease(store)).holder == holder:
-            write_lease(store, replace(lease, number=lease.number + 1, released=True))
+            after = replace(lease, released=True) if fenced else lender
+            write_lease(store, replace(after, number=lease.number + 1))
     raise Unavailable(
         f"Something wrote to {store.url} first, {_ATTEMPTS} times, so nothing was changed. "
         "Stop it, and try again."
     )
 
 
-def _take_lease(store: Store, holder: str) -> None:
-    """A write that loses to a renewal is tried again at once, before the next renewal is due."""
+def _borrow_lease(store: Store, holder: str) -> Lease | None:
+    """Takes or renews it. Returns the lease that it replaced, if that was another's.
+
+    A write that loses to a renewal is tried again at once, before the next renewal is due.
+    """
     lease = read_lease(store)
     for _ in range(_RACES):
         if lease.protocol != PROTOCOL:  # Its hosts may not know a holder with no address.
-            return
-        lease = write_lease(store, Lease(lease.number + 1, holder, protocol=PROTOCOL))
+            break
+        if lease.borrowed and lease.holder != holder:  # The leader is holding off already.
+            break
+        last, lease = lease, write_lease(store, Lease(lease.number + 1, holder, protocol=PROTOCOL))
         if lease.holder == holder:
-            return
+            return None if last.holder == holder else last
+    return None

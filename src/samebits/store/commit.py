@@ -39,12 +39,13 @@ class ShardLost(Unavailable):
 
 def commit_protocol(manifest: Manifest, final: bool = False) -> Commit:
     """Yields each write in turn, and is sent its result. It does no I/O, since the leader must keep
-    up its heartbeats meanwhile. A writer that finds its slot in the log taken stops there.
+    up its heartbeats meanwhile. A writer that finds a fence in its slot of the log stops there.
+    One that finds a prune in the slot for `Retired` sends the state after that, and is told afresh.
 
     After the run's `final` checkpoint, no spot check can send it back to an earlier one."""
     checkpoint = yield manifest  # Check the shards and write the manifest.
     state = yield Saved(checkpoint)  # Append to the log. This is the commit point, and the fence.
-    if old := to_retire(state, final):
+    while old := to_retire(state, final):
         state = yield Retired(old)  # Retire, so that nothing is deleted while the log names it.
     yield state  # Delete what this state shows to be garbage.
 

@@ -26,6 +26,11 @@ class Lease(Struct, frozen=True):
     released: bool = False
     protocol: str = "1"
 
+    @property
+    def borrowed(self) -> bool:
+        """Whether a command such as `prune` holds it, to get a turn at the log."""
+        return bool(self.holder) and not self.address and not self.released
+
 
 def read_lease(store: Store) -> Lease:
     missing = None

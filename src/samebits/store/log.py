@@ -19,6 +19,7 @@ from samebits.store.entries import (
     Entry,
     Lost,
     Parent,
+    Retired,
     Rewound,
     RunState,
     Start,
@@ -85,6 +86,20 @@ class RunLog:
             self._accept(record)
             self._written = record.hash
         return record is not None
+
+    def pass_harmless(self, head: str) -> bool:
+        """Folds the entry after `head`, if a generation can go on past it: a prune or a readmit.
+
+        False means that it is a fence, or that this view of the log no longer ends at `head`.
+        """
+        index = self.state.entries
+        if self.head != head or (data := self.store.settled(entry_name(index))) is None:
+            return False
+        with _way_past(self.store):
+            record = parse(self.store, index, data)
+            if harmless := isinstance(record.entry, Retired) and not record.entry.damage:
+                self._accept(record)
+        return harmless
 
     def start(
         self,

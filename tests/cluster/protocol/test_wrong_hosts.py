@@ -9,7 +9,7 @@ from samebits.cluster.protocol import wrong_hosts
 from samebits.cluster.protocol.leader import Leader
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Unavailable
-from samebits.store import Retired, Rewound, RunLog, retention
+from samebits.store import Retired, RunLog, retention
 from samebits.store.faults import Checks
 from tests.cluster.simulation import schedules, wrong
 from tests.cluster.simulation.promises import Broken
@@ -255,9 +255,10 @@ def take_a_barred_host_back(patch):
 def tell_of_a_void_before_it_is_logged(patch):
     void = Leader._void
 
-    def hasty(self, entry: Rewound):
-        self.membership.tell_all(m.Voided(entry.reason, entry.step, 0))
-        void(self, entry)
+    def hasty(self, entry_for):
+        if entry := entry_for(self._log.state):
+            self.membership.tell_all(m.Voided(entry.reason, entry.step, 0))
+        return void(self, entry_for)
 
     patch(Leader, "_void", hasty)
 

@@ -31,6 +31,7 @@ class Promises:
         self.damaged = set()  # by a fault, on purpose
         self.digests = {}  # of the steps that are committed and not voided
         self.faults = []
+        self.rewound = 0  # the last generation that a rewind has ended
         self.barred = set()  # hostnames
 
     @property
@@ -63,12 +64,14 @@ class Promises:
                 self.kept = [c for c in self.kept if c not in checkpoints]
                 require(self.kept or not checkpoints, "no checkpoint remains")
                 self.barred -= set(entry.readmitted)
-            case Rewound() if entry.fault:
-                self._on_void(entry.step, entry.fault)
+            case Rewound(kept):
+                self.kept = [c for c in self.kept if c.step <= kept]
+                self.digests = {s: digest for s, digest in self.digests.items() if s <= kept}
+                self.rewound = len(self.generations)
+                if entry.fault:
+                    self._on_void(entry.fault)
 
-    def _on_void(self, kept, fault):
-        self.kept = [c for c in self.kept if c.step <= kept]
-        self.digests = {step: digest for step, digest in self.digests.items() if step <= kept}
+    def _on_void(self, fault):
         self.faults.append(fault)
         confirmed = {host.hostname for host in fault.hosts if host.confirmed}
         require(confirmed <= self.world.wrong.keys(), "a sound host was barred")
@@ -90,6 +93,7 @@ class Promises:
 
     def _on_steps(self, entry):
         require(entry.generation == len(self.generations), "a replaced leader committed steps")
+        require(entry.generation > self.rewound, "steps were committed past a rewind")
         ranks = list(self.world.generations[entry.generation].values())
         loaded = self.generations[-1].checkpoint
         inherited = loaded and loaded.digest != reference(loaded.step)[1]
@@ -107,6 +111,7 @@ class Promises:
     def _on_saved(self, checkpoint):
         where = checkpoint.generation, checkpoint.step
         require(checkpoint.generation == len(self.generations), "a replaced leader saved")
+        require(checkpoint.generation > self.rewound, "a save was committed past a rewind")
         require(where in self.logged, "a checkpoint is of a step that is not committed")
         found = blake3(partial_digest(self._load(checkpoint) or {})).hexdigest()
         whole = found == checkpoint.digest == self.digests[checkpoint.step]

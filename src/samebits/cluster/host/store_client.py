@@ -8,7 +8,7 @@ from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import SamebitsError
-from samebits.store import RunLog, Store
+from samebits.store import Entry, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.lease import read_lease, write_lease
 
@@ -57,8 +57,7 @@ class StoreClient:
             case requests.StartRun():
                 return self._log.state if self._log.start(self._spec, self._sources) else None
             case requests.Append(slot, entry):
-                won = self._log.state.entries == slot and self._log.append(entry)
-                return self._log.state if won else None
+                return self._append(entry) if self._log.state.entries == slot else None
             case requests.WriteManifest(manifest):
                 spec_hash, step, generation, digest, shards = astuple(manifest)
                 return write_manifest(
@@ -69,6 +68,13 @@ class StoreClient:
             case requests.CollectGarbage(state):
                 collect_garbage(self._store, state)
         return None
+
+    def _append(self, entry: Entry) -> RunState | requests.Overtaken | None:
+        """It moves on by one entry at most, and last of all, so it can be repeated if it fails."""
+        log, head = self._log, self._log.head
+        if log.append(entry):
+            return log.state
+        return requests.Overtaken(log.state) if log.pass_harmless(head) else None
 
     def _take_proof(self, name: str) -> bool:
         if there := self._store.read(f"{PROOFS}/{name}") is not None:

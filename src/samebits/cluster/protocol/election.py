@@ -5,6 +5,8 @@ deposing each other for ever. Two hosts may both believe that they hold it, and 
 because only the one that wins the log's next slot can commit.
 """
 
+from functools import partial
+
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.follower import Follower
@@ -110,8 +112,7 @@ class Election:
         elif context.asking("lease"):
             return
         elif self.leader:
-            if context.clock >= self._written_at + context.timeout / 4:
-                self._write(self._lease)
+            self._hold(self.leader)
         elif context.asking("log") or self._member.silence <= 2 * context.beat:
             return
         elif self._log_read_for is None:
@@ -121,6 +122,22 @@ class Election:
             news_due = context.timeout < self._member.silence < 2 * context.timeout
             self._look_at = context.now + context.beat * (0.9 if news_due else 2)
             context.ask(ReadLease(), self._on_lease)
+
+    def _hold(self, leader: Leader) -> None:
+        """Renew the lease. While a command has borrowed it, train on but leave the log alone."""
+        context = self._context
+        leader.holding_off = self._lease.borrowed
+        if leader.holding_off and context.now < self._seen_at + context.timeout:
+            if context.now >= self._look_at:
+                self._look_at = context.now + context.beat
+                context.ask(ReadLease(), partial(self._on_news_of_lease, leader))
+        elif context.clock >= self._written_at + context.timeout / 4:
+            self._write(self._lease)
+
+    def _on_news_of_lease(self, leader: Leader, lease: Lease) -> None:
+        self._note(lease)
+        if lease.holder != self._context.name and not lease.borrowed:
+            leader.resign(f"the leader {self._context.name} lost its lease")
 
     def _on_log(self, answer: tuple[RunState, bytes | None]) -> None:
         """A host with nothing to do leaves before it has written anything."""
@@ -207,7 +224,7 @@ class Election:
                 if not renewing:
                     self._lead(last.holder)
             elif renewing:
-                renewing.resign(f"the leader {context.name} lost its lease")
+                self._on_news_of_lease(renewing, lease)
             else:
                 self._on_lease(lease)
 

@@ -4,7 +4,7 @@ Messages only update what the leader knows. `advance` looks at that and takes th
 is announced until it is in the log.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from samebits.cluster.protocol import messages as m
@@ -19,7 +19,7 @@ from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
 from samebits.errors import Diverged
 from samebits.store import entries as log
-from samebits.store.checkpoints import Manifest
+from samebits.store.checkpoints import Manifest, none_whole
 
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 
@@ -37,6 +37,7 @@ class Leader:
         self._admission = Admission(context, self.membership)
         self.resignation: m.Resign | None = None
         self.result: m.Result | None = None
+        self.holding_off = False  # while a command waits for its turn at the log
         self._cause = cause
         self._yielded = yielded
         fenced = f"the leader {context.name} found that another wrote the log"
@@ -91,13 +92,15 @@ class Leader:
         if not (self._log.busy or self.result) and (
             finding := wrong_hosts.unrecorded(pongs, self._log.state)
         ):
-            self._void(wrong_hosts.void_for_finding(finding, self._log.state))
+            self._void(partial(wrong_hosts.void_for_finding, finding))
             return
         membership.beat(*(monitor.heartbeat if monitor else m.HALT))
         if monitor and monitor.running:
             monitor.advance(self._log.state)
         self._log.collect_if_due(self._on_collected)
-        if self._log.busy or (monitor and (self._commit(monitor) or monitor.running)):
+        if self._log.busy or (self.holding_off and not self.result):
+            return
+        if monitor and (self._commit(monitor) or monitor.running):
             return
         if self.result:
             self._linger()
@@ -145,10 +148,9 @@ class Leader:
         self._fruitless = 0 if progressed else self._fruitless + 1
         self._start_at = self._context.now + self._context.beat * (self._fruitless > QUICK_RETRIES)
         tracker, state = monitor.tracker, self._log.state
-        if tracker.differing and (
-            entry := wrong_hosts.void_for_redo(tracker.differing, tracker.plan, state)
+        if tracker.differing and self._void(
+            partial(wrong_hosts.void_for_redo, tracker.differing, tracker.plan)
         ):
-            self._void(entry)
             return
         verdict = monitor.finding(state)
         if verdict.end:
@@ -232,19 +234,24 @@ class Leader:
             else:
                 self._end(placed)
             return
+        again = partial(self._start, pongs, resizing, placed)
         if state.start is None:
-            self._log.write(requests.StartRun(), partial(self._start, pongs, resizing, placed))
+            self._log.start_run(again)
+            return
+        checkpoint = self._policy.checkpoint(state)
+        if state.checkpoints and not checkpoint:  # The last whole one has been pruned.
+            self._end(m.Failure.of(none_whole(self._policy.damaged.values())))
             return
         self._policy.on_placed((pong.host for pong in pongs), placed.hosts)
         until = min(pong.until for pong in pongs if pong.host in placed.hosts)
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])
         plan, entry = next_generation(
-            self._setup, state, placed, self._policy.checkpoint(state), until, self._cause, out
+            self._setup, state, placed, checkpoint, until, self._cause, out
         )
         begin = m.Begin(plan, self._admission.given())
         self._log.ask(
             requests.ReadDigests(plan.step),
-            lambda logged: self._log.append(entry, lambda: self._begin(begin, logged)),
+            lambda logged: self._log.propose(entry, partial(self._begin, begin, logged), again),
         )
 
     def _begin(self, begin: m.Begin, logged: dict[int, str]) -> None:
@@ -281,11 +288,13 @@ class Leader:
     def _is_barred(self, host: m.Peer | log.Host) -> bool:
         return bool(self._log.state.checks.against(host.name, host.hostname, confirmed=True))
 
-    def _void(self, entry: log.Rewound) -> None:
+    def _void(self, entry_for: Callable[[log.RunState], log.Rewound | None]) -> bool:
         """One entry voids the steps and bars the host, so a crash can't come between the two."""
-        self._monitor = None
-        self.membership.ping(*m.HALT)
-        self._log.append(entry, self._on_void)
+        if entry := entry_for(self._log.state):
+            self._monitor = None
+            self.membership.ping(*m.HALT)
+            self._log.propose(entry, self._on_void, afresh=partial(self._void, entry_for))
+        return entry is not None
 
     def _on_void(self) -> None:
         state, membership = self._log.state, self.membership
@@ -378,9 +387,10 @@ class Leader:
         damaged = {
             c: text for c, text in self._policy.damaged.items() if c in self._log.state.checkpoints
         }
-        if damaged and tracker.ready:  # Only now is it known that the one before is any better.
+        # Only once it has loaded is the one before known to be any better, and it may be pruned.
+        if damaged and tracker.ready and self._policy.checkpoint(self._log.state):
             retired = log.Retired(tuple(damaged), " ".join(damaged.values()))
-            self._log.append(retired, self._log.collect_later)
+            self._log.propose(retired, self._log.collect_later, afresh=self.advance)
         elif parts := tracker.whole_checkpoint():
             step, shards = parts[0].step, tuple(shard for part in parts for shard in part.shards)
             self._log.commit(

@@ -7,13 +7,14 @@ from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.context import Context, Then
 from samebits.store.checkpoints import Manifest
 from samebits.store.commit import commit_protocol
-from samebits.store.entries import Entry, RunState, Saved
+from samebits.store.entries import Ended, Entry, RunState, Saved, Steps
 
 
 class LogWriter:
     """Every entry goes into the slot after the last one that this leader has seen.
 
-    If another has taken that slot, it calls `fenced`. Once `closed`, it passes on no more answers.
+    If a prune or a readmit has taken that slot, it goes on in the next. Any other entry there is a
+    fence, and it calls `fenced`. Once `closed`, it passes on no more answers.
     """
 
     def __init__(self, context: Context, fenced: Callable[[], None], failed: Then) -> None:
@@ -22,16 +23,26 @@ class LogWriter:
         self.busy = self.closed = self.collection_due = False
         self.collection_began = 0.0
 
-    def append(self, entry: Entry, then: Callable[[], None]) -> None:
-        self.write(requests.Append(self.state.entries, entry), then)
+    def append(self, entry: Steps | Saved | Ended, then: Callable[[], None]) -> None:
+        """For entries that hold whichever older checkpoints are kept, and whoever is barred."""
+        self.propose(entry, then, afresh=lambda: self.append(entry, then))
+
+    def propose(self, entry: Entry, then: Callable[[], None], afresh: Callable[[], object]) -> None:
+        """For an entry made from `state`. If that changes first, `afresh` is called instead."""
+        self._write(requests.Append(self.state.entries, entry), then, afresh)
+
+    def start_run(self, then: Callable[[], None]) -> None:
+        self._write(requests.StartRun(), then, self._fenced)
 
     def commit(self, manifest: Manifest, saved: Callable[[], None], lost: Then) -> None:
         """Run the commit protocol. `saved` is called at its commit point, or else `lost`."""
         protocol = commit_protocol(manifest, manifest.step == self._context.setup.steps)
 
-        def appended(entry: Entry) -> None:
-            if isinstance(entry, Saved):
-                saved()
+        def committed() -> None:
+            saved()
+            go_on()
+
+        def go_on() -> None:
             proceed(self.state)
 
         def proceed(result: object) -> None:
@@ -43,8 +54,10 @@ class LogWriter:
                     self.ask(requests.WriteManifest(checked), proceed)
                 case RunState():
                     self.collect_later()
-                case entry:
-                    self.append(entry, lambda: appended(entry))
+                case Saved() as entry:
+                    self.append(entry, committed)
+                case retired:
+                    self.propose(retired, go_on, afresh=go_on)
 
         proceed(None)
 
@@ -57,12 +70,17 @@ class LogWriter:
             self.collection_due, self.collection_began = False, self._context.now
             self._context.ask(requests.CollectGarbage(self.state), then)
 
-    def write(self, request: requests.Append | requests.StartRun, then: Callable[[], None]) -> None:
-        def written(state: RunState | None) -> None:
-            if state is None:
+    def _write(
+        self, request: requests.Request, then: Callable[[], None], afresh: Callable[[], object]
+    ) -> None:
+        def written(answer: RunState | requests.Overtaken | None) -> None:
+            if answer is None:
                 self._fenced()
+            elif isinstance(answer, requests.Overtaken):
+                self.state = answer.state
+                afresh()
             else:
-                self.state, self._context.entries = state, state.entries
+                self.state, self._context.entries = answer, answer.entries
                 then()
 
         self.ask(request, written)

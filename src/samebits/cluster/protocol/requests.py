@@ -60,10 +60,16 @@ class StartRun(Request, frozen=True):
 
 
 class Append(Request, frozen=True):
-    """Answers with the log's state, or None if `slot` was taken. That is the fence."""
+    """Answers with the log's state, or with `Overtaken`, or None if a fence has taken `slot`."""
 
     slot: int
     entry: Entry
+
+
+class Overtaken(Struct, frozen=True):
+    """Nothing was appended, since a prune or a readmit took the slot. `state` includes it."""
+
+    state: RunState
 
 
 class WriteManifest(Request, frozen=True):

@@ -1,0 +1,40 @@
+"""`prune` and `readmit` on a job of real processes, which must redo no step for them."""
+
+import socket
+
+import samebits
+from tests.cluster.test_voiding import OFTEN, bad_host, wrong_steps
+
+RARE_SAVES = "--set=checkpoint.every=1000000"
+
+
+def test_a_prune_starts_no_generation(run):
+    run.train(2, 2, checkpoint__keep_every=10)
+    run.wait(lambda: run.state.latest and run.state.latest.step > 20, "checkpoints to prune")
+    generation = run.goes_on(2).generation
+    assert samebits.prune(run.url, [10]) == 1
+    assert run.goes_on(2).generation == generation
+    assert 10 not in samebits.status(run.url).checkpoints
+    run.stop()
+    assert run.redid_nothing() and samebits.verify(run.url).ok
+
+
+def test_a_readmitted_host_joins_with_a_save(run):
+    for _ in range(3):
+        run.join(1, OFTEN, RARE_SAVES, "--min-hosts=3")
+    run.wait(lambda: run.state.step, "a step")
+    bad = bad_host(run, 1, RARE_SAVES)
+    (fault,) = run.wait(lambda: run.state.checks.faults, "a wrong result")
+    run.wait(lambda: "takes no part" in bad.output, "the host to stand aside")
+    bad.terminate()
+    bad.ends_with(75)
+    mended = run.join(1, OFTEN, RARE_SAVES)
+    run.wait(lambda: "takes no part" in mended.output, "its machine to be kept out")
+    run.wait(lambda: run.state.position > fault.last, "unsaved steps")
+    before = run.state
+    samebits.readmit(run.url, [socket.gethostname()])
+    run.wait(lambda: len(run.state.current.hosts) == 4, "the host to join")
+    after = run.state.current
+    assert after.number == before.generation + 1 and "joined" in after.cause
+    assert after.checkpoint.step >= before.position
+    assert not wrong_steps(samebits.committed_steps(run.url))
