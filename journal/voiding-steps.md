@@ -35,6 +35,29 @@ So a barred host stays outside: it calls nobody, takes no lease, and reads the l
 by hostname. A boot id doesn't outlast a reboot, and a machine id is often missing from a container or shared by clones.
 The price is that a new machine under an old name must be readmitted.
 
+## Letting it back
+
+`readmit` and `prune` write one entry, and a leader used to resign at any entry in its slot. The job then went back to its last
+checkpoint: 38 steps on three real hosts, and up to a whole save interval on a large job.
+
+| Option | Why not, or why |
+|---|---|
+| Advise running them just after a save | It was the stopgap, and leaves the cost to the user's timing. |
+| The command leaves a request, and the leader writes the entry | Not built. The leader would poll the store for ever, and an idle run needs the direct way as well. |
+| Save before resigning | A leader that has lost its slot can commit nothing without first doing what the next row does. |
+| **The leader folds the entry, and tries the next slot** | Chosen. Only a `retired` entry with no `damage` is passed. |
+
+The store client passes one entry for each request, as its last act. A request that fails is repeated, so one that had read
+ahead could have moved past a fence and forgotten it.
+
+Steps, a save and an end are sent again as they are. Three entries name checkpoints, and the fold refuses them if one was pruned
+meanwhile: a retirement, a void and a generation. Those are made afresh. A prune may even take the only whole checkpoint while the
+last is known to be damaged, and the job then ends with code 3.
+
+That alone left the loss in place for a command far from the store. It never wins a slot from a busy leader, so it took the lease, and the
+leader resigned. Now the leader holds off instead, and the command hands the lease back. Releasing it would let a waiting host,
+such as the one just readmitted, take it first and depose the leader.
+
 ## How far back
 
 The log has, for each hostname, the step after which its work is not cleared. One number for the whole job would be simpler,
