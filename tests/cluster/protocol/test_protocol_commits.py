@@ -216,7 +216,6 @@ def test_a_redone_step_that_differs_ends_the_job_and_is_not_committed():
 def test_a_rewind_fences_the_running_generation():
     world = training(checkpoint=Checkpoints(every=5))
     assert RunLog(world.store).append(Rewound(7))
-    world.promises.kept.pop()
     assert recovery_time(world) < 2
     assert world.promises.generations[-1].checkpoint.step == 5
 
