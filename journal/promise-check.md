@@ -531,6 +531,64 @@ Of the tests changed since `d956774`, three were tightened: `plan`'s step time (
 again tied to its bytes), the bytes of weight differences (0.8 of the whole to 0.4; they are 0.34), and the subtrees allowed to a
 host beside a slow one (4 to the 3 that the search uses). The restore test now waits for deletions to end, so it doesn't cover the race above.
 
+## A machine that computes wrongly, and held copies
+
+`--wrong` gives one machine a lasting fault: each call of one kernel has a bit flipped, in the forward pass, the backward pass, the
+reduction or the update. Hosts are then killed, paused or cut off, the leader half the time: among the wrong steps, as soon as the void is
+shown, or while the leader is frozen and hasn't heard of the finding. In other rounds the machine vanishes, or has only one other host
+beside it. It is readmitted three times while still faulty, and once more after its repair. `--scratch` holds shards on small ext4
+images, which fill, fail or are read-only. `voids.py` works out from the entries alone what the log held after each.
+
+| Promise | Check |
+|---|---|
+| No false alarm, and only the bad machine is named | each void, against the times when a fault was planted. This runs in every storm. |
+| A barred host neither trains nor leads, and two hosts in doubt don't train | each generation, against the voids and readmissions |
+| A void that names hosts leaves no wrong step, unless that machine was away for 1,000 | the log just after it, against the reference |
+| Only a step that the machine touched may differ, and it must be voided | every line, callback and record. A reader that began after the void is not excused. |
+| `status` and `fork` use nothing that was voided; the report never clears a first wrong step | each, against the log at its own head |
+| Voided checkpoints are deleted, and the last cleared one is kept | the retirements, and the files at the end |
+| Held copies leave nothing, and a disk that goes bad loses no step | each disk's names and free space after SIGKILL; the steps redone |
+
+Every run that reached its check is below, on 16 shared cores with a load of 60 to 900. "Wrong" counts the logged records of
+wrong steps, all of which were voided. The sources were those of main between `6dfd5c4` and `608297a`.
+
+| Seed | Store | Storm | Faults | Generations | Voids | Wrong | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 601 | tmpfs | no planted fault | 43 | 26 | 0 | | passed |
+| 603 | tmpfs | the same, uneven | 39 | 24 | 0 | | passed; 17 generations ended in a handover |
+| 602, 801 | both | plain, and scratch | | | 0 | | **failed**: the source was changed under them, so imports failed |
+| 702 | tmpfs | wrong | 7 | 8 | 0 | 0 | **failed**: the bad host had no rows, and never erred |
+| 703 to 707 | both | wrong, with frequent checks | 124 | 114 | 12 | 17 | passed |
+| 711 to 715 | both | wrong | 194 | 277 | 64 | 2,213 | passed |
+| 721 | tmpfs | wrong, recipes | 42 | 51 | 9 | 43 | passed |
+| 722 | ext4 | wrong | 73 | 107 | 20 | 140 | passed; it needed one rewind by the user, as below |
+| 724 | MinIO | wrong | 39 | 70 | 19 | 296 | passed |
+| 802, 803 | tmpfs | scratch | 99 | 73 | 0 | | passed |
+| 731, 732 | both | wrong, on `608297a` | 73 | 104 | 24 | 1,560 | passed |
+| 811 | tmpfs | scratch, on `608297a` | 31 | 27 | 0 | | passed |
+| 611 to 613 | all three | plain, troubles and recipes, on `608297a` | 95 | 57 | 0 | | passed |
+
+The first storms were too easy: with `cluster.spot_checks` at 0.01 or more, a tiny job mostly catches the fault before it logs a wrong step. They now
+draw 0.001 to 0.01. In seed 722 a redone step differed while only two hosts had ranks, so the job ended with code 4 and asked for a replay,
+as the guide says. The guide was also followed command by command: two hosts, code 4, a third host, the name, `readmit`, and a `diff` with the reference.
+
+Three bugs were planted together, and one storm found each: a void that reaches back only to the finding, retention that drops the cleared
+checkpoint, and a report that clears a step once any of its hosts has passed. A fourth, that a void's checkpoints aren't garbage at once,
+was not found, since the next generation deletes them anyway.
+
+**One limit was found.** A rank that gets no rows has no forward or backward calls, and passes a sweep without them. Of three hosts, one erred
+in its own products in step 20 and had no rows from step 21: step 50 was then cleared. When its products were wrong in other ranks' pieces too, as a
+bad core's would be, it was named at once. So the guide lists this, and the storm's faults in products also reach the redo.
+
+| Changed test | Verdict |
+|---|---|
+| The simulator allowed any wrong digest once a fault was planted anywhere | Too loose. A rank of that generation must now have erred, or its checkpoint be wrong. A shown digest must be the logged one. |
+| The memory estimate, from within 15% to never under and at most 25% over | Stricter below, looser above. One host is back at 15% (it is 3 to 4% over). Two hosts are 15 and 20% over, and keep 25%. |
+| The restore test waits for retention, not for two folders | It had lost its bound. It now wants two to four. |
+| The misreading host | Stale: copies had moved to disk, so it misread the manifest and not its shards. Mended. |
+| A doctored void | It edited a rewind in a record that has none, and failed. Moved to one that has. |
+| `plan`'s two more checkpoints, the wrong wall clock, held files, the shard exchange, kept memory, a giver's order | As strict, or stricter. |
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
@@ -570,8 +628,9 @@ each failed the test meant for it.
 | Scale | More than 11 hosts or 4 ranks a host, over 2 threads a rank, other CPUs, and users' own models |
 | Manifests | Their content is left to `verify`. No mixed set of shards is planted. |
 | Refusals | Another release, or other held-out data. A refusal is seen on each host, not on each rank. |
-| Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, a slow store, several bad hosts at once, that a quarantine doubles, a damaged log entry, and exit codes 1, 3, 4 and 5 of a host |
+| Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, a slow store, several bad hosts at once, that a quarantine doubles, a damaged log entry, and exit codes 1, 3 and 5 of a host |
+| Wrong results | Rare faults, two bad machines at once, a wrong result while layers are handed over, and TensorBoard's curves after a void |
 | Timing | "At once", and when saves are due. Only progress within 120 s is required, and not that a slow host gets less work. |
-| Commands | `generate`, `prune`, `diff`, `report`, `rewind --skip-damaged`, and the secret. Of `export` and `eval`, only the exit code is judged. |
+| Commands | `generate`, `prune`, `diff`, the report's page, `rewind --skip-damaged`, and the secret. Of `export` and `eval`, only the exit code is judged. |
 | Retention | That retired files go before the job's end, and a leader that dies after the last save |
 | The send window | Its size and fairness, links with delay or loss, and slow links together with MinIO or many hosts |
