@@ -53,7 +53,7 @@ def live(request, config, tmp_path):
     return Live(url, tmp_path / "job.toml")
 
 
-@pytest.mark.parametrize("moment", ["read_manifest", "read_blocks"])
+@pytest.mark.parametrize("moment", ["read_manifest", "read_located"])
 def test_export_moves_on_to_the_next_checkpoint(live, monkeypatch, tmp_path, moment):
     live.overtake(monkeypatch, contents, moment)
     assert samebits.export(live.url, tmp_path / "a").step == 24
@@ -64,7 +64,7 @@ def test_export_moves_on_to_the_next_checkpoint(live, monkeypatch, tmp_path, mom
 
 
 def test_a_step_that_was_asked_for_and_has_gone_is_no_damage(live, monkeypatch, tmp_path):
-    live.overtake(monkeypatch, contents, "read_blocks")
+    live.overtake(monkeypatch, contents, "read_located")
     with pytest.raises(samebits.Refused, match=r"no checkpoint of step 12.*16, 20, 24"):
         samebits.export(live.url, tmp_path / "a", step=12)
 
