@@ -22,7 +22,7 @@ def used(pids):
     took, switches = Counter(), Counter()
     for pid in pids:
         name = Path(f"/proc/{pid}/comm").read_text().strip().rstrip("0123456789-")
-        tasks = sorted(Path(f"/proc/{pid}/task").iterdir(), key=lambda task: int(task.name))
+        tasks = Path(f"/proc/{pid}/task").iterdir()
         for number, task in enumerate(tasks):
             nanoseconds, _, slices = map(int, (task / "schedstat").read_text().split())
             key = f"{name}.{number}" if "rank" in name else "others"
