@@ -69,6 +69,8 @@ class Mesh:
     A receive takes the oldest frame with its peer, step and operation. A frame that comes before
     its receive is kept, at the cost of a copy, so that it never holds up the frames behind it.
     The first failure ends every transfer: the generation is over.
+
+    `loopback` says that no frame leaves this machine. All ranks must agree on it.
     """
 
     limit = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
@@ -84,9 +86,10 @@ class Mesh:
         generation: int = 0,
         timeout: float = 60.0,
         spin: bool = False,
+        loopback: bool = False,
         on_failure: Callable[[BaseException], None] | None = None,
     ) -> None:
-        self.rank, self.spin = rank, spin
+        self.rank, self.spin, self.loopback = rank, spin, loopback
         self.timeline = Timeline()
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret

@@ -1,8 +1,9 @@
 """The all-gather of the weights into each host's working copy, and the checks on that copy.
 
 An owner writes its shard in place, and sends it to one relay rank on every other host. Those
-hosts hold the last step's copy, so for bfloat16 weights it sends only the differences. Where
-an owner has little of each bucket, one message carries a run of them.
+hosts hold the last step's copy, so for bfloat16 weights it sends only the differences, unless all
+are on one machine, where a copy is cheaper than coding. Where an owner has little of each bucket,
+one message carries a run of them.
 """
 
 from collections.abc import Mapping, Sequence
@@ -112,7 +113,9 @@ class Message:
 
     __slots__ = ("buckets", "plain", "size", "words")
 
-    def __init__(self, needed: dict[int, list[Piece]], shards: Mapping[int, WeightShard]) -> None:
+    def __init__(
+        self, needed: dict[int, list[Piece]], shards: Mapping[int, WeightShard], coded: bool = True
+    ) -> None:
         self.buckets = tuple(needed)
         buffers = [
             buffer
@@ -120,7 +123,7 @@ class Message:
             for piece in pieces
             for buffer in shards[bucket].buffers[piece.info.name]
         ]
-        words = [buffer for buffer in buffers if buffer.itemsize == 2]
+        words = [buffer for buffer in buffers if coded and buffer.itemsize == 2]
         self.words = words if sum(each.size for each in words) >= FEWEST_CODED else []
         self.plain = [buffer for buffer in buffers if not self.words or buffer.itemsize != 2]
         self.size = sum(buffer.nbytes for buffer in buffers)
@@ -207,20 +210,20 @@ class WeightAllGather:
         def needed_on(host: int, run: list[int], owner: int) -> dict[int, list[Piece]]:
             return {at: pieces for at in run if (pieces := partition.needed_on(host, at, owner))}
 
-        frozen = [len(self.own) - 1]
+        frozen, coded = [len(self.own) - 1], not mesh.loopback
         for run in (frozen, *runs_of_buckets(_bucket_bytes(partition), layout.size)):
             messages: dict[tuple[str, ...], Message] = {}  # hosts that need the same share one
             for host, relay in relays.items():
                 if needed := needed_on(host, run, rank):
                     names = tuple(piece.info.name for each in needed.values() for piece in each)
                     if names not in messages:
-                        messages[names] = Message(needed, own)
+                        messages[names] = Message(needed, own, coded)
                     self._sends[run[-1]].append((relay, messages[names]))
             # The host before this one sends here first, and the one after it last.
             for owner in reversed(memory.relayed[rank]):
                 if needed := needed_on(memory.host, run, owner):
                     shards = {at: WeightShard(pieces, memory) for at, pieces in needed.items()}
-                    self._receives[run[-1]].append((owner, Message(needed, shards)))
+                    self._receives[run[-1]].append((owner, Message(needed, shards, coded)))
                     self._received += [x for shard in shards.values() for x in shard.checksums]
 
     def expect(self, step: int) -> list[int]:

@@ -114,6 +114,7 @@ class Rank:
             generation=plan.generation,
             timeout=context.cluster.timeout + 1,
             spin=self._take_cores(),
+            loopback=len({address.ip for address in addresses}) == 1,
             on_failure=on_failure,
         )
 
