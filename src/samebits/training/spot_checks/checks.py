@@ -6,6 +6,7 @@ backward pass, while the last gradients cross the link, and the outcome joins th
 
 import time
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from random import Random
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from samebits.transport.mesh import Mesh
 from samebits.zero.partition import relay_for
 
 BYTE_SECONDS = 2e-9  # to send and receive a byte, which other threads do, on a link that keeps up
+FRAME_SECONDS = 1e-4  # and for a round's frame and its ack, whatever their size
 STEPS_A_PIECE = 2  # whose budget its bytes may take, so that a sweep of 20 kinds stays short
 
 
@@ -61,8 +63,8 @@ class SpotChecks:
         if self._given is None:
             return tally
         with self._mesh.timeline.span("spot checks"):
-            received = [each for rank in self._givers(step - 1) for each in self._take(rank, step)]
             began, agreed, difference = time.thread_time(), 0, None
+            received = [each for rank in self._givers(step - 1) for each in self._take(rank, step)]
             for piece in received:
                 redone = Redo(piece)
                 if redone.hash == piece.result.hash:
@@ -71,8 +73,9 @@ class SpotChecks:
                     ours = self._result(redone.hash)
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
         nbytes = max(_size(self._given), _size(received))
-        cost = self._cost + time.thread_time() - began + nbytes * self._byte_seconds()
         cleared = self._coverage.cleared(new.union(self._schedule.taken))
+        moving = FRAME_SECONDS * (self._layout.size > 1) + nbytes * self._byte_seconds()
+        cost = self._cost + time.thread_time() - began + moving
         return replace(tally, cost=cost, agreed=agreed, cleared=cleared, difference=difference)
 
     def conclude(
@@ -107,13 +110,13 @@ class SpotChecks:
 
     def _checker(self, rank: int, step: int) -> int:
         """A peer that `rank` already has on another host, or else another rank of its own."""
-        layout, turn = self._layout, Random(step).getrandbits(30)
+        layout, turn = self._layout, _turn(step)
         if hosts := layout.hosts_after(layout.host_of(rank)):
             return relay_for(layout, rank, hosts[turn % len(hosts)])
         return (rank + 1 + turn % max(1, layout.size - 1)) % layout.size
 
     def _givers(self, step: int) -> list[int]:
-        layout, turn = self._layout, Random(step).getrandbits(30)
+        layout, turn = self._layout, _turn(step)
         hosts = layout.hosts_after(self._host)[::-1] or [self._host]
         ranks = layout.ranks_on(hosts[turn % len(hosts)])
         return [rank for rank in ranks if self._checker(rank, step) == self._mesh.rank]
@@ -141,6 +144,11 @@ class SpotChecks:
 
     def _result(self, hash: str) -> Result:
         return Result(self._host, self._mesh.rank, machine.current_cpu(), hash)
+
+
+@lru_cache(maxsize=1)  # asked for each rank of a host, and seeding is slow
+def _turn(step: int) -> int:
+    return Random(step).getrandbits(30)
 
 
 def _size(some: Sequence[Piece]) -> int:
