@@ -1,6 +1,7 @@
 """The learning rate at each step."""
 
 from bisect import bisect_left
+from functools import lru_cache
 
 from samebits.arithmetic import elementary
 from samebits.config import Schedule
@@ -22,11 +23,13 @@ def fraction(schedule: Schedule, steps: int, step: int) -> float:
     if schedule.kind == "constant" or step <= stable:
         return 1.0
     progress = (step - stable) / (steps - stable)
-    if schedule.kind == "cosine":
-        left = 0.5 * (1.0 + float(elementary.cos(elementary.PI * progress)))
-    else:
-        left = 1.0 - progress
+    left = _cosine(progress) if schedule.kind == "cosine" else 1.0 - progress
     return schedule.final + (1.0 - schedule.final) * left
+
+
+@lru_cache(maxsize=1)  # a step asks for its update, and again for its record
+def _cosine(progress: float) -> float:
+    return 0.5 * (1.0 + float(elementary.cos(elementary.PI * progress)))
 
 
 def _between(points: tuple[tuple[int, float], ...], step: int) -> float:

@@ -9,7 +9,7 @@ import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Protocol
 
@@ -25,6 +25,7 @@ PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we ha
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
+_READ_AHEAD = 32 << 10  # past a header: copying this much costs less than a second system call
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
 
@@ -49,7 +50,7 @@ class Link:
         self.refused = False  # nothing listens at the address, or nothing that has the secret
         self._loop = loop
         self._sock: socket.socket | None = None
-        self._closed = self._blocked = False
+        self._closed = self._blocked = self._at_header = False
         self._lock = threading.Lock()
         self._outgoing: deque[tuple[deque[memoryview], Callback | None]] = deque()
         self._incoming: deque[memoryview] = deque()
@@ -182,9 +183,12 @@ class Link:
         with self._lock:
             self.opened = True
             self._write()
+        raw = memoryview(bytearray(frames.HEADER_BYTES))
         while True:
-            raw = yield from frames.read(frames.HEADER_BYTES)
-            header = frames.unpack_header(raw, self.receiver.limit)
+            self._at_header = True
+            yield [raw]
+            self._at_header = False
+            header = frames.unpack_header(bytes(raw), self.receiver.limit)
             parts, arrived = self.receiver.frame(self, header)
             if header.size:
                 yield parts
@@ -201,10 +205,14 @@ class Link:
 
     def _read(self) -> None:
         for _ in range(_READS_IN_A_ROW):
-            if self._sock is None:
+            if (sock := self._sock) is None:
                 return
+            incoming, data = self._incoming, b""
             try:
-                count = self._sock.recvmsg_into(itertools.islice(self._incoming, _MAX_BUFFERS))[0]
+                if self._at_header:
+                    count = len(data := sock.recv(_READ_AHEAD))
+                else:
+                    count = sock.recvmsg_into(itertools.islice(incoming, _MAX_BUFFERS))[0]
             except BlockingIOError:
                 return
             except OSError as error:
@@ -213,13 +221,35 @@ class Link:
             if not count:
                 self._fail("the connection was closed")
                 return
-            _advance(self._incoming, count)
-            if self._incoming:
+            if data:
+                self._hand_out(sock, memoryview(data))
+                if count < _READ_AHEAD:
+                    return
+            else:
+                _advance(incoming, count)
+                if incoming:
+                    return
+                self._resume()
+
+    def _hand_out(self, sock: socket.socket, data: memoryview) -> None:
+        """Give the reader all that was read ahead, unless it ends the connection first."""
+        incoming = self._incoming
+        while data and self._sock is sock:
+            if (size := len(part := incoming[0])) > len(data):
+                part[: len(data)] = data
+                incoming[0] = part[len(data) :]
                 return
-            try:
-                self._incoming.extend(next(self._reader))
-            except BadFrame as error:
-                self._fail(str(error))
+            part[:], data = data[:size], data[size:]
+            incoming.popleft()
+            if not incoming:
+                self._resume()
+
+    def _resume(self) -> None:
+        """The reader's buffers are full."""
+        try:
+            self._incoming.extend(next(self._reader))
+        except BadFrame as error:
+            self._fail(str(error))
 
     def _write(self) -> None:
         """Send what the kernel will take. The caller holds the lock."""
@@ -312,7 +342,7 @@ class Listener:
 
 def views(buffers: Sequence[object]) -> list[memoryview]:
     """The bytes of contiguous buffers, without a copy."""
-    whole = (memoryview(buffer) for buffer in buffers)  # type: ignore[arg-type]
+    whole: Iterable[memoryview] = map(memoryview, buffers)  # type: ignore[arg-type]
     return [view.cast("B") for view in whole if view.nbytes]
 
 

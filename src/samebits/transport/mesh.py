@@ -6,7 +6,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
@@ -94,6 +94,7 @@ class Mesh:
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret
         self._generation, self._timeout, self._on_failure = generation, timeout, on_failure
+        self._tag = lru_cache(64)(partial(_tag, generation))  # many peers in a row get the same
         self._lock = threading.Lock()
         self._links: dict[int, Link] = {}
         self._posted: dict[tuple[int, Tag], deque[Transfer]] = {}
@@ -191,6 +192,8 @@ class Mesh:
                     raise BadFrame("it sent an ack that nothing had asked for")
                 self._window.ack(link.peer, time.monotonic(), link.round_trip)
             return [], self._release
+        if not operation & _ASKS:
+            return self._room_for((link.peer, header.tag), header.size)
         tag = Tag(self._generation, header.tag.step, operation & ~_ASKS)
         parts, arrived = self._room_for((link.peer, tag), header.size)
 
@@ -200,7 +203,7 @@ class Mesh:
             link.send(Tag(self._generation, 0, _ACK), [])
             arrived()
 
-        return parts, answer if operation & _ASKS else arrived
+        return parts, answer
 
     def closed(self, link: Link, reason: str) -> None:
         self.fail(PeerLost(link.peer, reason))
@@ -224,13 +227,10 @@ class Mesh:
         with self._lock:
             frames = [] if self._failure else list(self._window.release(time.monotonic()))
         for (link, tag, parts, sent), asks in frames:
-            link.send(Tag(tag.generation, tag.step, tag.operation | _ASKS * asks), parts, sent)
+            link.send(tag._replace(operation=tag.operation | _ASKS) if asks else tag, parts, sent)
 
     def _key(self, listener: int) -> bytes:
         return derive_key(self._secret, f"generation {self._generation} rank {listener}")
-
-    def _tag(self, step: int, op: str) -> Tag:
-        return Tag(self._generation, step, xxh3_64_intdigest(op.encode()) & ~_ASKS)
 
     def _welcome(self, link: Link) -> "Mesh":
         link.outlast_stalls(self._addresses[link.peer], self._timeout)
@@ -292,6 +292,10 @@ class Mesh:
                 self._pending.pop().finish(failure)
         if self._on_failure:
             self._on_failure(failure)
+
+
+def _tag(generation: int, step: int, op: str) -> Tag:
+    return Tag(generation, step, xxh3_64_intdigest(op.encode()) & ~_ASKS)
 
 
 def _take(queues: dict[tuple[int, Tag], deque[Item]], key: tuple[int, Tag]) -> Item:

@@ -102,7 +102,7 @@ class OwnerSums:
 
     def add(self, bucket: int, node: Span, value: Value) -> None:
         """Take over a subtree's gradient. Raises ValueError if it can't be part of this step."""
-        with self._lock, np.errstate(all="ignore"):  # the step's totals report what isn't finite
+        with self._lock:
             if (bucket, node) in self._waiting or bucket in self._whole or bucket in self._squares:
                 raise ValueError(f"bucket {bucket} already has leaves {node.lo} to {node.hi - 1}")
             terms = [value]
@@ -111,7 +111,8 @@ class OwnerSums:
                     break
                 terms.append(self._waiting.pop((bucket, sibling)))
                 node = parent
-            value = self._sum(terms, self._places.get(bucket))
+            if len(terms) > 1:
+                value = self._sum(terms, self._places.get(bucket))
             if node != self.root:
                 self._waiting[bucket, node] = value
                 return
@@ -137,13 +138,15 @@ class OwnerSums:
         self._unused = dict(self._places)
         return add_squares(squares.values())
 
+    @np.errstate(all="ignore")  # the step's totals report what isn't finite
     def _sum(self, terms: list[Value], place: Array | None) -> Value:
         """A subtree and its siblings on the way up. Which one is on the left changes no sum."""
         total, sums = terms[0], self._buckets.sums
         if isinstance(total, tuple):
             for term in terms[1:]:
                 total = add_sparse(total, cast(Sparse, term), sums)
-        elif len(arrays := cast(list[Array], terms)) > 1:
+        else:
+            arrays = cast("list[Array]", terms)
             total = next((array for array in arrays if array is place), total)
             kernels.add(total, arrays, sums=sums)
             for array in arrays:
@@ -151,6 +154,7 @@ class OwnerSums:
                     self.pool.give(array)
         return total
 
+    @np.errstate(all="ignore")
     def _finish_what_can_be(self) -> None:
         """A parameter's uses are added in the order of their buckets, whichever came first."""
         for bucket in sorted(self._whole):

@@ -184,8 +184,9 @@ class ReduceScatter:
         label = _LABEL.pack(shipment.bucket, *shipment.node)
         for owner, ((use, piece),) in self._relayed[shipment.bucket].items():
             rows, values = self._sparse_sum(shipment, places, use, piece)
-            packed = np.empty(values.size, self._buckets.dtype)
-            kernels.convert(packed, values.reshape(-1))
+            packed = (
+                values.copy() if self._buckets.dtype == values.dtype else kernels.to_bf16(values)
+            )
             self._mesh.send(owner, step, "sparse gradients", [label, rows, packed], bulk=True)
         for target in self._sums.targets.get(shipment.bucket, ()):
             rows, values = self._sparse_sum(shipment, places, target.use, target.piece)
@@ -197,10 +198,12 @@ class ReduceScatter:
             part.leaves: buffers[part.rank].read_sparse(use, place, owned)
             for part, place in zip(shipment.parts, places, strict=True)
         }
-        with np.errstate(all="ignore"):  # what isn't finite is for the step's totals to report
-            rows, values = tree.fold(
-                shipment.node, parts, partial(add_sparse, sums=self._buckets.sums)
-            )
+        if len(parts) == 1:
+            ((rows, values),) = parts.values()
+        else:
+            with np.errstate(all="ignore"):  # what isn't finite is for the step's totals to report
+                add = partial(add_sparse, sums=self._buckets.sums)
+                rows, values = tree.fold(shipment.node, parts, add)
         return rows.astype(np.int32), values
 
     def _room_for(
@@ -236,7 +239,9 @@ class ReduceScatter:
         row, dtype = self._sums.targets[bucket][0].piece.shape[1:], self._buckets.dtype
         count = len(data) // (4 + math.prod(row) * dtype.itemsize)
         rows, values = data[: 4 * count].view(np.int32), data[4 * count :].view(dtype)
-        return rows, kernels.widened(values).reshape(count, *row)
+        return rows, (values if dtype == np.float32 else kernels.widened(values)).reshape(
+            count, *row
+        )
 
 
 def _merges(shipment: Shipment) -> tuple[int, ...]:
