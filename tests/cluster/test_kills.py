@@ -98,3 +98,16 @@ def test_no_descendant_outlives_the_launcher_even_if_stopped(run, number, stoppe
     launcher.send_signal(number)
     wait_for(lambda: not session(launcher.pid), "every process to end", 5)
     run.check()
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "127.0.0.2"], ids=["whole", "differences"])
+def test_a_kill_costs_no_bit_however_bfloat16_weights_travel(run, address):
+    """Hosts at two addresses count as two machines."""
+    run.overrides = ("train.precision=bf16", "model.dim=64", "model.ffn=256")
+    launcher = run.join(1, cluster__min_hosts=2)
+    run.start("join", "--ranks", 1, f"--address={address}", cluster__min_hosts=2)
+    state = run.goes_on(2)
+    assert {x.address.rpartition(":")[0] for x in state.current.hosts} == {"127.0.0.1", address}
+    kill(*ranks_of(launcher.pid))
+    run.goes_on(2, after=state.generation)
+    run.stop()

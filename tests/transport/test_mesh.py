@@ -322,3 +322,24 @@ def test_an_oversized_frame_is_refused_from_its_header(network):
     network.prove(1, 0).sendall(frame(bytes(101))[: frames.HEADER_BYTES])
     with pytest.raises(PeerLost, match="101 bytes is over the limit of 100"):
         transfer.wait()
+
+
+@pytest.mark.parametrize("ahead", [1, frames.HEADER_BYTES, frames.HEADER_BYTES + 1, 100, 1 << 15])
+def test_frames_that_come_together_are_told_apart_wherever_a_read_ends(network, monkeypatch, ahead):
+    monkeypatch.setattr(link, "_READ_AHEAD", ahead)
+    b, chance = network.start(1), random.Random(0)
+    payloads = [chance.randbytes(size) for size in (0, 1, 52, 0, 0, 4, 99, 40_000, 7, 300)]
+    rooms = [[bytearray(len(x) // 3), bytearray(len(x) - len(x) // 3)] for x in payloads]
+    transfers = [b.receive(0, 0, "x", room) for room in rooms]
+    network.prove(1, 0).sendall(b"".join(frame(each, b._tag(0, "x")) for each in payloads))
+    transfers[-1].wait()
+    assert [b"".join(room) for room in rooms] == payloads
+
+
+def test_nothing_is_delivered_from_behind_a_damaged_frame(network):
+    b = network.start(1)
+    behind, damaged = b.receive(0, 0, "y"), frame(b"bytes", b._tag(0, "x"))[:-1] + b"!"
+    network.prove(1, 0).sendall(damaged + frame(b"sound", b._tag(0, "y")))
+    with pytest.raises(PeerLost, match="checksum"):
+        behind.wait()
+    assert b.received_bytes == len(b"bytes")
