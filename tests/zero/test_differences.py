@@ -1,12 +1,16 @@
 """Weights that cross a link as differences: any words come back exactly, in fewer bytes."""
 
 import threading
+from functools import partial
 
 import numpy as np
 import pytest
 
 from samebits.arithmetic._native import add_differences, pack_differences
 from samebits.errors import Diverged
+from samebits.training.host_memory import HostMemory
+from samebits.training.spawn import run_ranks
+from samebits.training.worker import Worker
 from samebits.zero import all_gather
 from samebits.zero.differences import Decoder, Encoder
 from tests.training.harness import (
@@ -127,3 +131,19 @@ def test_weights_never_pile_up_behind_a_decoder_that_gets_no_core():
     results, waited = zip(*on_workers(job, layout_of([1] * 3), work), strict=True)
     assert gather(results) == reference(job, 3)
     assert waited == (1, 1, 1)
+
+
+def test_weights_travel_whole_where_no_frame_leaves_the_machine():
+    job, layout = wide_job(), layout_of([2, 2], 2)
+
+    def work(host, rank, memory, mesh):
+        mesh.loopback = True
+        worker = Worker(job, layout, rank, memory, mesh)
+        worker._all_gather._encoder = None  # so that coding anything fails
+        worker.initialize()
+        result = take_steps(worker, [1, 2, 3])
+        worker.close()
+        return result
+
+    results = run_ranks(layout.ranks, partial(HostMemory, job.spec, layout), work)
+    assert gather(results) == reference(job, 3)
