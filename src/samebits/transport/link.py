@@ -25,7 +25,7 @@ PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we ha
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
-_READ_AHEAD = 32 << 10  # past a header: copying this much costs less than a second system call
+_READ_AHEAD = 16 << 10  # past a header: copying this much costs less than a second system call
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
 
@@ -223,13 +223,13 @@ class Link:
                 return
             if data:
                 self._hand_out(sock, memoryview(data))
-                if count < _READ_AHEAD:
-                    return
             else:
                 _advance(incoming, count)
-                if incoming:
-                    return
-                self._resume()
+                if not incoming:
+                    self._resume()
+            # Most likely nothing is left, and the loop calls again if there is.
+            if len(data) < _READ_AHEAD:
+                return
 
     def _hand_out(self, sock: socket.socket, data: memoryview) -> None:
         """Give the reader all that was read ahead, unless it ends the connection first."""
