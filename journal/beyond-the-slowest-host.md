@@ -117,8 +117,31 @@ Both versions ran at the same time on the same cores, over loopback. Millisecond
 | 3.3M parameters, 6 hosts at TP 16 | 11.2, 11.1, 11.1 | 13.2, and then 11.8 and 11.9 | the checks of the state, and owners that add frame by frame |
 
 The last row's second figures are after three cuts: no empty context around a TP wait, no transfer object for a frame that nobody waits for, and plain tuples for tags.
-These are a run's first steps, whose differences are the largest. Sending weights whole over loopback would remove the first two rows' loss.
-It would also take the differences out of every fault test, for a layout that only tests use, so they stay.
+These are a run's first steps, whose differences are the largest.
 
-**Open.** Through `samebits.train`, 1,024 ranks on 8 cores took 22.0 and 25.4 CPU seconds a step, where 0.1.0 took 17.0 and 19.8 in the runs beside them. Without spot checks, one run
-took 22.7 beside the second pair. These were steps 3 to 8. So the loss there is about 30%, and not the 7% above. The rest wasn't profiled.
+Through `samebits.train`, 1,024 ranks on 8 cores of a busy machine took 22.0 and 25.4 CPU seconds a step, where 0.1.0 took 17.0 and 19.8 in the runs beside them. Without spot checks, one run
+took 22.7 beside the second pair. We read that as a loss of 30%, with 13 points from spot checks. An idle machine bore out neither.
+
+### On an idle machine
+
+`experiments/rank_cpu.py` gives each thread's CPU time. These are milliseconds for a rank's step at 64 x 16, on 32 Zen 3 vCPUs, with equal digests. Each row had a machine of its own, and its runs alternated.
+
+| | 0.1.0 | Now | Now, without spot checks |
+|---|---|---|---|
+| before the changes below, with default saves | 24.8 (a disturbed run), 20.8, 20.6 | 24.6, 22.8 | 23.0 |
+| with all but the last, and no saves | 23.8, 22.3, 21.4 | 23.8, 23.4, 23.0 | |
+| with all, and no saves | 22.7, 21.0, 20.8 | 23.8, 22.0, 22.5 | 22.9, 21.9, 22.3 |
+
+So the loss was 10% or more, and is 6%, in CPU time and in step time. `perf` puts 51 to 58% of the machine in the interpreter, and under 9% in our kernels. Over half goes to the two threads that move frames.
+
+- **Weights go whole when all hosts have one IP address.** We had kept the differences for the fault tests' sake. Those across namespaces still have them, as do the tests of workers, and one kill test uses two loopback addresses.
+  Coding only while the link is the limit, as for gradients, would serve fast real links too. But it could cost the 2B model, and there was no real link to try it on.
+- **A round of spot checks pays for all that it does.** Finding the givers, decoding and the frame itself were outside the budget, and the first seeded a generator for each rank of a host. The frame's 0.1 ms is an estimate.
+  Checks now add 4.3, 0.5 and 1.0% of CPU time, and 3.2, -0.6 and -0.6% of step time.
+- **Less Python for a frame:** tags are cached, an owner that only stores a subtree sets no NumPy error state, and a lone part of an embedding's gradient skips the tree and two kernel calls.
+- **Fewer reads.** A frame took three: its header, its bytes, and one that found nothing. A header is now read with up to 16 KB behind it, and the last read is gone. This job's gain from that last step was too small to see.
+
+Each change's own gain is below the noise of these runs, and wasn't measured.
+
+**Open.** Of the 1.3 ms that remain, the mesh's thread has 1.2 and the main thread 0.7, while the gradients' thread saves 0.6. We take the first for owners that add pair by pair as frames come, where 0.1.0 kept all 64 and added
+once. That is what bounds their memory, so only small buckets could wait. In bf16, S at 8 x 4 took 7, 8 and -3% longer than in 0.1.0, for a cause that we didn't find. M at 4 x 8 took 19 to 26% less time, but 13 to 16% more CPU time.

@@ -58,6 +58,8 @@ Nothing was measured on a real link.
 A slow link raises the price of a byte. We first took its rate while frames waited, and one stall on a busy machine made a piece cost 40 ms.
 It is now the time that frames waited, over all bytes sent.
 
+A round's fixed costs are charged too, since they show [on 1,024 ranks](beyond-the-slowest-host.md#on-an-idle-machine). The table above is from before that.
+
 ## What a sweep proves
 
 At first one agreed piece of each kind cleared a step. But a piece may be the half of a call that was right, or a rank may make fewer calls
