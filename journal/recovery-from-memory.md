@@ -74,7 +74,7 @@ The roofline is 5.2 s for the last host, since its neighbour must take a whole p
 the store fills its link the other way, presumably because acks wait in that queue. Reading the lost part on all survivors wouldn't help: it must still reach its owner.
 
 For the 2B model add about 2 s of one core: up to 0.8 for the layout, 0.9 for the partition, and 0.1 for the manifest. That projects 10 to 16 s for a host whose loss is noticed in 2.5 s.
-A silent host costs `cluster.timeout` on top, so it misses 20 s by default.
+[On real hosts](the-2b-model-on-real-hosts.md#the-last-run) it then took 16.3 s from a kill. A silent host costs `cluster.timeout` on top, so it misses 20 s by default.
 
 `benchmarks.recovery`, with a tiny model on the same busy machine, reached a step 0.35, 0.33 and 0.41 s after a rank, a host and the leader were killed. Release 0.1.0 took
 0.26, 0.26 and 0.32 s on another day. They weren't run side by side, and this run was stopped before it had compared its digests.

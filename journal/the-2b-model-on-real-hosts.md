@@ -29,7 +29,7 @@ host is about 15% slower, and the slowest host costs another quarter.
 
 | | Goal | Measured |
 |---|--:|---|
-| bf16, same bits | 1.5x | 1.39x early on, before layers were handed over; [the alternated runs](../docs/benchmarks.md#a-2b-model-on-16-hosts) came later |
+| bf16, same bits | 1.5x | 1.39x early on, before layers were handed over; [the alternated runs](#alternated-with-010) came later |
 | the fastest spec | 2.5x | 2.1x against 0.1.0's early run, and more in the alternated runs |
 | share of the solo rates, four rows a host | 85% | 76%: 60.2, 58.4 and 56.6 s against an ideal of 44.3 |
 | bytes a parameter | 3 | 1.9 |
@@ -39,6 +39,19 @@ host is about 15% slower, and the slowest host costs another quarter.
 | from a loss until steps run | 20 s | 53 s: 2.5 to notice and 51 to load. The hosts [dropped their shards before loading](recovery-from-memory.md#on-real-hosts-it-didnt-work) |
 | `plan` | 15% | 56.5 s for 58.4 at batch 64, which it wasn't fitted to |
 | 64 hosts for 20 steps, through a loss and a pause | | 13 steps and the loss; no pause |
+
+## Alternated with 0.1.0
+
+The three jobs took turns, three times, at batch 30 with no saves, while our other jobs loaded the machines. That hurts most the job that sends most.
+Each figure is the median of two to four steps after the first.
+
+| | Step in each round, s | Slowest, s | Times 0.1.0 | Bytes sent a parameter | GiB a host |
+|---|---|--:|---|--:|--:|
+| release 0.1.0, bf16 | 115, 110, 82 | 128 | | 5.5 | 26.5 |
+| bf16 | 72, 59, 47 | 72 | 1.6, 1.9, 1.8 | 2.5 to 4 | 22 to 25 |
+| int8, with bf16 gradients | 36, 36, 38 | 43 | 3.2, 3.1, 2.2 | 1.9 | 21 |
+
+In the first round the bf16 job restarted twice, when connections between live hosts timed out.
 
 ## Sixty-four hosts
 
@@ -59,7 +72,7 @@ The second try, by generation:
 
 We stopped there, for want of machine time. The last kill was probably for memory: `plan` said 13.0 GiB, and the host that we watched had reached 15.2.
 
-## Open
+## What was open after those runs
 
 - **Memory after a recovery** is about 0.9 GiB higher than before it, and `plan` is 2 GiB short with 16 ranks a host. On a host that is sized by `plan`, that kills ranks.
 - **"Connection timed out" between live hosts,** four times, in the first two steps of a generation. On 16 hosts, both ranks that were lost were on the two hosts
@@ -69,6 +82,28 @@ We stopped there, for want of machine time. The last kill was probably for memor
 - **`min_hosts` one under the number of hosts** began the job without the last one in all three tries. Its joining then costs a save and a restart.
 - **`samebits trace`** ran out of memory with 1 GiB, on one step of 1,024 ranks.
 - After a loss at batch 48, the layout became TP 4 with two replicas a host, which had taken 29 GiB. `plan` had said TP 8 and 25 GiB.
+
+## The last run
+
+The list above led to [counting all memory](counting-all-memory.md), [held copies on disk](recovery-from-memory.md), a probe before a link is given up,
+waiting for hosts that are still arriving, and a trace that streams. [Givers' passes](beyond-the-slowest-host.md) and [the int8 tile](int8-products.md) changed too.
+We had ten minutes of 16 hosts left for all of it, so there is one run of each job, 0.1.0 didn't run beside it, and no change has its own figure here.
+
+| | Before, on quiet machines | Now |
+|---|--:|--:|
+| bf16 | 50 s | 46.5, 42.9, 40.2 |
+| int8, bf16 gradients | 33 s | 27.4, 25.1 |
+| from a loss until every rank has loaded | 53 s, after a loss of power | 16.3, after SIGKILL |
+| memory after a recovery, median host | 0.9 GiB more | 0.8 GiB more, with 15 hosts sharing what 16 had |
+| links that timed out | four in all runs | none in 11 steps |
+
+Part of the gain may be the machines. A step's slowest host was 7 to 20% over the median, with none of the 30% stragglers that we had
+designed for. So this run can't tell whether a noisy day would still cost a quarter. Solo rates weren't measured, so neither was the share of them.
+
+An int8 step ended 1.6 to 4.4 s after its slowest host's compute, and a bf16 step 1.0 to 6.1 s after. That tail is the next thing to look at.
+Of the recovery, the last 5 s came after the last byte was read. The benchmark's own figure, 12.2 s, is when one rank began its step, which flatters it.
+
+Still not run on real hosts: 64 hosts for 20 steps with a pause, a host at half speed, a loss at three rows a host, and one row's memory since it was cut.
 
 ## The peer
 
