@@ -116,7 +116,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Measuring against PyTorch](benchmark-method.md)
 - [The baseline, which entries call `first-cluster`](first-cluster.md)
 - [Where a step's time goes](where-the-time-goes.md)
-- [Against PyTorch: the goals, and side runs](measured-against-pytorch.md)
+- [Against PyTorch: the goals, the sweep and every run](measured-against-pytorch.md)
 - [Recovery and scale on one machine: the goals, and side runs](measured-at-scale.md)
 - [Measured on real networks](measured-on-real-networks.md)
 - [What separate machines changed](real-networks.md)
