@@ -589,6 +589,26 @@ bad core's would be, it was named at once. So the guide lists this, and the stor
 | A doctored void | It edited a rewind in a record that has none, and failed. Moved to one that has. |
 | `plan`'s two more checkpoints, the wrong wall clock, held files, the shard exchange, kept memory, a giver's order | As strict, or stricter. |
 
+## After the last changes to the link and the log
+
+These ran `8aa6059` side by side on 16 shared cores, with a time-out of 6 s, or 8 s for `recipes`. None had a wrong bit or a lost step.
+
+| Seed | Store | Storm | Faults | Generations | Steps | Voids | Wait, s | Result |
+|--:|---|---|--:|--:|--:|--:|--:|---|
+| 731 | tmpfs | wrong | 36 | 41 | 1,362 | 11 | 5.2 | passed |
+| 932 | MinIO | wrong | 45 | 43 | 1,346 | 14 | 10.3 | **failed**, with 1 complaint |
+| 811 | tmpfs | scratch | 63 | 49 | 1,739 | 0 | 7.1 | passed |
+| 911 | MinIO | plain | 42 | 28 | 2,126 | 0 | 65.8 | passed |
+| 911, again | MinIO | plain | 55 | 31 | 1,911 | 0 | 6.5 | passed |
+| 612 | ext4 | troubles | 26 | 19 | 818 | 0 | 7.1 | passed |
+| 913 | tmpfs | recipes | 22 | 21 | 443 | 0 | 9.1 | passed |
+
+**One fault was found in samebits.** In 932 a void took all nine checkpoints while `verify` was reading. It looked for a newer one,
+found none, and ended with code 2, "has no checkpoint yet", on a sound run.
+
+The wait of 65.8 s is unexplained, since a record that passes isn't kept. A request that MinIO never answered would fit, as the client waits
+60 s. The seed was run again to get a record, and didn't stall. No storm prunes, so only the simulator and `test_live_commands.py` cover that.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
