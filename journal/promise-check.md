@@ -604,7 +604,7 @@ These ran `8aa6059` side by side on 16 shared cores, with a time-out of 6 s, or 
 | 913 | tmpfs | recipes | 22 | 21 | 443 | 0 | 9.1 | passed |
 
 **One fault was found in samebits.** In 932 a void took all nine checkpoints while `verify` was reading. It looked for a newer one,
-found none, and ended with code 2, "has no checkpoint yet", on a sound run.
+found none, and ended with code 2, "has no checkpoint yet", on a sound run. It now says that there was none to check, as it does before a first save.
 
 The wait of 65.8 s is unexplained, since a record that passes isn't kept. A request that MinIO never answered would fit, as the client waits
 60 s. The seed was run again to get a record, and didn't stall. No storm prunes, so only the simulator and `test_live_commands.py` cover that.

@@ -8,7 +8,8 @@ import pytest
 
 import samebits
 from samebits.audit import replay
-from samebits.store import RunLog, Steps, contents
+from samebits.store import Rewound, RunLog, Steps, contents
+from samebits.store.faults import Fault
 from tests.audit.runs import CONFIG, command
 from tests.audit.runs import contents as files_of
 
@@ -93,6 +94,21 @@ def test_verify_checks_a_newer_checkpoint_if_all_that_it_saw_have_gone(live, mon
     live.overtake(monkeypatch, contents, "read_manifest")
     found = samebits.verify(live.url)
     assert found.ok and found.checkpoints == (24,)
+
+
+def test_verify_passes_a_run_whose_checkpoints_are_all_voided_under_it(live, monkeypatch):
+    def void(*arguments, real=contents.read_manifest):
+        log = RunLog.open(live.url)
+        if kept := log.state.checkpoints:
+            lost, now = tuple((c.step, c.generation) for c in kept), log.state.generation
+            log.append(Rewound(0, fault=Fault(now, 12, (), "A step differs.", 0, 12, lost, now)))
+        for checkpoint in kept:
+            log.store.delete(f"{checkpoint.folder}/manifest.json")
+        return real(*arguments)
+
+    monkeypatch.setattr(contents, "read_manifest", void)
+    found = samebits.verify(live.url)
+    assert found.ok and found.checkpoints == ()
 
 
 def test_diff_passes_over_a_checkpoint_that_has_gone(live, monkeypatch, tmp_path):

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from msgspec import Struct
 
@@ -24,7 +24,7 @@ from samebits.store import (
 )
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
-from samebits.store.log import last_good_state, survey
+from samebits.store.log import NoCheckpoint, last_good_state, survey
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
 from samebits.store.starting import StoredWeights
@@ -117,7 +117,7 @@ def _sound_steps(store: Store, spec: Spec, state: RunState, problems: list[str])
             else:
                 problems += str(error).splitlines()
     if 0 < missed == len(state.checkpoints):
-        with _noted(problems):
+        with _noted(problems), suppress(NoCheckpoint):  # A void can take them all.
             yield read_whole(RunLog(store), None, lambda _, newest: check(newest))
 
 

@@ -43,6 +43,10 @@ from samebits.store.records import (
 STATE_EVERY = 64
 
 
+class NoCheckpoint(Refused):
+    """The run keeps none: it has yet to save, or all that it had were voided."""
+
+
 class RunLog:
     """One reader's and writer's view of a log. Not safe across threads.
 
@@ -146,7 +150,7 @@ class RunLog:
         if found:
             return found[-1]
         if not self.state.checkpoints:
-            raise Refused(
+            raise NoCheckpoint(
                 f"The run in {self.store.url} has no checkpoint yet. "
                 "Try again once it has saved one."
             )
