@@ -605,6 +605,7 @@ These ran `8aa6059` side by side on 16 shared cores, with a time-out of 6 s, or 
 
 **One fault was found in samebits.** In 932 a void took all nine checkpoints while `verify` was reading. It looked for a newer one,
 found none, and ended with code 2, "has no checkpoint yet", on a sound run. It now says that there was none to check, as it does before a first save.
+After that fix all six storms ran again, at 605d077, with 0 broken promises.
 
 The wait of 65.8 s is unexplained, since a record that passes isn't kept. A request that MinIO never answered would fit, as the client waits
 60 s. The seed was run again to get a record, and didn't stall. No storm prunes, so only the simulator and `test_live_commands.py` cover that.
