@@ -14,8 +14,13 @@ All of this ran on 16 of a machine's 32 vCPUs, with tests on the others througho
 | S and M: 2x in bf16 | met on M, at 2.13x, though its slowest run is at 1.91x. Just missed on S, at 1.93x |
 | S and M: 3x in int8 | missed: 2.45x and 2.66x |
 | the 2B model's layers: 1.5x in bf16, 2.2x in int8 | just missed in bf16, at 1.48x. Missed in int8, at 1.89x |
-| 75% of the bf16 peak, in bf16 | missed: 53% on S, 71% on M and 63% on the layers |
-| no more memory than PyTorch's fastest set-up | missed: 2.3 times as much on M |
+| 1B: the same | missed: 1.41x and 1.94x. Our three runs in bf16 span 1.15x to 1.64x, the widest of any row |
+| 75% of the bf16 peak, in bf16 | missed: 53% on S, 71% on M, 54% on gpt2, 63% on the layers and 64% on 1B |
+| no more memory than PyTorch's fastest set-up | missed: 2.3 times as much on M, 1.6 on gpt2 and 1.07 on 1B. At TP 4 with a small micro-batch, M and gpt2 take 1.06 and 1.07 times as much, at 1.6x its speed, in single runs |
+| faster generation in int8 | not shown: 153 tokens/s against 122 to 138 in bf16, where one run's range reached 150 |
+
+The load beside the runs may favour us: PyTorch's best set-up is mostly 16 pinned threads, which wait for the slowest. It ran 1B at 344 tokens/s here, and at 440 on an idle Zen 4.
+We expected TP 4 alone to bring our memory down to PyTorch's. It left 1.4 times as much, until the micro-batch was cut too.
 
 ### The sweep
 
@@ -54,12 +59,37 @@ Tokens/s, in their order. A round is our bf16, our int8 and then PyTorch's bf16.
 
 | Job | Peak, GFLOP/s a core | Timed steps | samebits | PyTorch |
 |---|--:|--:|---|---|
+| S fp32 | 168 | 17 | 54,229; 57,226; 55,696 | 31,951; 33,283; 33,880 |
 | S bf16 | 305 | 17 | 91,224; 91,731; 97,490 | 49,043; 47,553; 47,647 |
 | S int8 | 305 | 17 | 115,616; 118,991; 116,954 | |
 | M bf16 | 330 | 2 | 5,964; 6,163; 5,359 | 2,979; 2,759; 2,804 |
 | M int8 | 330 | 2 | 7,462; 7,395; 7,572 | |
+| gpt2 bf16 | 335 | 2 | 5,902; 6,247; 5,794 | 3,846; 3,768; 3,835 |
+| gpt2 int8 | 335 | 2 | 7,889; 7,226; 7,932 | |
 | layers bf16 | 309 | 2 | 940; 966; 1,000 | 656; 654; 645 |
 | layers int8 | 309 | 2 | 1,117; 1,244; 1,235 | |
+| billion bf16 | 297 | 2 | 565; 396; 484 | 333; 344; 363 |
+| billion int8 | 297 | 2 | 740; 613; 666 | |
+| M bf16, TP 4 | 328 | 2 | 5,034 | |
+| M int8, TP 4 | 328 | 2 | 7,191 | |
+| gpt2 bf16, TP 4 | 334 | 2 | 6,324 | |
+| gpt2 int8, TP 4 | 334 | 2 | 8,088 | |
+
+The rows at TP 4 had the digests of the default layouts. PyTorch's first run of S in fp32 had a cold compiler cache, and its first step took 32 s.
+
+Generation, by `benchmarks.generate --tokens 32 --cores 8`, in its order. Each row is three alternated runs, with samebits / uncompiled transformers.
+
+| Precision | samebits, tokens/s | transformers | First token, s | The same from the launch |
+|---|--:|--:|--:|--:|
+| int8 | 153 (149-159) | 40 (28-43) | 2.14 / 0.39 | 2.90 / 6.24 |
+| bf16 | 138 (125-150) | 30 (28-36); compiled, 40 (35-42) | 2.10 / 0.42 | 2.78 / 6.61 |
+| fp32 | 88 (82-97) | 25 (23-25) | 1.85 / 0.63 | 2.56 / 6.10 |
+| bf16 | 122 (115-135) | 30 (29-31) | 1.97 / 0.41 | 2.61 / 5.00 |
+| bf16, release 0.1.0 | 138 (132-139) | 43 (34-45) | 1.39 / 0.38 | 1.65 / 4.64 |
+| bf16 | 138 (119-145) | 30 (30-31) | 2.05 / 0.47 | 2.59 / 6.30 |
+
+The first token comes about 0.6 s later than in 0.1.0, and 1 s later from the launch. The machine was quieter during 0.1.0's row, to judge by transformers' rate,
+which may explain a part. We didn't look for the cause.
 
 ### Before the last work on products and attention
 
@@ -177,6 +207,15 @@ fp32, and PyTorch's at a fifteenth of its own, so only fp32 is shown.
 
 PyTorch ran as `--peer fused=true` on 16 cores, and as `--peer "threads=4 micro=2 fused=true"` on M.
 As one process it was 3% slower on M, in 9.3 GiB.
+
+### Generation
+
+Tokens/s for one prompt of SmolLM2-135M, on 8 Zen 4 cores, with other work on the others.
+
+| Precision | samebits | transformers | Compiled | Ratio to compiled |
+|---|--:|--:|--:|--:|
+| `fp32` | 67 (56-79) | 17 (17-20) | 20 (19-21) | 3.3 |
+| `bf16` | 125 (112-126) | 25 (23-32) | 48 (41-52) | 2.6 |
 
 ### Side runs
 
