@@ -13,6 +13,10 @@ def count(number: int, noun: str, plural: str = "") -> str:
     return f"{number:,} {noun if number == 1 else plural or noun + 's'}"
 
 
+def step_range(first: int, last: int) -> str:
+    return f"steps {first} to {last}" if first < last else f"step {last}"
+
+
 def first_few(names: Sequence[str], most: int) -> str:
     return ", ".join(names if len(names) <= most else [*names[:most], "..."])
 

@@ -11,6 +11,8 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from samebits.text import step_range
+
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 
 # A machine that comes back and is then found wrong answers for what it did before it left, but not
@@ -133,8 +135,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     def in_words(self, last: int) -> str:
         """For a run whose last step is `last`."""
         first = self.cleared + 1
-        steps = f"steps {first} to {last}" if first < last else f"step {last}"
-        rest = f"; no full sweep has followed {steps}" if first <= last else ""
+        rest = f"; no full sweep has followed {step_range(first, last)}" if first <= last else ""
         return f"{self.passed:,} passed{rest}"
 
     def discarded(self, step: int, generation: int) -> bool:

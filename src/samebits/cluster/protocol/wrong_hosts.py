@@ -11,6 +11,7 @@ from samebits.cluster.protocol.membership import some
 from samebits.state.spot_checks import Difference
 from samebits.store.entries import Rewound, RunState
 from samebits.store.faults import Fault, Suspect
+from samebits.text import step_range
 
 JUDGES = 3  # hosts that it takes to tell which is wrong
 STEPS_TO_CATCH = 100  # within which spot checks find a core that errs in every step
@@ -86,8 +87,8 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
         text += f" This fork has lost its checkpoints before step {first}, so fork it again."
         kept, stops = first, True
     if kept < state.step:
-        steps = f"Steps {kept + 1} to {state.step} are" if state.step - kept > 1 else ""
-        text += f" {steps or f'Step {state.step} is'} voided."
+        verb = "are" if state.step - kept > 1 else "is"
+        text += f" {step_range(kept + 1, state.step).capitalize()} {verb} voided."
     gone = tuple((c.step, c.generation) for c in state.checkpoints if c.step > kept)
     generation, step, hosts = finding.generation, finding.step, finding.hosts
     fault = Fault(generation, step, hosts, text, kept, state.step, gone, state.generation, stops)
