@@ -1,12 +1,17 @@
 """Our tokens against those of transformers' AutoTokenizer."""
 
 import json
+import sys
 
 import numpy as np
 import pytest
 
+import samebits
+from samebits.data import auto_tokenizer
 from samebits.data.prepare import prepare
 from samebits.data.tokenizer import load_tokenizer
+from samebits.trained.model import Trained
+from tests import needs
 from tests.data.tokenizers import (
     CHAT,
     SAMPLES,
@@ -117,3 +122,46 @@ def test_a_tokenizer_json_alone_keeps_documents_apart(tmp_path, make, between):
     done = prepared(tmp_path, [{"text": "one"}, {"text": "two"}], folder / "tokenizer.json")
     text = tokenizer.decode(np.load(done.path).tolist(), skip_special_tokens=False)
     assert f"one{between}two" in text
+
+
+@pytest.mark.parametrize("model_type", ["phi3", "olmo2", "granite", "mixtral", "gpt2", "qwen2"])
+def test_the_models_type_decides_whether_the_files_own_split_stands(tmp_path, model_type):
+    tokenizer = byte_level(tmp_path)
+    splits = needs.module("tokenizers").pre_tokenizers
+    steps = [splits.Split("e", "isolated"), splits.ByteLevel(False, use_regex=False)]
+    tokenizer.pre_tokenizer = splits.Sequence(steps)
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    configure(tmp_path, tokenizer_class="GPT2Tokenizer")
+    configure(tmp_path, "config.json", model_type=model_type)
+    assert_as_in_transformers(tmp_path)
+    if model_type == "olmo2":  # The runs of 0.2.0 keep the tokens that they had.
+        second, now = (tokens(load_tokenizer(tmp_path, rules=n), TEXT) for n in (2, 3))
+        configure(tmp_path, "config.json", model_type="gpt2")
+        assert now != second == auto(tmp_path)(TEXT).input_ids
+
+
+def test_a_run_keeps_what_transformers_built(tmp_path, monkeypatch):
+    byte_level(tmp_path / "tokenizer")
+    configure(tmp_path / "tokenizer", tokenizer_class="Qwen2Tokenizer", pad_token="<pad>")
+    (tmp_path / "a.txt").write_text(TEXT)
+    (path := tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", dim = 16, layers = 1, heads = 2, ffn = 32, vocab = 409}\n'
+        'data = {kind = "text", files = "a.txt", seq = 8, tokenizer = "tokenizer"}\n'
+        "train = {steps = 2, batch = 2}\n"
+    )
+    wanted = auto(tmp_path / "tokenizer")(SAMPLES[2]).input_ids
+    samebits.train_reference(path, run := tmp_path / "run", until=1)
+    monkeypatch.setattr(auto_tokenizer, "ask", lambda *_: {"error": "another release"})
+    samebits.train_reference(path, run)
+    assert samebits.replay(run, plain=True).ok
+    assert tokens(Trained.from_run(run).load_tokenizer(), SAMPLES[2]) == wanted
+
+
+def test_another_process_gives_the_same_answer(tmp_path, monkeypatch):
+    sentence_piece(tmp_path)
+    configure(tmp_path, tokenizer_class="LlamaTokenizer", eos_token="</s>")
+    needs.module("transformers")
+    here = load_tokenizer(tmp_path).built
+    monkeypatch.delitem(sys.modules, "transformers")
+    assert load_tokenizer(tmp_path).built == here
+    assert "transformers" not in sys.modules

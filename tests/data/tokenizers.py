@@ -34,7 +34,7 @@ def sentence_piece(folder):
     tokenizer.normalizer, tokenizer.pre_tokenizer = normalizers.Sequence(steps), None
     template = library.processors.TemplateProcessing("<s> $A", special_tokens=[("<s>", 0)])
     tokenizer.post_processor = template
-    return _saved(tokenizer, folder, {"content": "</s>"})
+    return _saved(tokenizer, folder, {"__type": "AddedToken", "content": "</s>"})
 
 
 CHAT = (

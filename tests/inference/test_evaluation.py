@@ -133,6 +133,23 @@ def test_files_and_text_are_cut_into_documents_as_the_run_was(tmp_path, document
     assert {*scores, record.metrics["eval/text/loss"]} == {record.metrics["eval/tokens/loss"]}
 
 
+@pytest.mark.parametrize("seq", [24, 12])
+def test_packed_documents_stay_apart_whatever_the_run_trained_on(tmp_path, seq):
+    texts = ["Gulls.", "The tide", "Ada", "A lamp."]
+    (tmp_path / "a.jsonl").write_text("\n".join(json.dumps({"text": text}) for text in texts))
+    packed = samebits.prepare([tmp_path / "a.jsonl"], tmp_path / "a.npy", seq=seq, pack=True)
+    single = samebits.prepare([tmp_path / "a.jsonl"], tmp_path / "b.npy", seq=seq)
+    model = Llama(LlamaConfig(dim=8, layers=1, heads=2, ffn=8, vocab=257))
+    data = samebits.Tokens(npy(tmp_path, some_tokens(500) % 256), seq=24, vocab=257)
+    job = samebits.Job(model, data, samebits.Train(steps=9, batch=2), samebits.Optimizer(lr=0.1))
+    samebits.train_reference(job, run := tmp_path / "run")
+    samebits.export(run, tmp_path / "out")
+    wanted = evaluate(run, single.path, mask=single.mask, seq=seq, ranks=1)
+    for source in run, tmp_path / "out":
+        score = evaluate(source, packed.path, mask=packed.mask, seq=seq, ranks=1)
+        assert (score.loss, score.tokens) == (pytest.approx(wanted.loss, abs=1e-5), wanted.tokens)
+
+
 def test_the_models_metrics_are_those_of_the_log_in_every_layout(tmp_path):
     job = reporting()
     samebits.train_reference(job, tmp_path, until=2, overrides={"eval.every": 2})

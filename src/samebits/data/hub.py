@@ -79,6 +79,15 @@ def fetch(
     return Path(found)
 
 
+def name_of(folder: Path) -> tuple[str, str | None]:
+    """The name and commit of a folder in the cache, or else its path. Some rules go by name."""
+    cache = Path(extra("huggingface_hub.constants").HF_HUB_CACHE)
+    model = folder.parent.parent
+    if model.parent == cache and folder.parent.name == "snapshots":
+        return model.name.removeprefix("models--").replace("--", "/"), folder.name
+    return str(folder.absolute()), None
+
+
 def read_json(path: Path) -> Table:
     """The JSON object in a file."""
     try:

@@ -29,6 +29,7 @@ _INHERITED = (
     "tokenizer",
     "tokenizer_revision",
     "tokenizer_rules",
+    "tokenizer_built",
     "commits",
 )
 
@@ -38,11 +39,12 @@ class _Tokenized(Section, frozen=True, kw_only=True):
 
     tokenizer_revision: str | None = None
     tokenizer_rules: Rules = RULES
+    tokenizer_built: str | None = None
     commits: dict[str, str] = {}  # noqa: RUF012
 
     def named(self, tokenizer: str) -> TokenizerName:
         revision = hub.pinned(tokenizer, self.tokenizer_revision, self.commits)
-        return TokenizerName(tokenizer, revision, self.tokenizer_rules)
+        return TokenizerName(tokenizer, revision, self.tokenizer_rules, self.tokenizer_built)
 
 
 class PydocTable(_Tokenized, frozen=True):
@@ -253,7 +255,12 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
     # Training on token files doesn't need their tokenizer, so it may be out of reach.
     with nullcontext() if _tokenizes(table) else suppress(SamebitsError):
         commits = hub.pin(name, table.get("tokenizer_revision"), commits)
-    return table | {"commits": commits} if commits else table
+    table = table | {"commits": commits} if commits else table
+    if not _tokenizes(table) or table["tokenizer_rules"] < 3:
+        return table
+    revision = hub.pinned(name, table.get("tokenizer_revision"), commits)
+    loaded = load_tokenizer(name, revision, kept=recorded.get("tokenizer_built"))
+    return table | {"tokenizer_built": loaded.built}
 
 
 def tokenizer_of(sources: Table) -> TokenizerName | None:
@@ -265,7 +272,8 @@ def tokenizer_of(sources: Table) -> TokenizerName | None:
     inherited = model.get("revision") if name == model.get("pretrained") else None
     commits = model.get("commits", {}) | data.get("commits", {})
     revision = hub.pinned(name, data.get("tokenizer_revision", inherited), commits)
-    return TokenizerName(name, revision, data.get("tokenizer_rules", RULES))
+    rules = data.get("tokenizer_rules", RULES)
+    return TokenizerName(name, revision, rules, data.get("tokenizer_built"))
 
 
 def _checked(table: Table) -> _Table:

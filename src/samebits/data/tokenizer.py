@@ -6,20 +6,22 @@ from itertools import chain
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Protocol
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from samebits.config import Table
-from samebits.data import hub, vocabulary
+from samebits.data import built, hub, vocabulary
 from samebits.data.chat import ChatTemplate, load_template
 from samebits.errors import Refused
 from samebits.userfiles import expanded
 
 BYTES = "bytes"
-# 1 reads tokenizer.json alone, and wraps every document in a start and an end token. The runs that
-# began with it need it to get their tokens again. 2 gives transformers' tokens.
-Rules = Literal[1, 2]
-RULES: Rules = 2
+# 3 gives transformers' tokens. The runs that began with the others need them to get theirs again:
+# 1 reads tokenizer.json alone, and wraps every document in a start and an end token. 2 is in
+# vocabulary.py.
+Rules = Literal[1, 2, 3]
+RULES: Rules = 3
 _SETTINGS = (
     *("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
     *("generation_config.json", "config.json"),
@@ -33,6 +35,7 @@ class Tokenizer(Protocol):
     start: tuple[int, ...]  # what goes before every document
     end: int | None  # what goes after it
     stops: frozenset[int]  # what ends a generated text
+    built: str | None  # what transformers made of its files, for a run to keep
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         """Each text's tokens. A continued text is the rest of one that was cut before a space."""
@@ -58,16 +61,23 @@ class TokenizerName(NamedTuple):
     source: str | os.PathLike[str]
     revision: str | None = None
     rules: Rules = RULES
+    kept: str | None = None
 
 
 def load_tokenizer(
-    source: str | os.PathLike[str], revision: str | None = None, rules: Rules = RULES
+    source: str | os.PathLike[str],
+    revision: str | None = None,
+    rules: Rules = RULES,
+    kept: str | None = None,
 ) -> Tokenizer:
-    """The tokenizer "bytes", or that of a Hugging Face name, folder or `tokenizer.json`."""
+    """The tokenizer "bytes", or that of a Hugging Face name, folder or `tokenizer.json`.
+
+    `kept` is the `built` of the tokenizer that a run began with.
+    """
     if source == BYTES:
         return Bytes()
     path = find_tokenizer(source, revision)
-    return PublishedTokenizer(path, settings_beside(path), rules)
+    return PublishedTokenizer(path, settings_beside(path), rules, kept)
 
 
 def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
@@ -100,6 +110,7 @@ class Bytes:
     start: tuple[int, ...] = ()
     end: int | None = None
     stops: frozenset[int] = frozenset()
+    built: str | None = None
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         return [np.frombuffer(text.encode(), np.uint8) for text in texts]
@@ -124,7 +135,11 @@ class Bytes:
 class PublishedTokenizer:
     """A `tokenizer.json` and its `settings`. `keys` name special tokens, as in `eos_token`."""
 
-    def __init__(self, path: Path, settings: Mapping[str, Table], rules: Rules = RULES) -> None:
+    built: str | None = None
+
+    def __init__(
+        self, path: Path, settings: Mapping[str, Table], rules: Rules, kept: str | None = None
+    ) -> None:
         if not path.exists():
             raise Refused(f"{path.parent} has no tokenizer.json. Name another tokenizer, or bytes.")
         library = hub.extra("tokenizers")
@@ -132,8 +147,12 @@ class PublishedTokenizer:
         self._rules, self.keys = rules, settings.get("tokenizer_config.json", {})
         try:
             self.backend = library.Tokenizer.from_file(str(path))
-            if rules > 1:
+            if rules == 2:
                 self.keys = vocabulary.complete(self.backend, settings)
+            elif rules == 3:
+                made = built.build(path, self.backend, settings, kept)
+                self.backend, self.keys = made.applied(self.backend), self.keys | made.keys
+                self.built = msgspec.json.encode(made).decode()
         except Exception as error:  # the library raises nothing narrower
             raise Refused(
                 f"{path}, with the files beside it, is not a tokenizer: {error}."
@@ -154,7 +173,7 @@ class PublishedTokenizer:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The library's own pickle leaves out some of what the settings changed."""
-        return PublishedTokenizer, (self._path.absolute(), self._settings, self._rules)
+        return PublishedTokenizer, (self._path.absolute(), self._settings, self._rules, self.built)
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         texts = [

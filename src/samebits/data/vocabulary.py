@@ -1,7 +1,6 @@
-"""A tokenizer's files, read as transformers 5 reads them, but without importing it.
+"""How the runs with `tokenizer_rules = 2` read a tokenizer's files. Their tokens depend on it.
 
-`tokenizer.json` is only part of the truth. The files beside it add tokens, and three of
-transformers' classes keep its vocabulary but split text in their own way.
+Never correct this file: newer runs ask transformers, in `built.py`.
 """
 
 from collections.abc import Iterator, Mapping

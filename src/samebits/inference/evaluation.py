@@ -197,14 +197,22 @@ def _own_documents(trained: Trained) -> bool | int:
     """The run's `data.documents`, which a mixture may give for each source instead."""
     table = trained.sources.get("data", {})
     tables = (table, *table.get("sources", {}).values())
-    return next((own["documents"] for own in tables if "documents" in own), False)
+    packed = "documents" in trained.graph.fields  # all that a script's run says
+    return next((own["documents"] for own in tables if "documents" in own), packed)
 
 
 def _documents(trained: Trained, paths: list[str]) -> bool | int:
-    """Files are cut into documents as the run's own were, unless they have no boundaries."""
-    if (documents := _own_documents(trained)) is True:
-        return all(documents_beside(file).exists() for file in find_anywhere(paths))
-    return documents
+    """Files are cut at the token that the run cut at, or else at the boundaries beside them."""
+    if not isinstance(own := _own_documents(trained), bool):
+        return own
+    if not any(documents_beside(file).exists() for file in find_anywhere(paths)):
+        return False
+    if "documents" not in trained.graph.fields and trained.model() is None:
+        raise Refused(
+            f"These files hold packed documents, which the model of {trained.name} was not traced "
+            "to keep apart. Prepare them without --pack."
+        )
+    return True
 
 
 def _names_files(data: object) -> bool:

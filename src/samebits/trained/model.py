@@ -106,7 +106,8 @@ class Trained:
         """The graph for such rows. Only a built-in model can be traced again for other ones."""
         train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
         train, needs = convert(train, Train), self.graph.fields
-        if train == self.train and all(fields.get(name) == needs[name] for name in needs):
+        fits = train == self.train and all(fields.get(name) == needs[name] for name in needs)
+        if fits and ("documents" in needs or "documents" not in fields or self.table is None):
             return self.graph
         if (model := self.model()) is None:
             how = f"on {needs}, not on {dict(fields)}"

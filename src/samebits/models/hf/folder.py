@@ -1,5 +1,6 @@
 """The files that go beside exported weights, so that transformers runs them as trained."""
 
+import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,12 +10,14 @@ from samebits.config import Table
 from samebits.data import hub, vocabulary
 from samebits.data.tokenizer import (
     BYTES,
+    RULES,
     PublishedTokenizer,
     TokenizerName,
     as_list,
     find_tokenizer,
     settings_beside,
 )
+from samebits.errors import Refused
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.userfiles import opened
 
@@ -47,7 +50,7 @@ def encoded(keys: Table) -> bytes:
     return msgspec.json.format(msgspec.json.encode(keys, order="sorted"))
 
 
-def tokenizer_files(named: TokenizerName, model_type: str) -> TokenizerFiles:
+def tokenizer_files(named: TokenizerName, model_type: str, vocab: int = 2**31) -> TokenizerFiles:
     """Files from which `AutoTokenizer` gives the tokens of `named`, beside a `model_type`.
 
     transformers gives every `qwen2` Qwen's way to split text, whatever its files say. So with any
@@ -58,16 +61,16 @@ def tokenizer_files(named: TokenizerName, model_type: str) -> TokenizerFiles:
         return TokenizerFiles(_byte_tokenizer(), {}, portable)
     found = find_tokenizer(named.source, named.revision)
     settings = settings_beside(found)
-    ours = PublishedTokenizer(found, settings, named.rules)
+    ours = PublishedTokenizer(found, settings, named.rules, named.kept)
     files = {
         path.relative_to(found.parent).as_posix(): _content(path)
         for pattern in hub.TOKENIZER_FILES
         for path in sorted(found.parent.glob(pattern))
     } | {"tokenizer.json": _content(found)}
-    wanted = vocabulary.behaviour(ours.backend)
+    wanted = vocabulary.behaviour(ours.backend), ours.start
     for candidate in dict.fromkeys((model_type, portable)):
-        theirs = PublishedTokenizer(found, settings | {CONFIG: {"model_type": candidate}})
-        if vocabulary.behaviour(theirs.backend) == wanted:
+        theirs = _as_loaded(files, candidate)
+        if (vocabulary.behaviour(theirs.backend), theirs.start) == wanted:
             if ours.end is not None and theirs.id_of(theirs.keys.get("eos_token")) != ours.end:
                 keys = settings.get(_TOKENIZER_CONFIG, {}) | _end_key(ours)
                 files[_TOKENIZER_CONFIG] = encoded(keys)
@@ -75,10 +78,16 @@ def tokenizer_files(named: TokenizerName, model_type: str) -> TokenizerFiles:
     else:
         files = {name: data for name, data in files.items() if "chat_template" in name}
         files |= _spelled_out(ours)
+        theirs = _as_loaded(files, candidate)
+        if (vocabulary.behaviour(theirs.backend), theirs.start) != wanted:
+            raise Refused(f"transformers splits text in another way for every {candidate}.")
     ids = {key: settings.get(CONFIG, {}).get(key) for key in SPECIAL_TOKENS}
-    if (start := ours.id_of(ours.keys.get("bos_token"))) is not None:
-        ids["bos_token_id"] = start
     generation = settings.get(_GENERATION)
+    for role in ("bos_token", "pad_token"):
+        # transformers can't load a model whose padding token has no row.
+        if (token := ours.id_of(ours.keys.get(role))) is not None and token < vocab:
+            ids[f"{role}_id"] = token
+            generation = generation and generation | {f"{role}_id": token}
     if ours.end is not None:
         ends = [ours.end, *sorted(ours.stops - {ours.end})]
         if ours.end not in as_list(ids["eos_token_id"]):
@@ -90,6 +99,16 @@ def tokenizer_files(named: TokenizerName, model_type: str) -> TokenizerFiles:
     if generation is not None:
         files[_GENERATION] = encoded(generation)
     return TokenizerFiles(files, ids, candidate)
+
+
+def _as_loaded(files: dict[str, bytes], model_type: str) -> PublishedTokenizer:
+    """What `AutoTokenizer` makes of these files beside a model of that type."""
+    with tempfile.TemporaryDirectory(prefix="samebits-") as folder:
+        for name, content in (files | {CONFIG: encoded({"model_type": model_type})}).items():
+            if "chat_template" not in name:
+                Path(folder, name).write_bytes(content)
+        path = Path(folder, "tokenizer.json")
+        return PublishedTokenizer(path, settings_beside(path), RULES)
 
 
 def _end_key(tokenizer: PublishedTokenizer) -> Table:

@@ -1,0 +1,40 @@
+"""Asks transformers' `AutoTokenizer` what a tokenizer's files mean.
+
+With PyTorch installed, importing transformers imports that too, which takes seconds and much
+memory. So this file also runs as a program, in which PyTorch is hidden.
+"""
+
+import importlib
+import json
+import subprocess
+import sys
+from typing import Any
+
+
+def ask(source: str, revision: str | None) -> dict[str, Any]:
+    """Its whole `tokenizer.json` as `backend`, and its special tokens as `keys`, or an `error`."""
+    if "transformers" in sys.modules:
+        return _answer(source, revision)
+    line = [sys.executable, "-P", __file__, source, revision or ""]
+    done = subprocess.run(line, capture_output=True, stdin=subprocess.DEVNULL, check=False)
+    if done.returncode:
+        return {"error": done.stderr.decode(errors="replace").strip().rpartition("\n")[2]}
+    return dict(json.loads(done.stdout.splitlines()[-1]))
+
+
+def _answer(source: str, revision: str | None) -> dict[str, Any]:
+    try:
+        made = importlib.import_module("transformers").AutoTokenizer.from_pretrained(
+            source, revision=revision, local_files_only=True, trust_remote_code=False
+        )
+        keys = made.special_tokens_map | {"split_special_tokens": made.split_special_tokens}
+        return {"backend": made.backend_tokenizer.to_str(), "keys": keys}
+    except ModuleNotFoundError as error:
+        return {"error": f"{error}. Run: pip install 'samebits[hf]'"}
+    except Exception as error:  # the library raises nothing narrower
+        return {"error": " ".join(str(error).split())}
+
+
+if __name__ == "__main__":
+    sys.modules["torch"] = None  # type: ignore[assignment]
+    print(json.dumps(_answer(sys.argv[1], sys.argv[2] or None)))
