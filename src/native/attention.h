@@ -40,10 +40,8 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
     const Array *x = job->array, *seeds = &x[SEEDS];
     const long length = SIZE('T'), group = job->integer[GROUP], capacity = x[KEY].size[1];
     const long first_head = job->integer[FIRST_HEAD] + job->start['H' - 'A'];
-    Sight sight;
     Kept band[BAND_BLOCKS];
     Head head = {
-        .sight = &sight,
         .mode = mode,
         .uncached = capacity > CACHED_KEYS,
         .causal = job->integer[CAUSAL],
@@ -80,9 +78,9 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
                 Operand q = positions(&x[QUERY], b, h, first, min(BLOCK, length - first));
                 Operand out = positions(&x[OUT], b, h, first, q.width);
                 head.position = offset + first;
-                aim(&head, &sight, job, b, first, q.width, keys);
+                const long nth = backward ? first / BLOCK % BAND_BLOCKS : 0;
+                aim(&head, &band[nth].sight, job, b, first, q.width, keys);
                 if (backward) {
-                    const long nth = first / BLOCK % BAND_BLOCKS;
                     Operand d_out = positions(&x[D_OUT], b, h, first, q.width);
                     backward_block(head, band + nth, out, q, d_out);
                     if (nth == BAND_BLOCKS - 1 || first + BLOCK >= length)
@@ -97,7 +95,7 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
                     h += q.width - 1;
                 }
                 Line inverse = exponentiate(head, score(head, q, 0), NULL);
-                sum_over_keys(head, out, head.scores, (float *)&inverse);
+                sum_over_keys(head, out, head.scores, (float *)&inverse, 1);
             }
             if (backward) skip_keys(&head, keys);
             for (long i = 0, at = 0; backward && i < head.panels; i++, at += head.lines) {

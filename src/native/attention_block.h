@@ -1,7 +1,9 @@
 // Attention for one block of a head's queries. Only a few blocks' probabilities are ever stored.
 //
 // Scores are held as [key][query], so each query has its own lane and its softmax is a plain walk
-// over its keys. Chains skip the tiles that are wholly masked. Other masked keys add exact zeros.
+// over its keys. Chains skip the tiles that are wholly masked. Other masked keys add exact zeros,
+// unless a factor is infinite or NaN. Then the chains are run again over only what is seen, so that
+// a tile's size never decides where such a value spreads.
 #pragma once
 #include "functions.h"
 #include "tile.h"
@@ -46,6 +48,8 @@ typedef struct {
 // What backward keeps of a block until its band ends: the operands of dK's chains, and of dV's.
 typedef struct {
     long position, count, from, to;
+    Sight sight;
+    int masked_are_zero; // in dS and P, which fails if a query's mean isn't finite
     Line *left[2];   // dS and P, a line for each key. In pairs, each has half of a line.
     float *right[2]; // the panels of q and of dout
 } Kept;
@@ -80,6 +84,10 @@ INLINE int hidden(const Sight *sight, long key) {
     return sight->visible.at && !index_at(&sight->visible, key);
 }
 
+INLINE int sees(const Sight *sight, long query, long key) {
+    return key >= sight->start.of[query] && key < sight->stop.of[query] && !hidden(sight, key);
+}
+
 // In 32 bits, so that the compiler makes vectors of loops over a block.
 #define LESSER(a, b) ((a) < (b) ? (a) : (b))
 #define GREATER(a, b) ((a) > (b) ? (a) : (b))
@@ -89,6 +97,7 @@ INLINE void aim(Head *head, Sight *sight, const Job *job, long b, long first, lo
                 long keys) {
     const Array starts = integers_of(&job->array[STARTS], b);
     const Array stops = integers_of(&job->array[STOPS], b);
+    head->sight = sight;
     sight->visible = integers_of(&job->array[VISIBLE], b);
     int32_t *start = sight->start.of, *stop = sight->stop.of;
     const int32_t last = count - 1, reach = head->causal ? head->position + 1 : keys, end = keys;
@@ -217,8 +226,8 @@ INLINE Line exponentiate(Head head, Line top, Line *dots) {
         put_words(scores, key, e, dots ? AS_IS : head.mode);
     }
     QUERIES(j) {
-        Mask sees = head.sight->start.at[j] < head.sight->stop.at[j]; // else it gives zeros
-        sum.at[j] = (Floats)((Mask)(1 / sum.at[j]) & sees);
+        Mask any = head.sight->start.at[j] < head.sight->stop.at[j]; // else it gives zeros
+        sum.at[j] = (Floats)((Mask)(1 / sum.at[j]) & any);
     }
     return sum;
 }
@@ -245,13 +254,47 @@ INLINE void narrow_tiles(Line *tile, const Panels p[2], long words, Mode mode) {
 
 INLINE int is_narrow(Head head, long panel) { return LANES == 16 && panel == head.whole_panels; }
 
+// A non-finite right factor shows in every row of a tile, so the first row speaks for all.
+INLINE int is_finite(Line row) {
+    UNROLLED(j, TILE_VECTORS - 1) row.at[0] += row.at[j + 1];
+    return all_finite(row.at[0]);
+}
+
+// One step of a line of chains, without the terms that aren't seen. A pair has a second term.
+INLINE void step_if_seen(Line *sum, const float *a, const float *b, int first, int second,
+                         Mode mode) {
+    const uint32_t high = first ? 0xFFFF0000 : 0;
+    const uint32_t low = (paired(mode) ? second : first) ? 0xFFFF : 0;
+    const uint32_t word = *(const uint32_t *)a & (high | low);
+    QUERIES(j) {
+        const Floats right = (Floats)((Words)((const Line *)b)->at[j] & (high | low));
+        sum->at[j] = chain_step((const float *)&word, right, sum->at[j], mode);
+    }
+}
+
+// One panel of `sum_over_keys`, a query at a time.
+static __attribute__((noinline)) void sum_over_seen_keys(Head head, Line *sums, long queries,
+                                                         const float *a, const float *b) {
+    memset(sums, 0, queries * sizeof(Line));
+    for (long key = head.from; key < head.to; key += 1 + paired(head.mode)) {
+        for (long i = 0; i < queries; i++) {
+            const int first = sees(head.sight, i, key), second = sees(head.sight, i, key + 1);
+            step_if_seen(sums + i, a + i, b, first, second, head.mode);
+        }
+        a += BLOCK;
+        b += BLOCK;
+    }
+}
+
 // out[query][:] = the chain over keys of words[key][query] * the packed right operand.
-INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float *scales) {
+INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float *scales,
+                          int masked_are_zero) {
     const int rows = BLOCK % TILE_ROWS ? 4 : TILE_ROWS;
     const float *a = (float *)words, *b = head.right + words_for(head.from, head.mode) * BLOCK;
     Line sums[BLOCK], tile[TILE_ROWS];
     for (long panel = 0; panel < head.panels; panel++, b += head.key_stride) {
         const int tiles = is_narrow(head, panel) ? 2 : 1;
+        int exact = masked_are_zero;
         for (long row = 0; row < out.width; row += tiles * rows) {
             long to = head.causal ? min(head.to, head.position + row + tiles * rows) : head.to;
             long count = words_for(to - head.from, head.mode);
@@ -260,12 +303,34 @@ INLINE void sum_over_keys(Head head, Operand out, const Line *words, const float
                 CELLS(i, j, rows) tile[i].at[j] = splat(0);
                 narrow_tiles(tile, p, count, head.mode);
                 UNROLLED(i, rows) UNROLLED(n, 2) sums[row + n * rows + i].at[0] = tile[i].at[n];
-                continue;
+            } else {
+                micro_kernel(tile, NULL, p, count, head.mode);
+                CELLS(i, j, rows) sums[row + i].at[j] = tile[i].at[j];
             }
-            micro_kernel(tile, NULL, p, count, head.mode);
-            CELLS(i, j, rows) sums[row + i].at[j] = tile[i].at[j];
+            exact &= is_finite(tile[0]);
         }
+        if (__builtin_expect(!exact, 0)) sum_over_seen_keys(head, sums, out.width, a, b);
         put_lines(out, panel, sums, scales);
+    }
+}
+
+// `continue_tile` for d_keys (n = 0) or d_values (1), a key at a time.
+static __attribute__((noinline)) void continue_seen(Head head, const Kept *band, long blocks,
+                                                    long key, long panel, int n) {
+    const int pairs = paired(head.mode);
+    Line *sums = (n ? head.d_values : head.d_keys) + panel * head.lines + key;
+    if (key >= head.begun) memset(sums, 0, TILE_ROWS * sizeof(Line));
+    for (const Kept *x = band; x < band + blocks; x++) {
+        if (key < x->from || key >= x->to) continue;
+        const float *a = (float *)(x->left[n] + key - x->from) + pairs * n * LANES;
+        const float *b = x->right[n] + panel * head.query_stride;
+        for (long query = 0; query < x->count; query += 1 + pairs, a++, b += BLOCK) {
+            for (long i = 0; i < TILE_ROWS; i++) {
+                const int first = sees(&x->sight, query, key + i);
+                const int second = query + 1 < x->count && sees(&x->sight, query + 1, key + i);
+                step_if_seen(sums + i, a + i * BLOCK, b, first, second, head.mode);
+            }
+        }
     }
 }
 
@@ -278,8 +343,10 @@ INLINE void continue_tile(Head head, const Kept *band, long blocks, long key, lo
     if (head.uncached) CELLS(i, j, TILE_ROWS) prefetch(&SUM(SOON + i, j));
     CELLS(i, j, TILE_ROWS) tile[i].at[j] = splat(0);
     if (key < head.begun) CELLS(i, j, TILE_ROWS) tile[i].at[j] = SUM(i, j);
+    int masked_are_zero = 1;
     for (const Kept *x = band; x < band + blocks; x++) {
         if (key < x->from || key >= x->to) continue;
+        masked_are_zero &= x->masked_are_zero;
         const long blind = head.causal ? max(key - x->position, 0) >> paired(head.mode) : 0;
         const long count = words_for(x->count, head.mode) - blind;
         Panels p[2];
@@ -293,7 +360,11 @@ INLINE void continue_tile(Head head, const Kept *band, long blocks, long key, lo
         if (n < 2) micro_kernel(tile, tile, p + n, count, head.mode);
         else narrow_tiles(tile, p, count, head.mode);
     }
-    CELLS(i, j, TILE_ROWS) SUM(i, j) = tile[i].at[j];
+    if (__builtin_expect(masked_are_zero && is_finite(tile[0]), 1)) {
+        CELLS(i, j, TILE_ROWS) SUM(i, j) = tile[i].at[j];
+    } else {
+        UNROLLED(k, 2) if (k == n || n == 2) continue_seen(head, band, blocks, key, panel, k);
+    }
 }
 
 // Begins the chains of the keys up to `to`, which no query has seen so far, with zeros.
@@ -352,5 +423,6 @@ INLINE void backward_block(Head head, Kept *kept, Operand dq, Operand q, Operand
     kept->count = q.width;
     kept->from = head.from;
     kept->to = head.to;
-    sum_over_keys(head, dq, head.d_probs, NULL);
+    kept->masked_are_zero = is_finite(mean);
+    sum_over_keys(head, dq, head.d_probs, NULL, kept->masked_are_zero);
 }

@@ -170,7 +170,8 @@ static int norm_backward(const Job *job) {
         VECTORS(i, x.size) {
             ASK_PAST(below(x, i), x, dy);
             Floats g = load(dy, i) * load(gain, i);
-            accumulate(&dots, i, g, (load(x, i) - m.mean) * m.scale);
+            Floats unit = (load(x, i) - m.mean) * m.scale; // past the row's end, it may overflow
+            accumulate(&dots, i, g, first_lanes(x.size - i, unit, splat(0)));
             if (center) accumulate(&sum, i, g, splat(1));
         }
         float along = horizontal_sum(dots) / x.size,

@@ -102,6 +102,17 @@ INLINE Floats square_root(Floats x) {
 
 INLINE Floats absolute(Floats x) { return (Floats)((Words)x & 0x7FFFFFFF); }
 
+INLINE int all_finite(Floats x) {
+    const Floats zeros = x - x; // or NaN
+#if defined(AVX512)
+    return !_mm512_cmp_ps_mask(zeros, zeros, _CMP_UNORD_Q);
+#elif defined(ISA_avx2)
+    return !_mm256_movemask_ps((Floats)(zeros != zeros));
+#else
+    return (zeros[0] + zeros[1]) + (zeros[2] + zeros[3]) == 0;
+#endif
+}
+
 // The first n lanes of x, and the rest of `others`.
 INLINE Floats first_lanes(long n, Floats x, Floats others) {
     if (__builtin_expect(n >= LANES, 1)) return x;

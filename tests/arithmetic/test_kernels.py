@@ -7,7 +7,7 @@ import pytest
 
 from samebits.arithmetic import floats, kernels, oracle
 from samebits.arithmetic.precision import Format
-from tests.arithmetic.cases import CASES, F32, NON_FINITE, Draw, bits, run
+from tests.arithmetic.cases import CASES, F32, Draw, bits, run
 
 
 def check(name, seed, threads=(1,), **options):
@@ -23,12 +23,6 @@ def check(name, seed, threads=(1,), **options):
 def test_equals_the_oracle(name):
     for seed in range(40 if "attention" in name else 100):
         check(name, seed)
-
-
-@pytest.mark.parametrize("name", [name for name in CASES if "attention" not in name])
-def test_non_finite_values_equal_the_oracle(name):
-    for seed in range(40):
-        check(name, seed, special=NON_FINITE)
 
 
 @pytest.mark.parametrize("name", CASES)

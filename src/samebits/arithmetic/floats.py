@@ -51,10 +51,14 @@ def fma(a: Any, b: Any, c: Any) -> Array:
     return np.asarray((bits - too_large) | inexact).view(np.float64).astype(F32)
 
 
-def chain(a: Array, b: Array, total: Any = 0.0) -> Array:
-    """[..., M, K] times [..., K, N]: for each output, one chain of FMAs in ascending K."""
+def chain(a: Array, b: Array, total: Any = 0.0, where: Array | None = None) -> Array:
+    """[..., M, K] times [..., K, N]: for each output, one chain of FMAs in ascending K.
+
+    It leaves out the terms for which `where`, [M, K], is false.
+    """
     for k in range(a.shape[-1]):
-        total = fma(a[..., :, k, None], b[..., None, k, :], total)
+        longer = fma(a[..., :, k, None], b[..., None, k, :], total)
+        total = longer if where is None else np.where(where[:, k, None], longer, total)
     return np.asarray(total, F32)
 
 

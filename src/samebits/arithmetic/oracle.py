@@ -279,7 +279,8 @@ def attention(
         e, inverse = _exponentials(_heads(q[b], heads, operands), ks, seen, scale)
         if seeds is not None:
             e = e * _kept(seeds[b], queries, keys, dropout)
-        _put(out[b].swapaxes(0, 1), chain(_operand(e, operands), vs) * inverse + _ZERO)
+        sums = chain(_operand(e, operands), vs, where=seen)
+        _put(out[b].swapaxes(0, 1), sums * inverse + _ZERO)
 
 
 @_quiet
@@ -312,9 +313,10 @@ def attention_backward(
         mean = chain(e[..., None, :], dp[..., None])[..., 0] * inverse
         p = e * inverse
         ds = _operand(p * (dp - mean) * F32(scale), operands)
-        _put(dq[b].swapaxes(0, 1), chain(ds, ks) + _ZERO)
-        _put(dk[b].swapaxes(0, 1), chain(ds.mT, qs) + _ZERO)
-        _put(dv[b].swapaxes(0, 1), chain(_operand(p * kept, operands).mT, douts) + _ZERO)
+        _put(dq[b].swapaxes(0, 1), chain(ds, ks, where=seen) + _ZERO)
+        _put(dk[b].swapaxes(0, 1), chain(ds.mT, qs, where=seen.T) + _ZERO)
+        dropped = _operand(p * kept, operands)
+        _put(dv[b].swapaxes(0, 1), chain(dropped.mT, douts, where=seen.T) + _ZERO)
 
 
 @_quiet
