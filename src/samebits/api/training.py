@@ -16,6 +16,7 @@ from samebits.config import Overrides, Settings
 from samebits.errors import Damaged
 from samebits.job import Job, resolve
 from samebits.models import Weights
+from samebits.reference.imports import require_as_in_pytorch
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import RunLog, Store, open_store
@@ -178,6 +179,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     log = RunLog(store)
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
+        require_as_in_pytorch(job)
         return _with_kept_weights(store, job)
     resumed = job.resuming(Spec.decode(log.spec()), log.sources)
     retraced = job.outdated or resumed.graph != job.graph

@@ -35,6 +35,16 @@ _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 Recorded = Callable[[], config.Table]
 
 
+class Unchecked:
+    """An imported model, until it has been checked against PyTorch. No other process gets it."""
+
+    def __init__(self, model: Imported | None = None) -> None:
+        self.model = model
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return Unchecked, ()
+
+
 class Job:
     """What to train, on what, and how. The model is traced at once, and its code isn't kept.
 
@@ -91,6 +101,7 @@ class Job:
             mixture=self.data.shares,
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
+        self.unchecked = Unchecked(copy.copy(model) if isinstance(model, Imported) else None)
         self._sealed = False
         if self._spec.model is None and (part := built_in_part(model)):
             self.sources["architecture"] = {"prefix": part[0], "model": table_of(part[1])}
@@ -129,7 +140,7 @@ class Job:
         """
         job = cls.__new__(cls)
         job.data, job.held_out, job.sources = data, None, {}
-        job.held_out_sets = {}
+        job.held_out_sets, job.unchecked = {}, Unchecked()
         job.weights = weights and weights.fitted(spec.graph.parameters)
         job._spec, job._sealed, job._graphs = spec, sealed, {}
         return job

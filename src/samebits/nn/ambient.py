@@ -53,7 +53,7 @@ def _legacy_state(generator: Any) -> str:
     return str(generator.get_state(legacy=False))
 
 
-def _in_reach(modules: Iterable[object]) -> Iterator[tuple[str, object]]:
+def in_reach(modules: Iterable[object]) -> Iterator[tuple[str, object]]:
     """The modules' attributes, and the globals and enclosed variables of their functions."""
     seen = set()
     for module in modules:
@@ -84,7 +84,7 @@ def without_draws(modules: Iterable[object]) -> Iterator[None]:
         ("np.random", partial(_legacy_state, np.random)),
     ]
     torch_generator = getattr(sys.modules.get("torch"), "default_generator", None)
-    for name, value in [("torch", torch_generator), *_in_reach(modules)]:
+    for name, value in [("torch", torch_generator), *in_reach(modules)]:
         if (reader := _state_reader(value)) is not None:
             readers.append((name, reader))
     before, unseeded = [read() for _, read in readers], []

@@ -2,6 +2,7 @@
 
 import inspect
 import linecache
+import math
 import traceback
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -9,23 +10,27 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
+import numpy as np
 import torch
 from torch.fx.experimental.proxy_tensor import make_fx
 
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.models.arrays import as_array
-from samebits.models.pytorch.calls import MIXES_ROWS, ROWS, Call
+from samebits.models.pytorch.calls import ROWS, Call
 from samebits.models.pytorch.folding import steady
+from samebits.models.pytorch.guards import HOOK, require_capturable
 from samebits.models.pytorch.reading import Reader
 
 _NOT_THE_USERS = (str(Path(torch.__file__).parent), str(Path(__file__).parent), "<")
 # Whose functions have the backward that their forward implies.
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
+_INSTALLED = str(Path(torch.__file__).parents[1])
 _IGNORED = -100
+_ASKS_IF_TRACED = {"is_compiling", "is_exporting", "is_dynamo_compiling"}
 
 
-class _WithLoss(torch.nn.Module):  # type: ignore[misc]
+class WithLoss(torch.nn.Module):  # type: ignore[misc]
     """The module, as a function from the batch to its loss and then its metrics."""
 
     def __init__(
@@ -37,9 +42,9 @@ class _WithLoss(torch.nn.Module):  # type: ignore[misc]
 
     def forward(self, batch: dict[str, Any]) -> Any:
         with _Watch():
-            return self._loss(batch)
+            return self.results(batch)
 
-    def _loss(self, batch: dict[str, Any]) -> Any:
+    def results(self, batch: dict[str, Any]) -> Any:
         if self.arguments is not None:
             output = self.module(**{k: batch[field] for k, field in self.arguments.items()})
             metrics = _metrics_in(output)
@@ -47,7 +52,7 @@ class _WithLoss(torch.nn.Module):  # type: ignore[misc]
             return _loss_in(output), *metrics.values()
         logits, targets = self.module(input_ids=batch["inputs"]).logits, batch["targets"]
         targets = targets.masked_fill(~batch["mask"], _IGNORED) if "mask" in batch else targets
-        return torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
+        return (torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten()),)
 
 
 def _metrics_in(output: Any) -> Mapping[str, Any]:
@@ -108,7 +113,7 @@ def _arguments(
 
 
 @contextmanager
-def _without_caches(module: Any) -> Iterator[None]:
+def without_caches(module: Any) -> Iterator[None]:
     """A transformers model would fill a cache of keys and values, which training never reads."""
     configs = (getattr(part, "config", None) for part in module.modules())
     caching: list[Any] = [each for each in configs if getattr(each, "use_cache", None) is True]
@@ -129,6 +134,23 @@ def _users_line(frames: Iterable[tuple[FrameType, int]]) -> str:
     return ""
 
 
+def current_line() -> str:
+    return _users_line(traceback.walk_stack(inspect.currentframe()))
+
+
+def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:
+    """The libraries' own branches for tracing only skip shortcuts, and the check covers them."""
+    for frame, _ in frames:
+        if frame.f_code is WithLoss.results.__code__:
+            return
+        asks = _ASKS_IF_TRACED.intersection(frame.f_code.co_names)
+        if asks and not frame.f_code.co_filename.startswith(_INSTALLED):
+            raise Refused(
+                f"{frame.f_code.co_qualname} in {frame.f_code.co_filename} asks {min(asks)}(), so "
+                "it may be captured as something else than PyTorch runs. Keep only one branch."
+            )
+
+
 class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     """Notes the line behind each operation, and refuses a backward that export would drop."""
 
@@ -136,6 +158,12 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         here = inspect.currentframe()
+        _require_one_path(traceback.walk_stack(here))
+        if function in (
+            torch.Tensor.register_hook,
+            torch.Tensor.register_post_accumulate_grad_hook,
+        ):
+            raise Refused(f"Can't import the backward hook at {current_line()}. {HOOK}")
         for frame, _ in () if torch.is_grad_enabled() else traceback.walk_stack(here):
             own = frame.f_code is torch.autograd.Function.apply.__code__ and frame.f_locals["cls"]
             if own and not own.__module__.startswith(_TRUE_GRADIENTS):
@@ -144,7 +172,7 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
                     "torch.export leaves out the backward of an autograd.Function. Write it with "
                     "detach, as in `x + (x.sign() - x).detach()`."
                 )
-        with torch.fx.traceback.annotate({"line": _users_line(traceback.walk_stack(here))}):
+        with torch.fx.traceback.annotate({"line": current_line()}):
             return function(*args, **(kwargs or {}))
 
 
@@ -187,39 +215,75 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
         ) from error
 
 
-def capture(
-    module: Any,
-    fields: Mapping[str, Field],
-    batch: int,
-    renamed: Mapping[str, str],
-    known: Container[str],
-) -> tuple[Call, dict[str, Call]]:
-    """The calls that give the module's loss and its metrics on `batch` rows of these fields."""
-    for name, part in module.named_modules():
-        if isinstance(part, torch.nn.modules.batchnorm._BatchNorm) and part.training:
-            raise Refused(
-                f"Can't import {name}, a {type(part).__name__}. {MIXES_ROWS} Use LayerNorm or "
-                "GroupNorm, or call its eval() to keep its running statistics fixed."
-            )
-    for name, part in (*module.named_modules(), *module.named_parameters()):
-        if part._backward_hooks:
-            raise Refused(f"{name or 'The module'} has a backward hook, which can't be captured.")
-    noted: list[list[str]] = [[]]
-    wrapped = _WithLoss(module, _arguments(module, fields, renamed), noted.append)
-    with _without_caches(module):
-        small, large = (_export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
-    first_names = {id(value): name for name, value in module.named_parameters()}
-    held = dict(wrapped.named_buffers(remove_duplicate=False)) | small.constants
-    parameters = dict(wrapped.named_parameters(remove_duplicate=False))
-    sources: list[tuple[str, dict[str, Any]]] = []
-    names = iter(fields)
-    for spec in small.graph_signature.input_specs:
-        if spec.target in parameters:
-            sources.append(("parameter", {"name": first_names[id(parameters[spec.target])]}))
-        elif spec.target in held:
-            sources.append(("constant", {"value": steady(as_array(held[spec.target]))}))
+def _follows(small: Any, large: Any, real: Any, rows: int) -> bool:
+    """Whether an argument for a batch of `rows` is what those for the two small batches imply."""
+    if isinstance(small, torch.fx.Node):
+        return str(small) == str(real)
+    if isinstance(small, dict):
+        small, large, real = (list(each.values()) for each in (small, large, real))
+    if isinstance(small, list | tuple):
+        alike = isinstance(real, list | tuple) and len(small) == len(large) == len(real)
+        return alike and all(map(_follows, small, large, real, [rows] * len(small)))
+    if repr(small) == repr(large) or not isinstance(small, int | float):
+        return repr(small) == repr(real)
+    implied = (small + (large - small) * (rows - ROWS), small * ROWS / rows)
+    return isinstance(real, int | float) and any(math.isclose(real, x) for x in implied)
+
+
+def _require_alike(small: Any, large: Any, real: Any, rows: int) -> None:
+    def nodes(program: Any) -> list[Any]:
+        parts = program.graph_module.modules()
+        return [node for part in parts for node in part.graph.nodes]
+
+    advice = "Only a product or a quotient with the size, as a Python number, can be captured."
+    for three in zip(*map(nodes, (small, large, real)), strict=False):
+        first, second, third = ([node.target, node.args, node.kwargs] for node in three)
+        if not _follows(first, second, third, rows):
+            line = three[0].meta.get("custom", {}).get("line", "its end")
+            raise Refused(f"The module depends on the size of the batch, at {line}. {advice}")
+    for name, value in small.constants.items():
+        others = (each.constants.get(name) for each in (large, real))
+        if not all(np.array_equal(as_array(value), as_array(x), equal_nan=True) for x in others):
+            raise Refused(f"The module makes a tensor from the size of the batch. {advice}")
+
+
+class Capture:
+    """A module's exported graphs, which can be read for a batch of any size."""
+
+    def __init__(
+        self, module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
+    ) -> None:
+        require_capturable(module)
+        noted: list[list[str]] = [[]]
+        self.wrapped = wrapped = WithLoss(module, _arguments(module, fields, renamed), noted.append)
+        with without_caches(module):
+            small, large = (_export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
+        self._programs, self._fields, self._metrics = (small, large), fields, noted[-1]
+        first_names = {id(value): name for name, value in module.named_parameters()}
+        held = dict(wrapped.named_buffers(remove_duplicate=False)) | small.constants
+        parameters = dict(wrapped.named_parameters(remove_duplicate=False))
+        self._sources: list[tuple[str, dict[str, Any]]] = []
+        names = iter(fields)
+        for spec in small.graph_signature.input_specs:
+            if spec.target in parameters:
+                name = first_names[id(parameters[spec.target])]
+                self._sources.append(("parameter", {"name": name}))
+            elif spec.target in held:
+                self._sources.append(("constant", {"value": steady(as_array(held[spec.target]))}))
+            else:
+                self._sources.append(("input", {"name": next(names)}))
+
+    def calls(self, batch: int, known: Container[str]) -> tuple[Call, dict[str, Call]]:
+        """The calls that give the module's loss and its metrics on `batch` rows."""
+        small, large = self._programs
+        reader = Reader(batch, known, _simpler)
+        loss, *metrics = reader.read(small.graph_module, large.graph_module, self._sources)
+        return loss, dict(zip(self._metrics, metrics, strict=False))
+
+    def require_any_batch(self, batch: int) -> None:
+        """Refuses a module that treats this batch otherwise than the two small ones suggest."""
+        small, large = self._programs
+        if batch > ROWS + 1:
+            _require_alike(small, large, _export(self.wrapped, self._fields, batch), batch)
         else:
-            sources.append(("input", {"name": next(names)}))
-    reader = Reader(batch, known, _simpler)
-    loss, *metrics = reader.read(small.graph_module, large.graph_module, sources)
-    return loss, dict(zip(noted[-1], metrics, strict=False))
+            _require_alike(small, large, large, ROWS + 1)

@@ -3,6 +3,7 @@
 import json
 import sys
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import Any
 
 from samebits import nn
@@ -11,7 +12,7 @@ from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
 from samebits.models.arrays import FromArrays, Placed, SourceRows
 from samebits.models.pytorch import attention, losses, patterns, splits
-from samebits.models.pytorch.calls import MIXES_ROWS, Call, in_order
+from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, in_order
 from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES
 from samebits.models.pytorch.folding import fold, numbers_rows
 from samebits.models.pytorch.layers import LAYERS
@@ -58,6 +59,8 @@ class Imported(Placed):
         self._parameters: dict[str, nn.Parameter] = {}
         self.splits: dict[str, splits.Split] = {}
         self.places = {}
+        # The loss function and its operand that `predict` returns, if laid out as in PyTorch.
+        self.predicted: tuple[Call, int] | None = None
         first = {id(value): name for name, value in module.named_parameters()}
         every = module.named_parameters(remove_duplicate=False)
         self.aliases = {name: first[id(p)] for name, p in every if name != first[id(p)]}
@@ -71,20 +74,12 @@ class Imported(Placed):
         return "\n".join([title, *(f"  {k:{width}}  {split}" for k, split in self.splits.items())])
 
     def prepare(self, fields: Mapping[str, Field], batch: int) -> dict[str, Any]:
-        from samebits.models.pytorch.capture import capture
+        from samebits.models.pytorch.capture import Capture
+        from samebits.models.pytorch.eager import Eager
 
-        known = {*_KNOWN, *patterns.PARTS}
-        root, self._metrics = capture(self._module, fields, batch, self._arguments, known)
-        buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
-        fold(root)
-        patterns.recognize(root)
-        attention.recognize(root, buffers)
-        splits.cut_fused(root)
-        self._calls = in_order(root)
-        for call in self._calls:
-            _require_known(call)
-        self.splits = splits.choose(self._calls, self._wishes)
-        self._declare()
+        self.capture = Capture(self._module, fields, self._arguments)
+        self.eager = Eager(self.capture.wrapped)
+        self.read(batch)
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
         config: Any = getattr(self._module, "config", None)
@@ -94,6 +89,22 @@ class Imported(Placed):
             "architectures": [type(self._module).__name__]
         }
         return {"captured_with": versions, "transformers": keys}
+
+    def read(self, batch: int) -> None:
+        """Takes the captured calls, for a batch of this size."""
+        root, self._metrics = self.capture.calls(batch, {*_KNOWN, *patterns.PARTS})
+        buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
+        fold(root)
+        patterns.recognize(root)
+        attention.recognize(root, buffers)
+        splits.cut_fused(root)
+        self._calls = in_order(root)
+        for call in self._calls:
+            _require_known(call)
+            if call.op == "attention" and call["causal"] and not call["window"]:
+                call.args["window"] = _unreached_window(self._module, call)
+        self.splits = splits.choose(self._calls, self._wishes)
+        self._declare()
 
     @property
     def positions(self) -> int | None:
@@ -136,10 +147,13 @@ class Imported(Placed):
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
         require(self._calls, "A model from from_torch can only be given to a Job, as it is.")
         scope, on = Scope(batch, self._parameters, self.splits), tape.current()
+        output = None
         for call in self._calls:
             if call.op != "constant" and not numbers_rows(call):
                 on.layer = call.layer
                 try:
+                    if output is None and call.op in (*LOSSES, "cross_entropy_loss"):
+                        output = self._mark_output(scope, call)
                     scope.made[call] = self._translated(scope, call)
                 except Refused as error:
                     raise call.refusal(error) from None
@@ -147,11 +161,34 @@ class Imported(Placed):
         total = scope.made.get(self._calls[-1])
         if not isinstance(total, BatchTotal) or total.is_count:
             raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
-        loss, output = total.whole(), on.output
+        loss = total.whole()
         for name, root in self._metrics.items():
             nn.metric(name, self._metric(scope, name, root))
         on.output = output
         return loss
+
+    def _mark_output(self, scope: Scope, call: Call) -> int | None:
+        """Marks what the model gives to a loss function: rows first, then PyTorch's axes."""
+        operands = [scope.made.get(call[at]) for at in range(2)]
+        learns = [isinstance(x, Value) and x.tensor.type.learns for x in operands]
+        at = 1 if learns == [False, True] else 0
+        operand, value = call[at], operands[at]
+        if not isinstance(value, Value) or not value.tensor.type.batch:
+            return None
+        axes = list(value.axes)
+        as_in_pytorch = True
+        if call.op == "cross_entropy_loss" and len(axes) > 2:  # Its classes were moved last.
+            if scope.tokens is not None and behind(operand[0], "cast").op == "permute":
+                as_in_pytorch = False  # A language model generates from [rows, length, classes].
+            else:
+                axes.insert(1, axes.pop())
+        axes = [axis for axis in axes if axis != value.batch or value.shape[axis] > 1]
+        marked = nn.output(value.laid(axes))
+        order = tuple(axis for axis in axes if value.shape[axis] > 1)
+        scope.made[operand] = replace(value, tensor=marked, order=order)
+        if as_in_pytorch and (value.batch, value.outer) == (0, 1):
+            self.predicted = call, at
+        return tape.current().output
 
     def _metric(self, scope: Scope, name: str, root: Call) -> Any:
         """It is translated after the whole loss, which is thus recorded as it is without it."""
@@ -191,13 +228,19 @@ class Imported(Placed):
             tensor, order, outer = scope.each(call, ELEMENTWISE[call.op])
             return Value.of(tensor, order, call, outer)
         whole = max(call[0], call[1], key=lambda operand: operand.size)
+        each = scope.each(whole.like(call.op, **call.args), LOSSES[call.op])
+        return losses.finished(call, *each)
 
-        def of_each(laid: Call) -> Any:
-            if tape.current().output is None and laid[0].type.batch:
-                nn.output(laid[0])
-            return LOSSES[call.op](laid)
 
-        return losses.finished(call, *scope.each(whole.like(call.op, **call.args), of_each))
+def _unreached_window(module: Any, call: Call) -> int | None:
+    """A transformers layer's window, if the rows are too short for its mask to show it."""
+    layer = module.get_submodule(call.layer)
+    config: Any = getattr(layer, "config", None)
+    window = config.sliding_window if hasattr(type(config), "sliding_window") else None
+    kinds, index = getattr(config, "layer_types", None), getattr(layer, "layer_idx", None)
+    if kinds and index is not None and kinds[index] != "sliding_attention":
+        return None
+    return window if window and window >= call.shape[2] else None
 
 
 def _require_known(call: Call) -> None:

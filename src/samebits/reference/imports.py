@@ -1,0 +1,242 @@
+"""Checks a model from `from_torch` against PyTorch, before a run's first step.
+
+Both compute in float32 and without dropout: the loss and every gradient in the module's own mode,
+and the loss and the output after `eval()`. No whole gradient is kept, only its product with a few
+random vectors, so the check needs little more memory than the module has.
+"""
+
+import copy
+import math
+from collections.abc import Iterator, Mapping
+from functools import partial
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from samebits import nn
+from samebits.arithmetic.floats import Array
+from samebits.arithmetic.machine import using_threads
+from samebits.arithmetic.tree import Span
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import ParameterInfo
+from samebits.job.definition import Job
+from samebits.models.pytorch.model import Imported
+from samebits.runtime.gradients import Writer
+from samebits.runtime.program import Predictor, Program
+from samebits.runtime.targets import any_target
+from samebits.system import machine
+from samebits.tensor_parallel.group import Alone
+
+Results = dict[str, Array]  # by what a message calls them
+
+_LOSS, _EVAL_LOSS, _OUTPUT = "the loss", "the loss after eval()", "the output after eval()"
+# Relative differences that always pass. See journal/import-check.md.
+_TOLERANCES, _GRADIENT_TOLERANCE = {_LOSS: 1e-4, _EVAL_LOSS: 1e-4, _OUTPUT: 1e-3}, 3e-3
+_TIMES_ROUNDING = 20  # and so does this multiple of what rounding alone changes in PyTorch
+_VECTORS = 4
+_MORE_ROWS, _CHEAP_FLOPS = 16, 1e10  # a second batch for gradients, if it costs less than this
+_ROWS_SEARCHED = 256  # for one with a target
+
+
+def require_as_in_pytorch(job: Job) -> None:
+    """Refuses an imported model that computes something else. A job is checked only once."""
+    if (model := job.unchecked.model) is None:
+        return
+    _require_masks_read(job)
+    batch = job.graph.batch
+    sizes = {min(batch, 2): min(batch, 3)}  # the rows for training, and those for eval
+    if job.graph.flops * _MORE_ROWS < _CHEAP_FLOPS:
+        sizes[min(batch, _MORE_ROWS)] = min(batch, _MORE_ROWS)
+    with model.eager.as_captured() as weights, using_threads(len(machine.cores())):
+        model.capture.require_any_batch(batch)
+        for rows, eval_rows in sizes.items():
+            _check(job, model, weights, rows, training=True)
+            _check(job, model, weights, eval_rows, training=False)
+    job.unchecked.model = None
+
+
+def _require_masks_read(job: Job) -> None:
+    """Tokens say by two fields which targets count, and which tokens see each other."""
+    unread = job.data.fields.keys() - job.graph.fields.keys()
+    if not {"inputs", "targets"} <= job.data.fields.keys() or not unread & {"mask", "documents"}:
+        return
+    name = "documents" if "documents" in unread else "mask"
+    rows = job.draft.order(job.data, Span(0, _ROWS_SEARCHED))
+    if name == "documents" or not job.data.read(rows)["mask"].all():
+        raise Refused(
+            f"The data has a field named {name}, but the module's loss doesn't read it. Take "
+            f"`{name}` as an argument of forward and use it, or give data without it."
+        )
+
+
+def _check(
+    job: Job, model: Imported, weights: Mapping[str, Array], rows: int, training: bool
+) -> None:
+    batch, train = _rows_with_a_target(job, rows), job.draft.train
+    graph = _plain_graph(job, model, train.batch)
+    ours = _in_samebits(graph, model, weights, batch, training)
+    pytorch = partial(_in_pytorch, graph, model, batch, training)
+    theirs = pytorch(False)
+    if not np.isfinite(next(iter(theirs.values()))):
+        return  # as for rows without targets. What isn't finite is for the step to report.
+    fault = next(_differences(ours, theirs, theirs), None)
+    if fault and rows < train.batch:
+        # A sum over the batch is scaled for the job's batch, so it needs a graph for these rows.
+        resized = copy.copy(model)
+        resized.read(rows)
+        scaled = _in_samebits(_plain_graph(job, resized, rows), resized, weights, batch, training)
+        if train.ramp and not any(_differences(scaled, theirs, theirs)):
+            raise Refused(
+                "The module's loss depends on the number of rows, as a sum does, and train.ramp "
+                "changes that number. Use a mean over the batch, or no ramp."
+            )
+        ours = ours if train.ramp else scaled
+        fault = next(_differences(ours, theirs, theirs), None)
+    if fault and (fault := next(_differences(ours, theirs, pytorch(True)), None)):
+        advice = (
+            "Look in forward for what torch.export can't see, such as hooks or changing state, and "
+            "for unusual arguments of operations."
+            if training
+            else "A run evaluates and predicts with its training graph, less dropout. So remove "
+            "any other use of self.training from forward, or call eval() before from_torch."
+        )
+        raise Refused(f"The import differs from PyTorch on {rows} rows: {fault}. {advice}")
+
+
+def _rows_with_a_target(job: Job, count: int) -> dict[str, Array]:
+    """The first that the run will train on."""
+    spec = job.draft
+    rows = spec.order(job.data, Span(0, _ROWS_SEARCHED + count))
+    starts = range(0, _ROWS_SEARCHED, count)
+    useful = (at for at in starts if any_target(job.graph, job.data.read, rows[at : at + count]))
+    return job.data.read(rows[next(useful, 0) :][:count])
+
+
+def _plain_graph(job: Job, model: Imported, batch: int) -> Graph:
+    """The model's graph in float32, for one row at a time, without dropout or adapters."""
+    plain = {"precision": "fp32", "gradients": "fp32", "leaf_rows": 1, "ramp": ()}
+    graph = nn.trace(model, job.data.fields, replace(job.draft.train, batch=batch, **plain))
+    nodes = [
+        replace(node, floats=(*node.floats[:-1], 0.0))
+        if node.op in ("dropout", "attention")
+        else node
+        for node in graph.nodes
+    ]
+    return replace(graph, nodes=tuple(nodes))
+
+
+def _as_stored(model: Imported, info: ParameterInfo, source: Array) -> Array:
+    place, array = model.places[info.name], np.atleast_1d(source)
+    return (array.T if place.transposed else array)[place.start :][: info.rows]
+
+
+def _sketch(gradient: Array) -> Array:
+    """Differences between such products are about as large as those between the gradients."""
+    matrix = gradient.reshape(len(gradient), -1)
+    vectors = np.random.default_rng(0).standard_normal((matrix.shape[1], _VECTORS), np.float32)
+    return np.asarray(np.einsum("ij,kj->ik", matrix, np.ascontiguousarray(vectors.T)))
+
+
+class _Sketches:
+    """An accumulator that adds up each parameter's sketch."""
+
+    def __init__(self, graph: Graph) -> None:
+        infos = {info.name: info for info in graph.parameters}
+        self._uses = [infos[use.parameter] for use in graph.uses]
+        self.sums = {info.name: np.zeros((info.shape[0], _VECTORS)) for info in self._uses}
+        sizes = [math.prod(info.shape) for info in self._uses]
+        self._scratch = np.zeros(max(sizes, default=0), np.float32)
+
+    def dense(self, use: int, writer: Writer) -> None:
+        info = self._uses[use]
+        gradient = self._scratch[: math.prod(info.shape)].reshape(info.shape)
+        writer(gradient, ())()
+        self.sums[info.name] += _sketch(gradient)
+
+    def sparse(self, use: int, rows: Array, values: Array) -> None:
+        if len(rows):
+            self.sums[self._uses[use].name][rows] += _sketch(values)
+
+
+def _in_samebits(
+    graph: Graph,
+    model: Imported,
+    weights: Mapping[str, Array],
+    batch: Mapping[str, Array],
+    training: bool,
+) -> Results:
+    working = {}
+    for info in graph.parameters:
+        rows = _as_stored(model, info, weights[model.places[info.name].tensor])
+        if info.shape != rows.shape:
+            rows = np.concatenate([rows, np.zeros_like(rows, shape=info.shape)[info.rows :]])
+        working[info.name] = np.ascontiguousarray(rows, np.float32)
+    count = len(next(iter(batch.values())))
+    each = [{name: batch[name][at : at + 1] for name in batch} for at in range(count)]
+    sketches = _Sketches(graph)
+    program = Program(graph, 1, Alone(), working, recompute=training, training=training)
+    totals = [program.run(row, 0, 0, sketches) for row in each]
+    del program
+    targets = max(1, sum(count for _, count in totals))
+    loss = np.array(sum(float(loss) for loss, _ in totals))
+    if training:
+        trained = [info for info in graph.parameters if info.trainable]
+        sums = {_gradient(x.name): sketches.sums[x.name][: x.rows] / targets for x in trained}
+        return {_LOSS: loss / targets} | sums
+    if model.predicted is None or graph.output is None:
+        return {_EVAL_LOSS: loss / targets}
+    output = Predictor(graph, 1, Alone(), working).run(each[0])
+    return {_EVAL_LOSS: loss / targets, _OUTPUT: output.reshape(-1).copy()}
+
+
+def _gradient(name: str) -> str:
+    return f"the gradient of {name}"
+
+
+def _in_pytorch(
+    graph: Graph, model: Imported, batch: Mapping[str, Array], training: bool, jitter: bool
+) -> Results:
+    if not training:
+        function, operand = model.predicted or (None, 0)
+        loss, output = model.eager.evaluate(batch, function, operand, jitter)
+        if output is None or graph.output is None:
+            return {_EVAL_LOSS: np.array(loss)}
+        first_row = output.reshape(len(next(iter(batch.values()))), -1)[0]
+        return {_EVAL_LOSS: np.array(loss), _OUTPUT: first_row.copy()}
+    sketches: Results = {}
+
+    def take(name: str, gradient: Array) -> None:
+        parts = [info for info in graph.parameters if model.places[info.name].tensor == name]
+        for info in parts:
+            key = _gradient(info.name)
+            sketches[key] = sketches.get(key, 0) + _sketch(_as_stored(model, info, gradient))
+        if not parts:
+            sketches[_gradient(name)] = _sketch(np.atleast_1d(gradient))
+
+    return {_LOSS: np.array(model.eager.train(batch, take, jitter))} | sketches
+
+
+def _norm(array: Any) -> float:
+    return math.sqrt(np.square(array, dtype=np.float64).sum())
+
+
+def _differences(ours: Results, theirs: Results, jittered: Results) -> Iterator[str]:
+    """What is further from PyTorch's than rounding explains. A missing gradient is zero."""
+    norms = [_norm(x) for name, x in theirs.items() if name not in _TOLERANCES]
+    largest = max(filter(math.isfinite, norms), default=0)
+    for name in theirs | {name: x for name, x in ours.items() if name != _OUTPUT}:
+        sides = (each.get(name, 0.0) for each in (ours, theirs, jittered))
+        found, wanted, other = np.broadcast_arrays(*sides)
+        known = np.isfinite(wanted)
+        size, gap = _norm(wanted[known]), _norm((found - wanted)[known])
+        if name in _TOLERANCES:
+            allowed = _TOLERANCES[name] * size + 1e-6
+        else:  # Some gradients, such as that of the keys' bias, are nothing but rounding.
+            allowed = _GRADIENT_TOLERANCE * size + 1e-5 * largest + 1e-7
+        if not gap <= allowed + _TIMES_ROUNDING * _norm((other - wanted)[known]):
+            if wanted.ndim == 0:
+                yield f"{name} is {found:.6g}, where PyTorch has {wanted:.6g}"
+            else:
+                yield f"{name} is off by {gap / max(size, _norm(found[known])):.1%}"
