@@ -47,7 +47,8 @@ class Place(Section, frozen=True):
     """The steps up to `step` have taken `rows` rows of the sample order.
 
     A mixture's next weights hold from position `since`, when its sources had given `taken` rows,
-    by their fingerprints. `tokens` corrects the count of tokens seen, for rows of another length.
+    by their fingerprints. Datasets that are no longer in use keep their counts there too.
+    `tokens` corrects the count of tokens seen, for rows of another length.
     """
 
     step: Whole = 0
@@ -60,7 +61,7 @@ class Place(Section, frozen=True):
 class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """`data` and `weights` are content fingerprints; `model` describes a built-in model.
 
-    `start` is where a fork took over from steps that had another batch size or mixture.
+    `start` is where a fork took over from steps that had another batch size or other data.
     """
 
     arithmetic: int
@@ -122,25 +123,36 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         tokens = parent.tokens_seen(step) - spec.tokens_seen(step)
         return replace(spec, start=replace(spec.start, tokens=tokens))
 
-    def _placed_after(self, parent: "Spec", step: int) -> "Spec":
-        plain, rows = replace(self, start=Place()), parent.rows(step + 1).lo
-        placed = replace(self, start=Place(step, rows))
-        if self.mixture:
-            weights = whole_weights(self.mixture, step + 1)
-            since, taken = parent._handed_over(rows, _in_use(self.mixture, weights))
-            placed = replace(self, start=Place(step, rows, since, tuple(sorted(taken.items()))))
-            if plain._phase_at(rows) != placed._phase_at(rows):
-                return placed
-        return plain if plain.rows(step + 1).lo == rows else placed
+    def rows_used(self, step: int) -> dict[str, int]:
+        """How many rows the steps through `step` took of each dataset, by its fingerprint."""
+        return self._taken_before(self.rows(step + 1).lo)
 
-    def _handed_over(self, rows: int, weights: list[tuple[str, int]]) -> tuple[int, dict[str, int]]:
-        """The phase of a fork with these `weights` after so many `rows`: its start and counts."""
-        if not self.mixture:
-            return rows, {self.data: rows}
-        phase = self._phase_at(rows - 1)
-        since = phase.first if _in_use(self.mixture, phase.weights) == weights else rows
-        taken = zip(self.mixture, phase.taken_before(since), strict=True)
-        return since, dict(self.start.taken) | {share.data: count for share, count in taken}
+    def _placed_after(self, parent: "Spec", step: int) -> "Spec":
+        used = parent.rows_used(step)
+        if self.mixture:
+            rows = since = parent.rows(step + 1).lo
+            if parent.mixture:
+                phase = parent._phase_at(rows - 1)
+                weights = whole_weights(self.mixture, step + 1)
+                if _in_use(parent.mixture, phase.weights) == _in_use(self.mixture, weights):
+                    since = phase.first
+            place = Place(step, rows, since, tuple(sorted(parent._taken_before(since).items())))
+        else:
+            others = sorted((data, count) for data, count in used.items() if data != self.data)
+            place = Place(step, used.get(self.data, 0), taken=tuple(others))
+        placed, plain = replace(self, start=place), replace(self, start=Place())
+        if plain.rows(step + 1).lo != place.rows or plain.rows_used(step) != used:
+            return placed
+        if self.mixture and plain._phase_at(place.rows) != placed._phase_at(place.rows):
+            return placed
+        return plain
+
+    def _taken_before(self, position: int) -> dict[str, int]:
+        own = {self.data: position}
+        if self.mixture:
+            counts = self._phase_at(position).taken_before(position)
+            own = {share.data: count for share, count in zip(self.mixture, counts, strict=True)}
+        return {data: count for data, count in (dict(self.start.taken) | own).items() if count}
 
     def _phase_at(self, position: int) -> MixturePhase:
         return self._phases[max(bisect_right(self._phases, position, key=lambda p: p.first) - 1, 0)]

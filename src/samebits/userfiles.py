@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -20,6 +21,17 @@ _PASSING = frozenset(
 def expanded(path: str | os.PathLike[str]) -> Path:
     """`path` with `~` replaced. Unlike `Path.expanduser`, it leaves an unknown `~name` alone."""
     return Path(os.path.expanduser(path))
+
+
+def destination(path: str | os.PathLike[str]) -> Path:
+    """Where to write an output. Call it before the work that makes the output."""
+    # pathlib has already made "s3:/a" of "s3://a", if the address went through it.
+    if address := re.match(r"([A-Za-z][\w+.-]+):/+(.*)", os.fspath(path), re.DOTALL):
+        raise Refused(
+            f"Can't write {address[1]}://{address[2]}: only a run can be written to a bucket. "
+            "Name a path on a disk, and copy the output from there."
+        )
+    return expanded(path)
 
 
 @contextmanager
@@ -52,6 +64,7 @@ def read_text(path: Path, most_mib: int) -> str:
 @contextmanager
 def written(path: Path) -> Iterator[BinaryIO]:
     """A file to write, which takes the name `path` once it is complete and on the disk."""
+    path = destination(path)
     partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
     try:
         _require_plain(path)

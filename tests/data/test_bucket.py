@@ -13,6 +13,7 @@ from samebits.arithmetic.tree import Span
 from samebits.cli import replay
 from samebits.data import bucket, chunks
 from samebits.data import memo as memos
+from samebits.data.formats import find_anywhere
 from samebits.errors import Unavailable
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.store import open_store
@@ -251,3 +252,15 @@ def test_a_run_trains_resumes_evaluates_and_replays_from_a_bucket(tmp_path, uplo
     (tmp_path / "b.npy").rename(tmp_path / "moved.npy")
     line = [str(tmp_path / "plain"), "--ranks", "1", "--data", f"{url}/b.npy"]
     assert CliRunner().invoke(replay.command, line).exit_code == 0
+
+
+def test_patterns_match_in_a_bucket_as_on_a_disk(upload, tmp_path):
+    for name in ("a", "b", ".old", "more/c", "more/.d", "more/deep/e", ".hidden/f", "[x]"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        np.save(tmp_path / f"{name}.npy", TOKENS[:100])
+    url = upload()
+    patterns = "*.npy ** **/*.npy */*.npy .*.npy .*/* **/.*.npy [ab].npy ?.npy more//c.npy ./a.npy"
+    for pattern in (*patterns.split(), "[x].npy", "more/**", "*/**/?.npy"):
+        here = [str(path.relative_to(tmp_path)) for path in find_anywhere(pattern, tmp_path)]
+        there = [str(path).removeprefix(f"{url}/") for path in find_anywhere(f"{url}/{pattern}")]
+        assert there == here, pattern

@@ -19,7 +19,7 @@ from typing import Any, Self
 
 from samebits.errors import Refused
 from samebits.state.record import StepRecord
-from samebits.userfiles import expanded
+from samebits.userfiles import destination
 
 _WRITE_SECONDS = 1.0
 _CLOSE_SECONDS = 3.0
@@ -42,7 +42,7 @@ class TensorBoard:
     def __init__(
         self, folder: str | PathLike[str], *, warn: Callable[[str], object] = warnings.warn
     ) -> None:
-        self._folder, self._warn = expanded(folder).absolute(), warn
+        self._folder, self._warn = destination(folder).absolute(), warn
         self._files = _EventFiles(self._folder)
         self._pending: deque[StepRecord | int] = deque(maxlen=_MOST_PENDING)
         self._tried = -math.inf

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.interject import interject
+from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.graph.nodes import ParameterInfo
@@ -118,11 +119,12 @@ def fork(
     *,
     step: int | None = None,
     overrides: config.Overrides = (),
+    reshuffle: bool = False,
 ) -> tuple[Parent, list[str]]:
     """Starts `run` from a copy of `parent`'s checkpoint of `step`, or of its last, with a new job.
 
     Training `job` in `run` then goes on from the next step. Returns the recorded parentage and the
-    fields of the spec that changed.
+    fields of the spec that changed. `reshuffle` accepts data that repeats rows of the parent's.
     """
     source = RunLog.open(parent)
     voided, old = _voided(source, step), Spec.decode(source.spec())
@@ -132,6 +134,7 @@ def fork(
     if misfit := next(_misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
     _require_steps_after(checkpoint, new)
+    sources = checked_sources(old, source.sources(), checkpoint.step, job, reshuffle)
     target = RunLog(open_store(run))
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:
@@ -156,7 +159,7 @@ def fork(
 
     def start(entry: Saved | Retired) -> None:
         """A fork's first entry commits its checkpoint, and it has no older one to retire."""
-        if not target.start(spec, job.sources, parentage, cast(Saved, entry).checkpoint):
+        if not target.start(spec, sources, parentage, cast(Saved, entry).checkpoint):
             raise taken
 
     with _remains(target.store):

@@ -13,7 +13,7 @@ from samebits.audit.receipts import Replay, read_receipt
 from samebits.audit.status import Run
 from samebits.errors import Refused
 from samebits.text import printable
-from samebits.userfiles import expanded, opened, written
+from samebits.userfiles import destination, opened, written
 
 _PAGE_MARK = re.compile(rb"<!doctype html>\n<html .*? \xc2\xb7 samebits</title>", re.DOTALL)
 _JSON_MARK = re.compile(rb'\{"url":".*?","written":[\d.]+,"store_format":')
@@ -32,7 +32,7 @@ def report(
     They replace an earlier report, but any other file only with `overwrite`. `receipts` are
     results of `replay`, or files that `replay --json` printed.
     """
-    page = None if out is None else expanded(out)
+    page = None if out is None else destination(out)
     if page and page.suffix not in (".html", ".htm"):
         raise Refused(f"The report's name must end in .html, unlike {page}.")
     if page and not overwrite:

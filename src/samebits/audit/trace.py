@@ -15,7 +15,7 @@ from samebits.errors import Refused
 from samebits.store import RunLog
 from samebits.store.traces import RankTrace, Traces
 from samebits.system.timeline import TICK, Recording
-from samebits.userfiles import expanded, written
+from samebits.userfiles import destination, written
 
 Json = dict[str, Any]
 
@@ -50,6 +50,7 @@ def trace(
     run: Run, out: str | PathLike[str] | None = None, *, first: int = 0, last: int | None = None
 ) -> list[HostTime]:
     """Where the time went in the traced steps from `first` to `last`. `out` gets the timeline."""
+    path = None if out is None else destination(out)
     store = RunLog.open(run).store
     traces = Traces(store, first, last)
     if not traces:
@@ -60,8 +61,8 @@ def trace(
         )
     # The first pass keeps a few numbers for each host, and the second writes as it reads.
     times, clocks = zip(*map(_summary, _by_host(traces)), strict=True)
-    if out is not None:
-        with written(expanded(out)) as file:
+    if path is not None:
+        with written(path) as file:
             file.write(b'{"traceEvents":[')
             for index, event in enumerate(_events(traces, _shifts(clocks))):
                 file.write(b"," * bool(index) + msgspec.json.encode(event))

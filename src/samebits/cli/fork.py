@@ -16,11 +16,19 @@ from samebits.text import printable
 @options.run
 @click.option("--step", type=options.COUNT, help="The checkpoint's step. [default: the last]")
 @options.overrides
+@options.reshuffle
 def command(
-    parent: str, config: Path, run: str, step: int | None, overrides: tuple[str, ...]
+    parent: str,
+    config: Path,
+    run: str,
+    step: int | None,
+    overrides: tuple[str, ...],
+    reshuffle: bool,
 ) -> None:
     """Start a new run from a checkpoint of PARENT, with CONFIG's spec."""
-    parentage, changes = fork(parent, config, run, step=step, overrides=overrides)
+    parentage, changes = fork(
+        parent, config, run, step=step, overrides=overrides, reshuffle=reshuffle
+    )
     click.echo(f"Forked {parent} at step {parentage.step}.")
     for change in changes:
         click.echo(f"  {printable(change)}")

@@ -13,6 +13,9 @@ run = click.option(
 overrides = click.option(
     "--set", "overrides", multiple=True, metavar="KEY=VALUE", help="Override a config key."
 )
+reshuffle = click.option(
+    "--reshuffle", is_flag=True, help="Accept data that repeats rows which were trained on."
+)
 until = click.option(
     "--until", type=COUNT, metavar="STEP", help="Stop after this step, with a checkpoint."
 )

@@ -2,9 +2,10 @@
 
 import io
 import os
+import posixpath
 import threading
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field, replace
@@ -145,6 +146,7 @@ def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
     """The objects that `s3://bucket/pattern` names, sorted. Calls share their `buckets`."""
     name, _, keys = pattern.removeprefix(SCHEME).partition("/")
     bucket = buckets.setdefault(name, _Bucket(SCHEME + name))
+    keys = posixpath.normpath(keys)  # A disk reads "a//b" and "a/./b" as "a/b".
 
     def walk(folder: str, parts: list[str]) -> Iterator[str]:
         part, *rest = parts
@@ -154,20 +156,27 @@ def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
         files, folders = bucket.listed(folder)
         if part == "**":
             yield from walk(folder, rest or ["*"])
-            yield from (key for inner in folders for key in walk(inner, parts))
+            yield from (key for inner in _fitting(folders, "*") for key in walk(inner, parts))
         elif rest:
-            inners = [key for key in folders if fnmatchcase(key.rpartition("/")[2], part)]
-            yield from (key for inner in inners for key in walk(inner, rest))
+            yield from (key for inner in _fitting(folders, part) for key in walk(inner, rest))
         else:
-            yield from (key for key in files if fnmatchcase(key.rpartition("/")[2], part))
+            yield from _fitting(files, part)
 
-    whole = Remote(pattern, bucket)
+    whole = Remote(f"{bucket.url}/{keys}", bucket)
     if not has_magic(keys.rpartition("/")[0]):
         if whole.exists():
             return [whole]
         if whole.with_name(f"{whole.name}.idx").exists():
             return [whole.with_name(f"{whole.name}.bin")]
     return [Remote(f"{bucket.url}/{key}", bucket) for key in sorted(set(walk("", keys.split("/"))))]
+
+
+def _fitting(keys: Iterable[str], pattern: str) -> Iterator[str]:
+    """As `glob` has it on a disk: a name that begins with a dot fits only a pattern that does."""
+    for key in keys:
+        name = key.rpartition("/")[2]
+        if fnmatchcase(name, pattern) and (pattern.startswith(".") or not name.startswith(".")):
+            yield key
 
 
 class _Reader(io.RawIOBase):

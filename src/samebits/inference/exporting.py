@@ -22,7 +22,7 @@ from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import WEIGHTS
 from samebits.store import open_store
 from samebits.trained.model import Trained
-from samebits.userfiles import expanded, written
+from samebits.userfiles import destination, expanded, written
 
 
 class Exported(msgspec.Struct, frozen=True):
@@ -54,10 +54,10 @@ def export(
     """
     if dtype not in ("float32", "bfloat16"):
         raise Refused(f'dtype must be "float32" or "bfloat16", not {dtype!r}.')
+    out = destination(out)
     is_config = expanded(run).is_file()
     checkpoints = _checkpoints(run, step, average)
     trained = checkpoints[-1]
-    out = expanded(out)
     _require_free(out, trained, overwrite)
     notes: list[str] = []
     contents = contents_of(checkpoints, adapter, notes)

@@ -1,0 +1,91 @@
+"""Refuses a fork that would repeat or hold out rows that its ancestors trained on.
+
+A dataset with a known fingerprint goes on from its count of rows. One with a new fingerprint starts
+at its first row, which is right only if it is new. The same files with one more, or cut into other
+rows, are shuffled anew, and no order can then leave out just what was seen.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from samebits.config import Table
+from samebits.errors import Refused
+from samebits.job import Job
+from samebits.spec import Spec
+
+_KEY = "trained_before"  # in a fork's sources
+
+
+class Corpus(msgspec.Struct, frozen=True):
+    """The files that a dataset was cut from, in rows of `seq`, without the last `held_out` rows."""
+
+    data: str  # the dataset's fingerprint
+    files: tuple[str, ...]
+    seq: int
+    held_out: int
+
+
+def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
+    """The sources to record for `job`, which takes over after `step` from a run with `sources`."""
+    used, new = old.rows_used(step), job.spec
+    trained = msgspec.convert(sources.get(_KEY, ()), list[Corpus])
+    trained += [each for each in _corpora(old, sources) if each.data in used]
+    trained = list(dict.fromkeys(trained))
+    _require_unseen_held_out(sources, job.sources, used, trained)
+    for corpus in _corpora(new, job.sources):
+        for earlier in trained:
+            if not (shared := set(corpus.files) & set(earlier.files)):
+                continue
+            if corpus.held_out > (most := _most_held_out(corpus, earlier)):
+                raise Refused(
+                    f"data.held_out = {corpus.held_out} could hold out rows of {min(shared)} that "
+                    f"the run has trained on. Set it to at most {most}, or hold out other files."
+                )
+            if corpus.data not in used and not reshuffle:
+                raise Refused(
+                    f"The run has trained on {min(shared)}, and the new data shuffles it anew, so "
+                    "rows would repeat while others are unseen. To add files, keep the old data "
+                    "as one source of a mixture. To accept repeats, as another data.seq must, "
+                    "pass --reshuffle."
+                )
+    return job.sources | {_KEY: msgspec.to_builtins(trained)}
+
+
+def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
+    """Of a config's data. A script's data is known by its fingerprint alone."""
+    if not (table := sources.get("data")):
+        return
+    tables = {share.data: table["sources"][share.name] for share in spec.mixture}
+    for fingerprint, own in (tables or {spec.data: table}).items():
+        files = ["Python's documentation"] if own.get("kind") == "pydoc" else own.get("files", ())
+        held_out = own.get("held_out", table.get("held_out", 0))
+        rows = held_out if isinstance(held_out, int) else 0
+        yield Corpus(fingerprint, tuple(files), table["seq"], rows)
+
+
+def _most_held_out(corpus: Corpus, earlier: Corpus) -> int:
+    """How many of the last rows of `corpus` are surely none that `earlier` could train on."""
+    if corpus.files != earlier.files:
+        return 0
+    if corpus.seq == earlier.seq:
+        return earlier.held_out
+    # Rows are cut from the first token on, so up to a row is left over at the end.
+    return max(earlier.held_out * earlier.seq // corpus.seq - 1, 0)
+
+
+def _require_unseen_held_out(
+    before: Table, now: Table, used: dict[str, int], trained: list[Corpus]
+) -> None:
+    tables = now.get("held_out_tables", {}).values()
+    named = [now.get("data", {}).get("held_out"), *(table.get("files") for table in tables)]
+    held_out = {file for files in named if isinstance(files, list) for file in files}
+    seen = held_out & {file for corpus in trained for file in corpus.files}
+    if (_held_out_fingerprints(now) - _held_out_fingerprints(before)) & used.keys():
+        seen = seen or {"the new held-out rows"}
+    if seen:
+        raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
+
+
+def _held_out_fingerprints(sources: Table) -> set[str]:
+    return {sources.get("held_out", ""), *sources.get("held_out_sets", {}).values()}

@@ -1,0 +1,85 @@
+"""A fork counts the rows used of each dataset, and holds out nothing that was trained on."""
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+import samebits
+from samebits import Refused
+from samebits.cli import main
+from samebits.spec import Spec
+from samebits.store import RunLog
+
+A, B = 'files = "a.npy"', 'files = "b.npy"'
+BOTH = "sources = {a = {files = 'a.npy', weight = 1}, b = {files = 'b.npy', weight = 1}}"
+
+
+class Line:
+    """A run, and forks of its last fork. Each token is its own place in a.npy and b.npy."""
+
+    def __init__(self, folder):
+        self.folder, self.runs, self.steps = folder, [], 0
+        np.save(folder / "a.npy", np.arange(161, dtype=np.uint16))
+        np.save(folder / "b.npy", np.arange(200, 361, dtype=np.uint16))
+
+    def config(self, data, seq=4):
+        path = self.folder / "job.toml"
+        path.write_text(
+            'model = {kind = "llama", vocab = 384, dim = 16, ffn = 32, layers = 1, heads = 2}\n'
+            f"train = {{steps = {self.steps + 1}, batch = 10}}\nschedule.kind = 'constant'\n"
+            f"[data]\nseq = {seq}\n{data}\n"
+        )
+        return path
+
+    def step(self, data, seq=4, **options):
+        """One more step on `data`. Returns the first tokens of its rows."""
+        config, run = self.config(data, seq), self.folder / f"run{len(self.runs)}"
+        if self.runs:
+            samebits.fork(self.runs[-1], config, run, **options)
+        samebits.train_reference(config, run)
+        self.runs.append(run)
+        self.steps += 1
+        spec, rows = Spec.decode(RunLog.open(run).spec()), samebits.stored_job(run).data
+        return rows.read(spec.order(rows, spec.rows(self.steps)))["inputs"][:, 0].tolist()
+
+
+@pytest.fixture
+def line(tmp_path):
+    return Line(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "stages", [(A, B, A, B, BOTH, BOTH, A, B), (BOTH, A, A, BOTH, B, B, B, A), (B, A) * 4]
+)
+def test_each_row_comes_once_whatever_the_order_of_the_datasets(line, stages):
+    rows = [row for data in stages for row in line.step(data)]
+    assert sorted(rows) == [*range(0, 160, 4), *range(200, 360, 4)]
+
+
+@pytest.mark.parametrize(
+    ("data", "seq"), [('files = ["a.npy", "b.npy"]', 4), (A, 8), (f"{A}\nheld_out = 2", 4)]
+)
+def test_a_new_shuffle_of_trained_files_must_be_asked_for(line, data, seq):
+    line.step(f"{A}\nheld_out = 4")
+    with pytest.raises(Refused, match=r"a\.npy.*rows would repeat"):
+        line.step(data, seq)
+    run = line.folder / "run1"
+    assert not run.exists()
+    words = ["fork", line.runs[0], line.config(data, seq), "--run", run, "--reshuffle"]
+    assert CliRunner().invoke(main, list(map(str, words))).exit_code == 0
+
+
+@pytest.mark.parametrize(
+    ("data", "seq"),
+    [
+        (f"{A}\nheld_out = 5", 4),
+        (f"{A}\nheld_out = 4", 8),
+        (f'{B}\nheld_out = "a.npy"', 4),
+        (f"{B}\n[held_out.old]\n{A}", 8),
+    ],
+)
+def test_what_an_ancestor_trained_on_is_never_held_out(line, data, seq):
+    line.step(f"{A}\nheld_out = 4")
+    line.step('kind = "zipf"')
+    with pytest.raises(Refused, match="has trained on"):
+        line.step(data, seq, reshuffle=True)
