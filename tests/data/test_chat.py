@@ -80,13 +80,16 @@ def test_a_prompt_ends_where_the_answer_begins(tmp_path):
 @pytest.mark.parametrize(
     ("chat", "cause"),
     [
-        ([{"from": "human", "value": "a"}], 'Message 1 must be an object with a "role"'),
+        ([{"speaker": "human", "text": "a"}], 'Message 1 must be an object with a "role"'),
         ([{"role": "user", "content": "a"}], "no message with the role"),
-        ([{"role": "user", "content": 3}], "template fails"),
+        ([{"role": "user", "content": 3}], "neither a string"),
         ([{"role": "assistant", "content": None}], 'no "content"'),
         ([{"role": "assistant", "content": "\ud800"}], "lone surrogate"),
         ([{"role": "assistant", "content": "\ufdd0"}], "FDD0"),
         ([*CHATS[1], {"role": "Assistant", "content": "a"}], "Message 3 has the role 'Assistant'"),
+        ([{"role": "user", "content": [{"type": "image"}]}], "neither a string"),
+        ([{"role": "assistant", "content": "a", "weight": 0.5}], "must be 0 or 1"),
+        ([{"role": "assistant", "tool_calls": "[{"}], "not valid JSON"),
         ("plain", "the first document has messages"),
     ],
 )
@@ -102,7 +105,7 @@ def test_a_bad_chat_is_named_or_skipped(tmp_path, chat, cause):
         ("{{ messages.__class__.__mro__ }}", "unsafe"),
         ("{{ messages.append(1) }}", "unsafe"),
         ("{% if %}", "not valid, at line 1"),
-        ("{{ messages | length }}", "rewrites earlier text"),
+        ("{{ messages | length }}", "drops the text of message 1"),
     ],
 )
 def test_a_bad_template_is_refused(tmp_path, template, cause):

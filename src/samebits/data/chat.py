@@ -3,101 +3,132 @@
 import json
 import re
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from datetime import datetime
-from functools import lru_cache
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NoReturn
 
 from samebits.config import Table
 from samebits.data import hub, vocabulary
+from samebits.data.messages import Chat, Messages, normalised
+from samebits.data.turns import CLOSE, OPEN, Span, answers
 from samebits.errors import Refused
 from samebits.text import printable
 from samebits.userfiles import read_text
 
-Messages = Sequence[Mapping[str, Any]]
-Tools = Sequence[Mapping[str, Any]] | None
-
-_TAGGED = re.compile(r"\{%[-+]?\s*generation\s*[-+]?%\}")
-# Unicode sets these two aside for a program's own use. They stand for the generation tags.
-_OPEN, _CLOSE = "\ufdd0", "\ufdd1"
-_ROLES = ("system", "user", "assistant", "tool")
-_REASONING = ("reasoning_content", "thinking", "reasoning")
+# Sample messages, which show how a template ends an answer.
+_ASKED = {"role": "user", "content": "Question"}
+_SAID = {"role": "assistant", "content": "Zq7"}
+_CALL = {"id": "a1b2c3d4e", "type": "function", "function": {"name": "Zq7", "arguments": {}}}
+_RESULT = {"role": "tool", "tool_call_id": "a1b2c3d4e", "name": "f", "content": "Question"}
 
 
-class Chat(NamedTuple):
-    messages: Messages
-    tools: Tools = None
-
-
-class ChatTemplate(NamedTuple):
-    """`templates` are Jinja sources by name, `tokens` have names such as `eos_token`, and `ends`
-    are the texts that end a turn.
+@dataclass(frozen=True)
+class ChatTemplate:
+    """`templates` are Jinja sources by name, and `tokens` have names such as `eos_token`. `ends`
+    are the end tokens that the settings name, and `added` are all added tokens.
     """
 
     templates: Mapping[str, str]
     tokens: Mapping[str, str]
     ends: tuple[str, ...]
+    added: tuple[str, ...]
 
-    def render(self, messages: Messages, tools: Tools = None, *, prompt: bool = False) -> str:
+    def render(self, messages: Messages, tools: Any = None, *, prompt: bool = False) -> str:
         """A chat's text. With `prompt`, it ends where the assistant's next turn would begin.
 
         It has every special token that it needs, so add none when you encode it.
         """
-        return self._render(_checked(messages), tools, prompt)
+        chat = self._fitted(Chat(messages, tools))
+        return self._render(chat, chat.messages, prompt)
 
-    def turns(self, messages: Messages, tools: Tools = None) -> tuple[str, list[tuple[int, int]]]:
-        """A chat's text, and the ranges of its characters that the assistant wrote."""
-        messages = _checked(messages)
-        if _TAGGED.search(self._chosen(tools)):
-            return self._tagged_turns(messages, tools)
-        text = self._render(messages, tools, False)
-        answers = [i for i, message in enumerate(messages) if message["role"] == "assistant"]
-        return text, [self._turn(text, messages, tools, index) for index in answers]
+    def turns(self, chat: Chat) -> tuple[str, list[Span]]:
+        """A chat's text, and the ranges of its characters that are targets."""
+        chat = self._fitted(chat)
+        found = answers(chat.messages, partial(self._render, chat, tags=True), self._ending)
+        if chat.tools:
+            without = self._render(chat._replace(tools=None), chat.messages, False)
+            if found[0].startswith(without):
+                raise Refused("The chat template drops its tools. Use a template that writes them.")
+        return found
 
-    def _tagged_turns(self, messages: Messages, tools: Tools) -> tuple[str, list[tuple[int, int]]]:
-        text = self._render(messages, tools, False)
-        parts = re.split(f"[{_OPEN}{_CLOSE}]", self._render(messages, tools, False, marked=True))
-        if "".join(parts) != text:
-            raise Refused("It holds U+FDD0 or U+FDD1, which are not characters. Remove them.")
-        spans, at = [], 0
-        for number, part in enumerate(parts):
-            if number % 2:
-                spans.append((at, at + len(part)))
-            at += len(part)
-        return text, spans
+    @cached_property
+    def stops(self) -> tuple[str, ...]:
+        """The tokens at which an answer is over, whether the settings name them or not."""
+        last = self._following([_ASKED, _SAID])
+        ends = [token for token in last if token in (*self.ends, *self._earlier_end)]
+        stops = [*self.ends, *(ends[:1] or last[:1] or self._earlier_end)]
+        call = {"role": "assistant", "content": "", "tool_calls": [_CALL, _CALL]}
+        if not set(stops) & set(self._following([_ASKED, call, _RESULT])):
+            calls = self._following([_ASKED, call])
+            stops += [token for token in calls[-1:] if calls.count(token) == 1]
+        return tuple(stops)
 
-    def _turn(self, text: str, messages: Messages, tools: Tools, index: int) -> tuple[int, int]:
-        """Without tags, a turn is what a message adds to the prompt that asks for it."""
-        last = index == len(messages) - 1
-        through = text if last else self._render(messages[: index + 1], tools, False)
-        prompt = self._render(messages[:index], tools, True) if index else None
-        if prompt is None:  # Few templates can render an empty chat, so look for the words.
-            prompt = text[: max(text.find(str(messages[0].get("content", "")).strip()), 0)]
-        if text.startswith(prompt):
-            if text.startswith(through):
-                return len(prompt), len(through)
-            # Some templates write a chat's last turn in another way, such as with its reasoning.
-            ending = re.compile(f"({'|'.join(map(re.escape, self.ends))})\n*")
-            if self.ends and (found := ending.search(text, len(prompt))):
-                return len(prompt), found.end()
-        raise Refused(
-            f"The chat template rewrites earlier text at message {index + 1}, so the assistant's "
-            "turn can't be found. Put {% generation %} and {% endgeneration %} around it there."
+    @cached_property
+    def _earlier_end(self) -> list[str]:
+        """What ends an answer when the chat goes on. It need not be a stop, as in gpt-oss."""
+        found = self._following([_ASKED, _SAID, _ASKED])
+        return [token for token in found if token in self.ends][:1] or found[:1]
+
+    @cached_property
+    def _ending(self) -> re.Pattern[str]:
+        """An end token, with the line feeds that belong to its turn and not to the next."""
+        tokens = _any_of([*self.stops, *self._earlier_end])
+        own_lines = re.search(f"(?:{tokens})\n", self._tail([_ASKED, _SAID]))
+        return re.compile(f"(?:{tokens})\n*" if own_lines else tokens)
+
+    @cached_property
+    def _calls_need_null(self) -> bool:
+        """Some templates write a tool call only if the message's content is null."""
+        call = normalised(Chat([{"role": "assistant", "tool_calls": [_CALL]}])).messages[0]
+        return not self._tail([_ASKED, call]) and bool(
+            self._tail([_ASKED, {**call, "content": None}])
         )
 
-    def _chosen(self, tools: Tools) -> str:
-        return self.templates.get("tool_use" if tools else "default", self.templates["default"])
+    def _following(self, messages: Messages) -> list[str]:
+        tail = self._tail(self._fitted(Chat(messages)).messages)
+        return re.findall(_any_of([*self.ends, *self.added]), tail)
 
-    def _render(self, messages: Messages, tools: Tools, prompt: bool, marked: bool = False) -> str:
-        template = _compiled(self._chosen(tools), marked)
-        keys = {"tools": tools, "documents": None, "add_generation_prompt": prompt}
+    def _tail(self, messages: Messages) -> str:
+        """What the template writes between the sample answer and the next message."""
         try:
-            return str(template.render(messages=messages, **keys, **self.tokens))
+            text = self._render(Chat(messages, None, {}), messages, False)
+        except Refused:  # A real chat of this kind will be refused, with the cause.
+            return ""
+        return text.partition(_SAID["content"])[2].partition(_ASKED["content"])[0]
+
+    def _fitted(self, given: Chat) -> Chat:
+        """The normal form, but for the two points on which templates disagree."""
+        chat = normalised(given)
+        messages = [dict(message) for message in chat.messages]
+        for message in messages:
+            if message["role"] == "developer" and "developer" not in self.templates["default"]:
+                message["role"] = "system"
+            if "tool_calls" in message and not message["content"] and self._calls_need_null:
+                message["content"] = None
+        return chat._replace(messages=messages)
+
+    def _render(self, chat: Chat, messages: Messages, prompt: bool, tags: bool = False) -> str:
+        name = "tool_use" if chat.tools and "tool_use" in self.templates else "default"
+        template = _compiled(self.templates[name], tags)
+        keys = {"messages": messages, "tools": chat.tools, "add_generation_prompt": prompt}
+        try:
+            return str(
+                template.render({"documents": None, **self.tokens, **chat.variables, **keys})
+            )
         except Exception as error:  # A template is a program, and may raise anything.
             raise Refused(f"The chat template fails: {printable(str(error))}.") from None
 
 
-def load_template(folder: Path, keys: Table, ends: tuple[str, ...]) -> ChatTemplate:
+def _any_of(tokens: Sequence[str]) -> str:
+    """A pattern for these tokens. With none, it matches nothing."""
+    return "|".join(map(re.escape, sorted(tokens, key=len, reverse=True))) or "(?!)"
+
+
+def load_template(
+    folder: Path, keys: Table, ends: tuple[str, ...], added: tuple[str, ...]
+) -> ChatTemplate:
     """The template of the tokenizer in `folder`, whose settings are `keys`."""
     given = keys.get("chat_template")
     templates = {"default": given}
@@ -117,27 +148,8 @@ def load_template(folder: Path, keys: Table, ends: tuple[str, ...]) -> ChatTempl
     for source in sources.values():
         _compiled(source, False)
     named = {key: vocabulary.content(keys[key]) for key in keys if key.endswith("_token")}
-    return ChatTemplate(sources, {key: text for key, text in named.items() if text}, ends)
-
-
-def _checked(messages: Messages) -> Messages:
-    """The messages as transformers gives them to a template: with no nulls, which tables add."""
-    checked = []
-    for number, given in enumerate(messages, 1):
-        if not isinstance(given, Mapping) or not isinstance(given.get("role"), str):
-            raise Refused(f'Message {number} must be an object with a "role" and a "content".')
-        role = given["role"]
-        if role not in _ROLES and role.strip(" .:").lower() in _ROLES:  # It would miss the mask.
-            raise Refused(
-                f"Message {number} has the role {role!r}, not one of {', '.join(_ROLES)}."
-            )
-        message = {key: value for key, value in given.items() if value is not None}
-        if reasoning := [message[key] for key in _REASONING if key in message]:
-            message = {"thinking": reasoning[0], **message, "reasoning_content": reasoning[0]}
-        if len(message) == 1:
-            raise Refused(f'Message {number} has no "content".')
-        checked.append(message)
-    return checked
+    tokens = {key: text for key, text in named.items() if text}
+    return ChatTemplate(sources, tokens, ends, added)
 
 
 @lru_cache(maxsize=8)
@@ -153,7 +165,7 @@ def _compiled(source: str, marked: bool) -> Any:
             return jinja.nodes.CallBlock(self.call_method("_turn"), [], [], body, lineno=line)
 
         def _turn(self, caller: Callable[[], str]) -> str:
-            return _OPEN + caller() + _CLOSE if marked else caller()
+            return OPEN + caller() + CLOSE if marked else caller()
 
     def refuse(message: str) -> NoReturn:
         raise jinja.TemplateError(message)

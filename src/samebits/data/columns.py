@@ -28,7 +28,9 @@ def rows(
     try:
         if path.suffix.lower() == ".parquet":
             reader = hub.extra("pyarrow.parquet").ParquetFile
-            table = reader(file, buffer_size=1 << 20, pre_buffer=False)
+            table = reader(
+                file, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
+            )
             names = chosen(table.schema_arrow.names)
             batches = table.iter_batches(_ROWS, columns=names, use_threads=False)
         else:
@@ -50,8 +52,21 @@ def rows(
 def _records(batch: Any) -> list[dict[str, object] | None]:
     """The rows of a batch, with None for one whose strings can't be decoded."""
     try:
-        return list(batch.to_pylist())
+        return [{name: _plain(row[name]) for name in row} for row in batch.to_pylist()]
     except UnicodeDecodeError:
         if len(batch) == 1:
             return [None]
         return [row for at in range(len(batch)) for row in _records(batch.slice(at, 1))]
+
+
+def _plain(value: Any) -> Any:
+    """The value as JSON would have it. A struct has the keys of all other rows too, as nulls."""
+    if isinstance(value, bytes):
+        return value.decode()
+    if isinstance(value, dict):
+        return {key: _plain(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list) and value and isinstance(value[0], tuple):  # a map
+        return {_plain(key): _plain(item) for key, item in value}
+    if isinstance(value, list):
+        return [_plain(item) for item in value]
+    return value

@@ -13,8 +13,8 @@ import msgspec
 
 from samebits.data import columns, hub
 from samebits.data.bucket import File
-from samebits.data.chat import Chat
-from samebits.data.json_records import Found, Lines, Record, looks_like_json, records, text_in
+from samebits.data.json_records import Found, Lines, looks_like_json, records, text_in
+from samebits.data.messages import BESIDE, Chat, chat_in
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
@@ -107,7 +107,7 @@ def _passages(file: BinaryIO, path: Path, field: str | None, prompt: str | None)
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
     if path.suffix.lower() in columns.SUFFIXES:
         needed = [field or "text", *filter(None, [prompt])]
-        yield from _fields(columns.rows(file, path, needed, ["tools"]), field, prompt)
+        yield from _fields(columns.rows(file, path, needed, BESIDE), field, prompt)
         return
     with _unpacked(file, path) as plain:
         if field or prompt or _suffix(path) in _JSON_LINES:
@@ -181,7 +181,7 @@ def _fields(
         where, record = each
         if isinstance(record, Refused):
             yield record
-        elif field and not prompt_field and (chat := _chat(record, field)):
+        elif field and not prompt_field and (chat := chat_in(record, field)):
             if chat.messages:
                 yield Passage(chat, where=where)
         else:
@@ -191,10 +191,3 @@ def _fields(
                     yield Passage(text, prompt, where=where)
             except Refused as problem:
                 yield problem
-
-
-def _chat(record: Record, field: str) -> Chat | None:
-    messages, tools = record.get(field), record.get("tools")
-    if isinstance(messages, list) and all(isinstance(message, dict) for message in messages):
-        return Chat(messages, tools if tools and isinstance(tools, list) else None)
-    return None

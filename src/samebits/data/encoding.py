@@ -8,8 +8,9 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.data.chat import Chat, ChatTemplate
+from samebits.data.chat import ChatTemplate
 from samebits.data.documents import Part, Passage, Undecoded, decoded, parts_of
+from samebits.data.messages import Chat
 from samebits.data.tokenizer import PublishedTokenizer, Tokenizer
 from samebits.data.workers import in_order
 from samebits.errors import Refused
@@ -174,7 +175,7 @@ def _rendered(
     template: ChatTemplate, passage: Passage
 ) -> tuple[str, list[tuple[int, int]]] | Refused:
     try:
-        text, turns = template.turns(*cast(Chat, passage.text))
+        text, turns = template.turns(cast(Chat, passage.text))
         text.encode()
     except Refused as problem:
         return Refused(f"{passage.where} has a bad chat. {problem}")

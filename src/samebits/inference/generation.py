@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from samebits.arithmetic import panels
 from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.config import PrecisionName, convert
-from samebits.data.chat import Messages
 from samebits.data.chunks import fingerprint_of
+from samebits.data.messages import Messages
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph

@@ -4,7 +4,7 @@ import operator
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, cast
 
-from samebits.data.chat import Messages
+from samebits.data.messages import Messages
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 

@@ -13,8 +13,9 @@ import numpy as np
 from samebits import data as datasets
 from samebits.arithmetic.floats import Array
 from samebits.config import PrecisionName
-from samebits.data.chat import Chat, ChatTemplate
+from samebits.data.chat import ChatTemplate
 from samebits.data.encoding import in_turns, prompt_tokens
+from samebits.data.messages import Chat
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
@@ -105,7 +106,7 @@ def _rows(runner: Runner, items: Sequence[Any]) -> list[_Row]:
 
 def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
     if template and (isinstance(item, Chat) or prompts.is_chat(item)):
-        text, turns = template.turns(*item) if isinstance(item, Chat) else template.turns(item)
+        text, turns = template.turns(item if isinstance(item, Chat) else Chat(item))
         if not turns:
             raise Refused('It has no message with the role "assistant".')
         ((ids, places),) = runner.tokenizer.located([prompts.valid(text)])

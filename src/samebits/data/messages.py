@@ -1,0 +1,148 @@
+"""Puts the records of public chat sets into the one form that chat templates read."""
+
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+from samebits.errors import Refused
+
+Message = dict[str, Any]
+Messages = Sequence[Mapping[str, Any]]
+
+BESIDE = ("tools", "functions", "system", "chat_template_kwargs")  # fields that belong to a chat
+REASONING = ("reasoning_content", "thinking", "reasoning")
+_ROLES = ("system", "user", "assistant", "tool")
+_OTHER_NAMES = {
+    "human": "user",
+    **dict.fromkeys(("gpt", "chatgpt", "model", "bot", "function_call"), "assistant"),
+    **dict.fromkeys(("function", "function_response", "observation"), "tool"),
+}
+
+
+class Chat(NamedTuple):
+    """A chat as it was given. `variables` are for the template, such as `enable_thinking`."""
+
+    messages: Messages
+    tools: Any = None
+    variables: Any = None
+
+
+class Arguments(dict[str, Any]):
+    """A call's arguments. Some templates read them as an object, and others as its JSON text."""
+
+    def __str__(self) -> str:
+        return json.dumps(self, ensure_ascii=False)
+
+    def __radd__(self, before: str) -> str:
+        return before + str(self)
+
+
+def chat_in(record: Mapping[str, Any], field: str) -> Chat | None:
+    """The record's chat, if that field holds messages."""
+    messages = record.get(field)
+    if not isinstance(messages, list) or not all(isinstance(each, dict) for each in messages):
+        return None
+    if messages and (system := record.get("system")):
+        first = messages[0]
+        if first.get("content", first.get("value")) != system:
+            messages = [{"role": "system", "content": system}, *messages]
+    tools = record.get("tools") or record.get("functions")
+    return Chat(messages, tools, record.get("chat_template_kwargs"))
+
+
+def normalised(chat: Chat) -> Chat:
+    """Every message has a `role` and a text as `content`, and no part is JSON text or null."""
+    messages = []
+    for number, given in enumerate(chat.messages, 1):
+        try:
+            messages.append(_message(given))
+        except Refused as problem:
+            raise Refused(f"Message {number} {problem}") from None
+    try:
+        tools = _objects(chat.tools, "tools")
+        variables = _objects(chat.variables, "chat_template_kwargs")
+    except Refused as problem:
+        raise Refused(f"It {problem}") from None
+    return Chat(messages, tools or None, variables[0] if variables else {})
+
+
+def is_trained(message: Mapping[str, Any]) -> bool:
+    """Whether it is an answer that its record doesn't keep as mere context."""
+    wanted = all(message.get(key, True) for key in ("weight", "train", "training"))
+    return message["role"] == "assistant" and wanted and not message.get("masked")
+
+
+def _message(given: object) -> Message:
+    pairs = given.items() if isinstance(given, Mapping) else ()
+    message = {key: value for key, value in pairs if value is not None}
+    role = message.pop("role" if "role" in message else "from", None)
+    if not isinstance(role, str):
+        raise Refused('must be an object with a "role" and a "content", or a "from" and a "value".')
+    known = (*_ROLES, *_OTHER_NAMES)
+    if role not in known and role.strip(" .:").lower() in known:  # It would miss the mask.
+        raise Refused(f"has the role {role!r}, not one of {', '.join(_ROLES)}.")
+    message["role"] = _OTHER_NAMES.get(role, role)
+    if message["role"] == "assistant":
+        for key in ("weight", "train", "training", "masked"):
+            if message.get(key, 1) not in (0, 1):
+                raise Refused(f'has {message[key]!r} as its "{key}", which must be 0 or 1.')
+
+    content = message.pop("content" if "content" in message else "value", None)
+    calls = message.pop("tool_calls", None) or message.pop("function_call", None)
+    if role == "function_call":
+        content, calls = "", content
+    if calls := _objects(calls, "tool calls"):
+        message["tool_calls"] = [_call(call) for call in calls]
+    reasoning = [text for key in REASONING if (text := message.pop(key, None))]
+    if reasoning:
+        message |= dict.fromkeys(REASONING, _text(reasoning[0], role))
+    if content is None and not calls and not reasoning:
+        raise Refused('has no "content".')
+    return message | {"content": "" if content is None else _text(content, message["role"])}
+
+
+def _text(content: object, role: str) -> str:
+    if isinstance(content, str):
+        return content
+    if isinstance(content, list) and all(map(_is_text_part, content)):
+        return "".join(part["text"] for part in content)
+    if role == "tool":
+        return json.dumps(content, ensure_ascii=False, default=str)
+    raise Refused("has content that is neither a string nor a list of text parts.")
+
+
+def _is_text_part(part: object) -> bool:
+    if not isinstance(part, Mapping):
+        return False
+    return isinstance(part.get("text"), str) and str(part.get("type", "text")).endswith("text")
+
+
+def _call(call: Message) -> Message:
+    if "function" not in call:
+        function = {key: value for key, value in call.items() if key not in ("id", "type")}
+        call = {"type": "function", **call, "function": function}
+    function = call["function"]
+    if not isinstance(function, Mapping) or not isinstance(function.get("name"), str):
+        raise Refused('has a tool call with no "name".')
+    given = _objects(function.get("arguments", function.get("parameters")), "arguments")
+    if len(given) > 1:
+        raise Refused("has a list as the arguments of a tool call. They must be one object.")
+    return call | {"function": {**function, "arguments": Arguments(*given)}}
+
+
+def _objects(value: object, what: str) -> list[Message]:
+    """Tables often keep nested values as JSON text: the whole list, or each of its items."""
+    if isinstance(value, str):
+        try:
+            value = json.loads(value.strip() or "null")
+        except (ValueError, RecursionError) as error:
+            raise Refused(f"has {what} that are not valid JSON: {error}.") from None
+        if isinstance(value, str):
+            return _objects(value, what)
+    if value is None:
+        return []
+    if isinstance(value, list | tuple):
+        return [each for item in value for each in _objects(item, what)]
+    if not isinstance(value, Mapping):
+        raise Refused(f"has {what} that are not JSON objects.")
+    return [dict(value)]

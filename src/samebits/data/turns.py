@@ -1,0 +1,188 @@
+"""Finds the assistant's answers in a rendered chat.
+
+The chat is rendered again with marks around the text of each message, which show where the
+template put it, and whether it did. An answer begins where the generation prompt would end, runs
+through its end token, and never reaches a mark of another message.
+"""
+
+import re
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from samebits.data.messages import REASONING, Messages, is_trained
+from samebits.errors import Refused
+
+Span = tuple[int, int]
+# Renders messages, with the generation prompt or without.
+Render = Callable[[Messages, bool], str]
+
+# Unicode sets these aside for a program's own use. The first two stand for the generation tags.
+OPEN, CLOSE, _LEFT, _RIGHT = "\ufdd0\ufdd1\ufdd2\ufdd3"
+_MARK = re.compile(f"{_LEFT}(\\d+)([a-z]+){_RIGHT}")
+_TAG = re.compile(f"[{OPEN}{CLOSE}]")
+# Templates trim a text and look for tags such as <think> at its edges, so marks go inside those.
+_EDGE = re.compile(r"(?:\s|<[^<>]*>)*")
+_REVERSED_EDGE = re.compile(r"(?:\s|>[^<>]*<)*")
+_SYMBOL = re.compile(r"<[^<>]*>|\[[^\[\]]*\]|.", re.DOTALL)
+
+
+def answers(messages: Messages, render: Render, ending: re.Pattern[str]) -> tuple[str, list[Span]]:
+    """The chat's text, and its ranges that are targets. `ending` matches what ends an answer."""
+    text = _TAG.sub("", render(messages, False))
+    if re.search(f"[{OPEN}-{_RIGHT}]", "".join(str(m["content"]) for m in messages) + text):
+        raise Refused("It holds one of U+FDD0 to U+FDD3, which are not characters. Remove them.")
+    marked = [_marked(message, index) for index, message in enumerate(messages)]
+    layout = _Layout(render(marked, False))
+    _require_rendered(messages, marked, layout, render)
+    if layout.text != text:  # Templates test for empty texts, and edit the system's.
+        marked = [
+            given if given["role"] == "system" or not _core(given["content"] or "")[1] else each
+            for given, each in zip(messages, marked, strict=True)
+        ]
+        layout = _Layout(render(marked, False))
+    if layout.text != text:
+        raise Refused("The chat template rewrites the messages, so the answers can't be found.")
+
+    spans, done = [], 0
+    for index, message in enumerate(messages):
+        if message["role"] != "assistant":
+            continue
+        prompt = _Layout(render(marked[:index], True)) if index else None
+        start = layout.start(index, prompt)
+        before, after = layout.neighbours(index, start)
+        if start < done or any(not start <= at <= after for at in layout.places(index)):
+            raise Refused(f"The chat template mixes message {index + 1} with the others.")
+        said = max(layout.places(index), default=start)
+        said = max(said, _after_calls(text, message, index, start, after))
+        end = ending.search(text, said, after)
+        if end is None and index == len(messages) - 1:
+            text += _next_marker(messages, render, ending)
+            after = len(text)
+            end = ending.search(text, said)
+        if end is None:
+            raise Refused(
+                f"The chat template puts no end token after message {index + 1}, so the model "
+                "would not learn to stop. Have it write one, or name its own as an eos_token_id."
+            )
+        done = end.start()
+        if is_trained(message):
+            whole = start, len(text) if index == len(messages) - 1 else end.end()
+            spans += layout.tagged(whole, end.end(), (before, after)) or [whole]
+    return text, spans
+
+
+class _Layout:
+    """A marked rendering, taken apart into its text, its marks and its generation tags."""
+
+    def __init__(self, rendered: str) -> None:
+        self.marks: dict[tuple[int, str], int] = {}  # by message and name, in the text's order
+        tags, parts, size, taken = [], [], 0, 0
+        for found in re.finditer(f"{_MARK.pattern}|{_TAG.pattern}", rendered):
+            parts.append(rendered[taken : found.start()])
+            size += len(parts[-1])
+            taken = found.end()
+            if found[1]:
+                self.marks[int(found[1]), found[2]] = size
+            else:
+                tags.append(size)
+        self.text = "".join(parts) + rendered[taken:]
+        self._tags = list(zip(tags[::2], tags[1::2], strict=False))
+
+    def places(self, index: int) -> list[int]:
+        return [at for (owner, _), at in self.marks.items() if owner == index]
+
+    def start(self, index: int, prompt: "_Layout | None") -> int:
+        """Steps from the mark before an answer over what its prompt has there too."""
+        first = min(self.places(index), default=len(self.text))
+        if prompt is None:  # Few templates can render an empty chat.
+            return first
+        shared = [mark for mark in prompt.marks if mark in self.marks]
+        anchor = max(shared, key=prompt.marks.__getitem__, default=None)
+        at, theirs = (self.marks[anchor], prompt.marks[anchor]) if anchor else (0, 0)
+        for symbol in _SYMBOL.findall(prompt.text, theirs):
+            if at + len(symbol) > first or not self.text.startswith(symbol, at):
+                break
+            at += len(symbol)
+        return at
+
+    def neighbours(self, index: int, start: int) -> Span:
+        """Where the text of other messages ends before an answer, and begins after it."""
+        earlier = [at for (owner, _), at in self.marks.items() if owner < index and at <= start]
+        others = [
+            at
+            for (owner, _), at in self.marks.items()
+            if owner > index or (owner < index and at > start)
+        ]
+        return max(earlier, default=0), min(others, default=len(self.text))
+
+    def tagged(self, answer: Span, end: int, room: Span) -> list[Span]:
+        """The template's own choice within an answer's `room`, taken on through its end token."""
+        spans = [tag for tag in self._tags if tag[0] < answer[1] and tag[1] > answer[0]]
+        if not spans or spans[0][0] < room[0] or spans[-1][1] > room[1]:
+            return []
+        return [*spans[:-1], (spans[-1][0], max(spans[-1][1], end))]
+
+
+def _core(text: str) -> tuple[str, str, str]:
+    """A text's leading spaces and tags, the rest, and its trailing ones."""
+    head = next(_EDGE.finditer(text))[0]
+    rest = text[len(head) :]
+    size = len(rest) - next(_REVERSED_EDGE.finditer(rest[::-1])).end()
+    return head, rest[:size], rest[size:]
+
+
+def _marked(message: Mapping[str, Any], index: int) -> Mapping[str, Any]:
+    def around(text: str, name: str) -> str:
+        head, core, tail = _core(text)
+        return f"{head}{_LEFT}{index}{name}{_RIGHT}{core}{_LEFT}{index}{name}end{_RIGHT}{tail}"
+
+    marked = dict(message)
+    if message["content"] or (message["role"] != "assistant" and message["content"] == ""):
+        marked["content"] = around(message["content"], "text")
+    if message.get("reasoning", "").strip():
+        marked |= dict.fromkeys(REASONING, around(message["reasoning"], "reasoning"))
+    return marked
+
+
+def _require_rendered(
+    messages: Messages, marked: Messages, layout: _Layout, render: Render
+) -> None:
+    """A template may forget an answer's reasoning once the chat has moved on, but nothing else."""
+    for index, message in enumerate(messages):
+        for key, name in ("content", "text"), ("reasoning", "reasoning"):
+            wanted = {(index, name), (index, f"{name}end")}
+            if not _core(message.get(key) or "")[1] or wanted <= layout.marks.keys():
+                continue
+            shown = layout.places(index) or "tool_calls" in message
+            if message["role"] == "assistant" and shown:
+                if not is_trained(message):
+                    continue
+                if wanted <= _Layout(render(marked[: index + 1], False)).marks.keys():
+                    continue
+            if name == "text" and (index, "textend") in layout.marks:
+                name = "reasoning" if message["role"] == "assistant" else "start"
+            raise Refused(
+                f"The chat template drops the {name} of message {index + 1}, whose role is "
+                f"{message['role']!r}. Move or remove it, or use a template that writes it."
+            )
+
+
+def _after_calls(text: str, message: Mapping[str, Any], index: int, at: int, limit: int) -> int:
+    """Where the name of the last tool call ends. Templates look names up, so they have no marks."""
+    for call in message.get("tool_calls", ()):
+        name = call["function"]["name"]
+        if (found := text.find(name, at, limit)) < 0:
+            raise Refused(
+                f"The chat template drops a tool call of message {index + 1}. "
+                "Use a template that writes it."
+            )
+        at = found + len(name)
+    return at
+
+
+def _next_marker(messages: Messages, render: Render, ending: re.Pattern[str]) -> str:
+    """Some templates end an answer only with the marker of whoever speaks next."""
+    role = "tool" if "tool_calls" in messages[-1] else "user"
+    longer = render([*messages, {"role": role, "content": _LEFT}], False)
+    found = list(ending.finditer(longer.partition(_LEFT)[0]))
+    return found[-1][0] if found else ""

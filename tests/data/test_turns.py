@@ -1,0 +1,181 @@
+"""Which text of a chat is a target, for each way in which templates write turns."""
+
+import json
+
+import numpy as np
+import pytest
+
+from samebits import Refused, prepare
+from samebits.data.tokenizer import load_tokenizer
+from samebits.models.hf.folder import tokenizer_files
+from tests import needs
+from tests.data import tokenizers
+
+ADDED = ["<go>", "<done>", "<last>", "<user>", "<bot>"]
+EACH = "{% for m in messages %}"
+ASK = "{% endfor %}{% if add_generation_prompt %}<go>assistant\n{% endif %}"
+BODY = "{{ m.content }}{% for c in m.tool_calls %}{{ c.function | tojson }}{% endfor %}"
+HEAD = "<go>{{ m.role }}\n"
+PLAIN = EACH + HEAD + BODY + "<done>\n" + ASK
+TOOLS = "{{ tools | tojson }}" + PLAIN
+TAGGED = PLAIN.replace(BODY, "{% generation %}" + BODY + "{% endgeneration %}")
+MARKERS = (
+    EACH + "{{ '<user>' if m.role == 'user' else '<bot>' }}{{ m.content }}{% endfor %}"
+    "{% if add_generation_prompt %}<bot>{% endif %}"
+)
+BRACKETS = (
+    EACH + "{% if m.role == 'user' %}[I] {{ m.content | trim }} [/I]"
+    "{% else %} {{ m.content | trim }} <end>{% endif %}{% endfor %}"
+)
+OWN_LAST = (
+    EACH + HEAD + BODY + "{{ '<last>' if loop.last and m.role != 'user' else '<done>' }}" + ASK
+)
+THINKS = PLAIN.replace(
+    BODY, "{% if loop.last and m.thinking %}<t>{{ m.thinking }}</t>{% endif %}" + BODY
+)
+
+
+def chat(*texts, **keys):
+    roles = ({"role": "user"}, {"role": "assistant", **keys})
+    return [roles[at % 2] | {"content": text} for at, text in enumerate(texts)]
+
+
+def save(folder, template):
+    needs.module("jinja2")
+    backend = tokenizers.byte_level(folder)
+    backend.add_special_tokens(ADDED)
+    backend.save(str(folder / "tokenizer.json"))
+    (folder / "chat_template.jinja").write_text(template)
+
+
+def prepared(folder, *records, path=None):
+    """The text of the tokens, and of each stretch of targets."""
+    if path is None:
+        path = folder / "a.jsonl"
+        path.write_text("\n".join(map(json.dumps, records)))
+    done = prepare(path, folder / "t.npy", field="messages", tokenizer=folder, overwrite=True)
+    tokens, mask = np.load(done.path), np.load(done.mask)
+    edges = np.flatnonzero(np.diff(mask, prepend=False, append=False)).reshape(-1, 2)
+    decode = load_tokenizer(folder).decode
+    return decode(tokens.tolist()), [decode(tokens[a:b].tolist()) for a, b in edges]
+
+
+@pytest.mark.parametrize(
+    ("template", "targets", "stop"),
+    [
+        (PLAIN, ["1<done>\n", "2<done>\n"], "<done>"),
+        (TAGGED, ["1<done>\n", "2<done>\n"], "<done>"),
+        (
+            PLAIN + "{{ '' if add_generation_prompt else '<end>' }}",
+            ["1<done>\n", "2<done>\n<end>"],
+            "<done>",
+        ),
+        (OWN_LAST, ["1<done>", "2<last>"], "<last>"),
+        (MARKERS, ["1<user>", "2<user>"], "<user>"),
+        (BRACKETS, [" 1 <end>", " 2 <end>"], "<end>"),
+    ],
+)
+@pytest.mark.parametrize("question", ["2", "", "<done> 1"])
+def test_targets_are_the_answers_through_a_stop(tmp_path, template, targets, stop, question):
+    save(tmp_path, template)
+    assert prepared(tmp_path, {"messages": chat("1", "1", question, "2")})[1] == targets
+    tokenizer = load_tokenizer(tmp_path)
+    assert {tokenizer.decode([token]) for token in tokenizer.stops} == {"<end>", stop}
+
+
+def test_the_export_stops_where_the_template_ends_a_turn(tmp_path):
+    save(tmp_path, PLAIN)
+    files = tokenizer_files([tmp_path]).files
+    stops = json.loads(files["generation_config.json"])["eos_token_id"]
+    assert load_tokenizer(tmp_path).decode(stops) == "<end><done>"
+
+
+@pytest.mark.parametrize("template", [PLAIN, TAGGED])
+@pytest.mark.parametrize("keys", [{"weight": 0}, {"train": False}, {"masked": True}])
+def test_an_answer_may_be_context_alone(tmp_path, template, keys):
+    save(tmp_path, template)
+    text, targets = prepared(tmp_path, {"messages": chat("a", "1", **keys) + chat("b", "2")})
+    assert "1<done>" in text and targets == ["2<done>\n"]
+
+
+@pytest.mark.parametrize(("opened", "last"), [("", "<t>r</t>2<done>\n"), ("<t>", "r</t>2<done>\n")])
+def test_a_template_may_forget_earlier_reasoning(tmp_path, opened, last):
+    save(tmp_path, THINKS.replace("assistant\n", f"assistant\n{opened}"))
+    messages = chat("a", "1", "b", "2", reasoning_content="r")
+    assert prepared(tmp_path, {"messages": messages})[1] == ["1<done>\n", last]
+
+
+CALL = {"name": "add", "arguments": {"a": 1}}
+TOOL = {"type": "function", "function": {"name": "add"}}
+CALLING = [
+    {"role": "system", "content": "s"},
+    {"role": "user", "content": "q"},
+    {"role": "assistant", "content": "", "tool_calls": [{"type": "function", "function": CALL}]},
+    {"role": "tool", "content": '{"sum": 1}'},
+    {"role": "assistant", "content": "1"},
+]
+
+
+@pytest.mark.parametrize(
+    ("template", "record", "cause"),
+    [
+        (PLAIN.replace("messages", "messages if m.role != 'system'"), {}, "text of message 1"),
+        (PLAIN.replace("messages", "messages if m.role != 'tool'"), {}, "text of message 4"),
+        (PLAIN.replace(BODY, "{{ m.content }}"), {}, "tool call of message 3"),
+        (PLAIN, {"tools": [TOOL]}, "drops its tools"),
+        (PLAIN, {"messages": chat("a", "1", thinking="r")}, "reasoning of message 2"),
+        (EACH + "{{ m.role }}: " + BODY + "{% endfor %}", {}, "no end token after message 3"),
+    ],
+)
+def test_what_a_template_leaves_out_is_named(tmp_path, template, record, cause):
+    save(tmp_path, template)
+    with pytest.raises(Refused, match=cause):
+        prepared(tmp_path, {"messages": CALLING} | record)
+
+
+AS_TEXT = {"name": "add", "arguments": '{"a":1}'}
+SHARED = {"human": "q", "function_call": json.dumps(CALL), "observation": '{"sum": 1}', "gpt": "1"}
+OPENAI = [
+    {"role": "developer", "content": [{"type": "text", "text": "s"}]},
+    {"role": "user", "content": "q", "tool_calls": None},
+    {"role": "assistant", "content": None, "function_call": AS_TEXT},
+    {"role": "function", "content": {"sum": 1}},
+    {"role": "assistant", "content": "1", "tool_calls": [], "weight": 1},
+]
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        {"messages": CALLING, "tools": [TOOL], "system": "s"},
+        {"messages": json.dumps(CALLING), "tools": json.dumps([TOOL])},
+        {"messages": OPENAI, "functions": [json.dumps(TOOL)]},
+        {
+            "messages": [{"from": k, "value": v} for k, v in SHARED.items()],
+            "system": "s",
+            "tools": [TOOL],
+        },
+    ],
+)
+def test_every_form_of_a_record_gives_the_same(tmp_path, record):
+    save(tmp_path, TOOLS)
+    text, targets = prepared(tmp_path, record)
+    right = tokenizers.auto(tmp_path).apply_chat_template(CALLING, tools=[TOOL], tokenize=False)
+    assert text == right and targets == [json.dumps(CALL) + "<done>\n", "1<done>\n"]
+
+
+def test_a_template_may_want_null_content_and_arguments_as_text(tmp_path):
+    calls = "{% for c in m.tool_calls %}{{ c.function.name + c.function.arguments }}{% endfor %}"
+    body = "{% if m.content is none %}" + calls + "{% else %}{{ m.content }}{% endif %}"
+    save(tmp_path, PLAIN.replace(BODY, body))
+    assert prepared(tmp_path, {"messages": CALLING})[1] == ['add{"a": 1}<done>\n', "1<done>\n"]
+
+
+def test_parquet_adds_no_nulls_to_calls(tmp_path):
+    save(tmp_path, PLAIN)
+    calls = [{"name": "f", "arguments": {key: 1}} for key in "ab"]
+    records = [{"messages": chat("q", "", tool_calls=[call])} for call in calls]
+    path = tmp_path / "a.parquet"
+    table = needs.module("pyarrow").Table.from_pylist(records)
+    needs.module("pyarrow.parquet").write_table(table, path)
+    assert prepared(tmp_path, path=path)[1] == [json.dumps(call) + "<done>\n" for call in calls]
