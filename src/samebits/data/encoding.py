@@ -76,6 +76,15 @@ class _PassageGroup(NamedTuple):
             yield found
 
 
+def _as_text(parts: Iterable[Part]) -> Iterator[Part]:
+    """Runs have trained on messages in JSON text as on any text, and need those tokens again."""
+    for found in decoded(parts):
+        chat = found.text if isinstance(found, Passage) else None
+        if isinstance(found, Passage) and isinstance(chat, Chat) and isinstance(chat.messages, str):
+            found.text = chat.messages
+        yield found
+
+
 def _stop(problem: Refused) -> None:
     raise problem
 
@@ -87,12 +96,15 @@ def pieces(
     prompt: str | None = None,
     on_bad: Callable[[Refused], None] = _stop,
     apart: bool = False,
+    json_chats: bool = False,
 ) -> Generator[TokenPiece, None, None]:
     """The tokens of every document, in order. `on_bad` gets each bad line.
 
-    With `apart`, no piece has more than one document.
+    With `apart`, no piece has more than one document. With `json_chats`, a field may hold
+    messages as JSON text.
     """
-    groups = _groups(parts_of(paths, field, prompt))
+    parts = parts_of(paths, field, prompt)
+    groups = _groups(parts if json_chats or field in (None, "text") else _as_text(parts))
     encode = _Encoder(tokenizer, apart).encode
     # Bytes are their own tokens, so sending them to other processes would be all of the work.
     encoded = (

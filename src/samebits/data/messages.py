@@ -1,6 +1,7 @@
 """Puts the records of public chat sets into the one form that chat templates read."""
 
 import json
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -12,6 +13,7 @@ Messages = Sequence[Mapping[str, Any]]
 BESIDE = ("tools", "functions", "system", "chat_template_kwargs")  # fields that belong to a chat
 REASONING = ("reasoning_content", "thinking", "reasoning")
 _ROLES = ("system", "user", "assistant", "tool")
+_AS_JSON = re.compile(r'\s*\[\s*\{\s*"(role|content|from|value)"\s*:')
 _OTHER_NAMES = {
     "human": "user",
     **dict.fromkeys(("gpt", "chatgpt", "model", "bot", "function_call"), "assistant"),
@@ -22,9 +24,10 @@ _OTHER_NAMES = {
 class Chat(NamedTuple):
     """A chat as it was given. `variables` are for the template, such as `enable_thinking`."""
 
-    messages: Messages
+    messages: Any
     tools: Any = None
     variables: Any = None
+    system: Any = None
 
 
 class Arguments(dict[str, Any]):
@@ -40,29 +43,29 @@ class Arguments(dict[str, Any]):
 def chat_in(record: Mapping[str, Any], field: str) -> Chat | None:
     """The record's chat, if that field holds messages."""
     messages = record.get(field)
-    if not isinstance(messages, list) or not all(isinstance(each, dict) for each in messages):
+    if isinstance(messages, str):
+        if field == "text" or not _AS_JSON.match(messages):
+            return None
+    elif not isinstance(messages, list) or not all(isinstance(each, dict) for each in messages):
         return None
-    if messages and (system := record.get("system")):
-        first = messages[0]
-        if first.get("content", first.get("value")) != system:
-            messages = [{"role": "system", "content": system}, *messages]
     tools = record.get("tools") or record.get("functions")
-    return Chat(messages, tools, record.get("chat_template_kwargs"))
+    return Chat(messages, tools, record.get("chat_template_kwargs"), record.get("system"))
 
 
 def normalised(chat: Chat) -> Chat:
     """Every message has a `role` and a text as `content`, and no part is JSON text or null."""
-    messages = []
-    for number, given in enumerate(chat.messages, 1):
-        try:
-            messages.append(_message(given))
-        except Refused as problem:
-            raise Refused(f"Message {number} {problem}") from None
+    subject, messages = "It", []
     try:
         tools = _objects(chat.tools, "tools")
         variables = _objects(chat.variables, "chat_template_kwargs")
+        system = _text(chat.system or "", "system")
+        for number, given in enumerate(_objects(chat.messages, "messages"), 1):
+            subject = f"Message {number}"
+            messages.append(_message(given))
     except Refused as problem:
-        raise Refused(f"It {problem}") from None
+        raise Refused(f"{subject} {problem}") from None
+    if system and messages[0]["content"] != system:
+        messages.insert(0, {"role": "system", "content": system})
     return Chat(messages, tools or None, variables[0] if variables else {})
 
 
@@ -72,9 +75,8 @@ def is_trained(message: Mapping[str, Any]) -> bool:
     return message["role"] == "assistant" and wanted and not message.get("masked")
 
 
-def _message(given: object) -> Message:
-    pairs = given.items() if isinstance(given, Mapping) else ()
-    message = {key: value for key, value in pairs if value is not None}
+def _message(given: Message) -> Message:
+    message = {key: value for key, value in given.items() if value is not None}
     role = message.pop("role" if "role" in message else "from", None)
     if not isinstance(role, str):
         raise Refused('must be an object with a "role" and a "content", or a "from" and a "value".')

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from itertools import chain
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Protocol
@@ -34,8 +35,11 @@ class Tokenizer(Protocol):
     vocab: int
     start: tuple[int, ...]  # what goes before every document
     end: int | None  # what goes after it
-    stops: frozenset[int]  # what ends a generated text
     built: str | None  # what transformers made of its files, for a run to keep
+
+    @property
+    def stops(self) -> frozenset[int]:
+        """What ends a generated text."""
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         """Each text's tokens. A continued text is the rest of one that was cut before a space."""
@@ -164,7 +168,7 @@ class PublishedTokenizer:
         self.start = tuple(probe.ids[: [*probe.special_tokens_mask, 0].index(0)])
         ends = self._named_ends(settings) or (self._implied_ends(probe) if rules > 1 else [])
         self.end = ends[0] if ends else None
-        self.stops = frozenset(ends)
+        self._ends = ends
         added = self.backend.get_added_tokens_decoder()
         self._end_texts = tuple(added[token].content for token in ends if token in added)
         # SentencePiece tokenizers put a space before every text, so a continued one loses its own.
@@ -193,7 +197,18 @@ class PublishedTokenizer:
         ]
 
     def chat_template(self) -> ChatTemplate:
-        return load_template(self._path.parent, self.keys, self._end_texts)
+        texts = (token.content for token in self.backend.get_added_tokens_decoder().values())
+        added = filter(str.strip, texts)
+        return load_template(self._path.parent, self.keys, self._end_texts, tuple(added))
+
+    @cached_property
+    def stops(self) -> frozenset[int]:
+        """A base model's settings often leave out the token with which its template ends turns."""
+        try:
+            of_turns = self.chat_template().stops
+        except Refused:  # Without a template it has no turns.
+            of_turns = ()
+        return frozenset([*self._ends, *map(self.backend.token_to_id, of_turns)])
 
     def opening(self, tokens: NDArray[Any]) -> tuple[int, ...]:
         written = self._rules > 1 and tuple(tokens[: len(self.start)].tolist()) == self.start

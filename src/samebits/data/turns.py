@@ -49,7 +49,7 @@ def answers(messages: Messages, render: Render, ending: re.Pattern[str]) -> tupl
             continue
         prompt = _Layout(render(marked[:index], True)) if index else None
         start = layout.start(index, prompt)
-        before, after = layout.neighbours(index, start)
+        _, after = layout.neighbours(index, start)
         if start < done or any(not start <= at <= after for at in layout.places(index)):
             raise Refused(f"The chat template mixes message {index + 1} with the others.")
         said = max(layout.places(index), default=start)
@@ -57,7 +57,6 @@ def answers(messages: Messages, render: Render, ending: re.Pattern[str]) -> tupl
         end = ending.search(text, said, after)
         if end is None and index == len(messages) - 1:
             text += _next_marker(messages, render, ending)
-            after = len(text)
             end = ending.search(text, said)
         if end is None:
             raise Refused(
@@ -66,8 +65,10 @@ def answers(messages: Messages, render: Render, ending: re.Pattern[str]) -> tupl
             )
         done = end.start()
         if is_trained(message):
-            whole = start, len(text) if index == len(messages) - 1 else end.end()
-            spans += layout.tagged(whole, end.end(), (before, after)) or [whole]
+            stop = end.end()
+            while index == len(messages) - 1 and (more := ending.match(text, stop)):
+                stop = more.end()  # the chat's own end token
+            spans += layout.tagged(index, (start, stop), end.end()) or [(start, stop)]
     return text, spans
 
 
@@ -115,10 +116,13 @@ class _Layout:
         ]
         return max(earlier, default=0), min(others, default=len(self.text))
 
-    def tagged(self, answer: Span, end: int, room: Span) -> list[Span]:
-        """The template's own choice within an answer's `room`, taken on through its end token."""
+    def tagged(self, index: int, answer: Span, end: int) -> list[Span]:
+        """The template's own choice, on through the end token, if it has just that answer."""
         spans = [tag for tag in self._tags if tag[0] < answer[1] and tag[1] > answer[0]]
-        if not spans or spans[0][0] < room[0] or spans[-1][1] > room[1]:
+        before, after = self.neighbours(index, answer[0])
+        if not spans or spans[0][0] < before or spans[-1][1] > after:
+            return []
+        if not all(any(first <= at <= last for first, last in spans) for at in self.places(index)):
             return []
         return [*spans[:-1], (spans[-1][0], max(spans[-1][1], end))]
 
