@@ -43,10 +43,12 @@ class ChatTemplate:
         chat = self._fitted(Chat(messages, tools))
         return self._render(chat, chat.messages, prompt)
 
-    def turns(self, chat: Chat) -> tuple[str, list[Span]]:
+    def turns(self, chat: Chat, *, training: bool = True) -> tuple[str, list[Span]]:
         """A chat's text, and the ranges of its characters that are targets."""
         chat = self._fitted(chat)
-        found = answers(chat.messages, partial(self._render, chat, tags=True), self._ending)
+        found = answers(
+            chat.messages, partial(self._render, chat, tags=True), self._ending, training
+        )
         if chat.tools:
             without = self._render(chat._replace(tools=None), chat.messages, False)
             if found[0].startswith(without):

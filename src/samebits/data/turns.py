@@ -23,26 +23,19 @@ _TAG = re.compile(f"[{OPEN}{CLOSE}]")
 # Templates trim a text and look for tags such as <think> at its edges, so marks go inside those.
 _EDGE = re.compile(r"(?:\s|<[^<>]*>)*")
 _REVERSED_EDGE = re.compile(r"(?:\s|>[^<>]*<)*")
+_REST_OF_LINE = re.compile(r".*\n+|")
 _SYMBOL = re.compile(r"<[^<>]*>|\[[^\[\]]*\]|.", re.DOTALL)
 
 
-def answers(messages: Messages, render: Render, ending: re.Pattern[str]) -> tuple[str, list[Span]]:
-    """The chat's text, and its ranges that are targets. `ending` matches what ends an answer."""
-    text = _TAG.sub("", render(messages, False))
-    if re.search(f"[{OPEN}-{_RIGHT}]", "".join(str(m["content"]) for m in messages) + text):
-        raise Refused("It holds one of U+FDD0 to U+FDD3, which are not characters. Remove them.")
-    marked = [_marked(message, index) for index, message in enumerate(messages)]
-    layout = _Layout(render(marked, False))
-    _require_rendered(messages, marked, layout, render)
-    if layout.text != text:  # Templates test for empty texts, and edit the system's.
-        marked = [
-            given if given["role"] == "system" or not _core(given["content"] or "")[1] else each
-            for given, each in zip(messages, marked, strict=True)
-        ]
-        layout = _Layout(render(marked, False))
-    if layout.text != text:
-        raise Refused("The chat template rewrites the messages, so the answers can't be found.")
+def answers(
+    messages: Messages, render: Render, ending: re.Pattern[str], training: bool
+) -> tuple[str, list[Span]]:
+    """The chat's text, and its ranges that are targets. `ending` matches what ends an answer.
 
+    Only `training` needs an end token. To be scored, an answer may end with its line.
+    """
+    marked, layout = _laid_out(messages, render)
+    text = layout.text
     spans, done = [], 0
     for index, message in enumerate(messages):
         if message["role"] != "assistant":
@@ -58,6 +51,8 @@ def answers(messages: Messages, render: Render, ending: re.Pattern[str]) -> tupl
         if end is None and index == len(messages) - 1:
             text += _next_marker(messages, render, ending)
             end = ending.search(text, said)
+        if end is None and not training:
+            end = _REST_OF_LINE.match(text, said, after)
         if end is None:
             raise Refused(
                 f"The chat template puts no end token after message {index + 1}, so the model "
@@ -125,6 +120,25 @@ class _Layout:
         if not all(any(first <= at <= last for first, last in spans) for at in self.places(index)):
             return []
         return [*spans[:-1], (spans[-1][0], max(spans[-1][1], end))]
+
+
+def _laid_out(messages: Messages, render: Render) -> tuple[Messages, _Layout]:
+    """The messages with marks that change nothing else in the text, and where those went."""
+    text = _TAG.sub("", render(messages, False))
+    if re.search(f"[{OPEN}-{_RIGHT}]", "".join(str(m["content"]) for m in messages) + text):
+        raise Refused("It holds one of U+FDD0 to U+FDD3, which are not characters. Remove them.")
+    marked = [_marked(message, index) for index, message in enumerate(messages)]
+    layout = _Layout(render(marked, False))
+    _require_rendered(messages, marked, layout, render)
+    if layout.text != text:  # Templates test for empty texts, and edit the system's.
+        marked = [
+            given if given["role"] == "system" or not _core(given["content"] or "")[1] else each
+            for given, each in zip(messages, marked, strict=True)
+        ]
+        layout = _Layout(render(marked, False))
+    if layout.text != text:
+        raise Refused("The chat template rewrites the messages, so the answers can't be found.")
+    return marked, layout
 
 
 def _core(text: str) -> tuple[str, str, str]:

@@ -106,7 +106,7 @@ def _rows(runner: Runner, items: Sequence[Any]) -> list[_Row]:
 
 def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
     if template and (isinstance(item, Chat) or prompts.is_chat(item)):
-        text, turns = template.turns(item if isinstance(item, Chat) else Chat(item))
+        text, turns = template.turns(item if isinstance(item, Chat) else Chat(item), training=False)
         if not turns:
             raise Refused('It has no message with the role "assistant".')
         ((ids, places),) = runner.tokenizer.located([prompts.valid(text)])
