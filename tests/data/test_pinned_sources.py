@@ -82,6 +82,16 @@ def test_a_run_goes_on_after_its_branch_has_moved(tmp_path, hub, model, data):
     assert (tmp_path / "out/tokenizer.json").read_bytes() == first.read_bytes()
 
 
+def test_an_adapter_names_the_commit_that_it_was_trained_on(tmp_path, hub):
+    hub("main", FIRST)
+    path = config(tmp_path, f'pretrained = "{NAME}"\n')
+    samebits.train_reference(path, tmp_path / "run", overrides=["lora.rank=2"])
+    hub("main", SECOND)
+    samebits.export(tmp_path / "run", tmp_path / "out", adapter=True)
+    keys = needs.module("peft").PeftConfig.from_pretrained(tmp_path / "out")
+    assert (keys.base_model_name_or_path, keys.revision) == (NAME, FIRST)
+
+
 def test_another_revision_is_another_job(tmp_path, hub):
     hub("main", FIRST)
     path = config(tmp_path, f'pretrained = "{NAME}"\n')

@@ -63,6 +63,17 @@ def test_transformers_tokenizes_computes_and_stops_as_the_run_did(tmp_path, make
         assert network.config.max_position_embeddings == 128
 
 
+@pytest.mark.parametrize("apart", [False, True])
+def test_the_padding_token_is_the_tokenizers(tmp_path, apart):
+    base = saved(tmp_path / "base", "llama3")
+    byte_level(folder := tmp_path / "tokenizer" if apart else base)
+    configure(folder, pad_token="<pad>")
+    export(trained(tmp_path, "tuned", folder.name), out := tmp_path / "out")
+    network = loaded(out)
+    assert network.config.pad_token_id == network.generation_config.pad_token_id == 400
+    assert auto(out).pad_token_id == 400
+
+
 def test_a_qwen2_with_its_own_tokenizer_stays_one(tmp_path):
     byte_level(saved(tmp_path / "base", "qwen2"))
     export(trained(tmp_path, "tuned"), tmp_path / "out")

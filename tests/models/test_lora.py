@@ -1,11 +1,14 @@
 """Adapters: the same bits in every layout, and exports that transformers and PEFT load."""
 
+import shutil
+
 import numpy as np
 import pytest
 
 import samebits
 from samebits import LoRA, Refused, nn
 from samebits.inference.opening import open_model
+from samebits.models.hf.load import PublishedWeights
 from tests import needs
 from tests.inference.runs import Classifier, points, training_logits
 from tests.models.folders import loaded, saved
@@ -152,3 +155,105 @@ def test_a_model_keeps_its_metrics_and_they_change_no_bit(tmp_path):
     assert first.metrics == steps("whole", nn.metric, None)[0].metrics  # B starts at zero
     steps("silent", lambda *_: None, lora)
     assert digests(tmp_path / "loud") == digests(tmp_path / "silent")
+
+
+def peft_logits(base, adapter):
+    return logits(needs.module("peft").PeftModel.from_pretrained(loaded(base), adapter).eval())
+
+
+@pytest.mark.parametrize("family", ["qwen2", "gpt2"])
+@pytest.mark.parametrize("train", ['"bias"', '"bias", "norm"'])
+def test_an_adapter_holds_trained_biases(tmp_path, family, train):
+    path = config(tmp_path, family, f"train = [{train}]")
+    samebits.train_reference(path, run := tmp_path / "run")
+    samebits.export(run, out := tmp_path / "adapter", adapter=True)
+    wanted = training_logits(run, PROMPT)
+    assert peft_logits(tmp_path / "base", out) == pytest.approx(wanted, abs=1e-4)
+
+
+def test_new_tokens_train_and_a_run_that_froze_them_goes_on(tmp_path, monkeypatch):
+    path, more = config(tmp_path), {"model.vocab": 412}
+    np.save(tmp_path / "tokens.npy", np.resize([409, 410, 411, 7], 400))
+    samebits.train_reference(path, tmp_path / "run", overrides=more)
+    weights = samebits.state_dict(tmp_path / "run")
+    for name in "model.embed_tokens.weight", "lm_head.weight":
+        assert len(np.unique(weights[name][409:], axis=0)) == 3
+    with monkeypatch.context() as earlier:
+        earlier.setattr(PublishedWeights, "lacks", lambda self, name: name not in self)
+        samebits.train_reference(path, tmp_path / "whole", overrides=more)
+        samebits.train_reference(path, tmp_path / "old", overrides=more, until=2)
+    samebits.train_reference(path, tmp_path / "old", overrides=more)
+    assert digests(tmp_path / "old") == digests(tmp_path / "whole") != digests(tmp_path / "run")
+
+
+def from_peft(folder, **keys):
+    torch, peft = needs.module("torch"), needs.module("peft")
+    torch.manual_seed(0)
+    keys = {"r": 3, "lora_alpha": 7, "target_modules": "all-linear"} | keys
+    model = peft.get_peft_model(loaded(folder / "base"), peft.LoraConfig(**keys)).eval()
+    for parameter in model.parameters():
+        if parameter.requires_grad:
+            parameter.data += 0.1 * torch.randn_like(parameter)
+    model.save_pretrained(folder / "peft")
+    return logits(model)
+
+
+@pytest.mark.parametrize(
+    ("family", "keys"),
+    [
+        ("llama3", {"modules_to_save": ["lm_head"], "alpha_pattern": {"v_proj": 2}}),
+        ("qwen2", {"target_modules": ["q_proj", "down_proj"], "bias": "all", "use_rslora": True}),
+        ("gpt2", {}),
+    ],
+)
+@pytest.mark.filterwarnings("ignore")
+def test_a_run_starts_from_an_adapter_of_peft(tmp_path, family, keys):
+    path, start = config(tmp_path, family), {"model.weights": "peft"}
+    wanted = from_peft(tmp_path, **keys)
+    samebits.train_reference(path, run := tmp_path / "run", overrides=start, until=2)
+    samebits.train(path, run, overrides=start, ranks=2)
+    samebits.export(run, tmp_path / "first", step=0)
+    assert logits(loaded(tmp_path / "first")) == pytest.approx(wanted, abs=1e-4)
+    samebits.export(run, out := tmp_path / "adapter", adapter=True)
+    trained = training_logits(run, PROMPT)
+    assert peft_logits(tmp_path / "base", out) == pytest.approx(trained, abs=1e-4)
+    samebits.export(run, tmp_path / "last")
+
+    # Our own adapter names its base, and is merged for a job that has no adapters.
+    data = samebits.Tokens(tmp_path / "tokens.npy", seq=16, vocab=409)
+    for number, lora in enumerate([None, LoRA(rank=3)]):
+        model, train = samebits.pretrained(tmp_path / "base")[0], samebits.Train(steps=1, batch=2)
+        job = samebits.Job(model, data, train, weights=out, lora=lora)
+        samebits.train_reference(job, again := tmp_path / f"again{number}")
+        samebits.export(again, tmp_path / f"start{number}", step=0)
+        assert logits(loaded(tmp_path / f"start{number}")) == pytest.approx(trained, abs=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("keys", "why"), [({"use_dora": True}, "use_dora = True"), ({"r": 2}, "at rank 2")]
+)
+def test_an_adapter_that_ours_cannot_go_on_from_is_refused(tmp_path, keys, why):
+    path = config(tmp_path)
+    from_peft(tmp_path, **keys)
+    with pytest.raises(Refused, match=why):
+        samebits.train_reference(path, tmp_path / "run", overrides={"model.weights": "peft"})
+
+
+def test_an_adapter_beside_the_base_is_never_ignored(tmp_path):
+    path = config(tmp_path)
+    wanted = from_peft(tmp_path)
+    shutil.copytree(tmp_path / "peft", tmp_path / "base", dirs_exist_ok=True)
+    with pytest.raises(Refused, match="holds an adapter beside"):
+        samebits.train_reference(path, tmp_path / "run")
+    with pytest.raises(Refused, match="holds an adapter beside"):
+        open_model(tmp_path / "base")
+    samebits.train_reference(path, tmp_path / "run", overrides={"model.weights": "base"})
+    samebits.export(tmp_path / "run", tmp_path / "first", step=0)
+    assert logits(loaded(tmp_path / "first")) == pytest.approx(wanted, abs=1e-4)
+
+
+def test_muon_says_which_fused_layers_it_takes_in_parts(tmp_path):
+    path = config(tmp_path, "gpt2")
+    path.write_text(path.read_text().partition("[lora]")[0])
+    with pytest.warns(UserWarning, match=r"each part .* transformer\.h\.0\.attn\.c_attn\.weight"):
+        samebits.train_reference(path, tmp_path / "run", overrides={"optimizer.kind": "muon"})

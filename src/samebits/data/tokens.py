@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import accumulate
 from typing import Any
 
@@ -243,6 +243,22 @@ def _check_not_masks(arrays: Sequence[ArrayFile], masked: bool) -> None:
                 f"{path} has the mask {mask_beside(path).name} beside it, but no mask is set. "
                 "Set it, or move it away to count every token."
             )
+
+
+def unread_boundaries(training: Dataset, sets: Iterable[Dataset]) -> str | None:
+    """Why a set's loss would be wrong, if it has packed documents and the training data doesn't."""
+
+    def packed(dataset: Dataset) -> list[File]:
+        paths = dataset.paths if isinstance(dataset, Tokens) else ()
+        return [path for path in paths if documents_beside(path).exists()]
+
+    found = [path for each in sets if "documents" not in each.fields for path in packed(each)]
+    if not found or packed(training):
+        return None
+    return (
+        f"The held-out file {found[0]} holds packed documents, which would attend to each other. "
+        "Prepare it without --pack, or pack the training data too and set data.documents = true."
+    )
 
 
 def _boundaries(paths: Sequence[File]) -> list[File]:

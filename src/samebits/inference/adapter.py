@@ -8,15 +8,15 @@ from functools import partial
 import numpy as np
 
 from samebits.config import Table
+from samebits.data import hub
 from samebits.errors import Refused
 from samebits.models import lora
 from samebits.models.arrays import SourceRows
+from samebits.models.peft import PREFIX
 from samebits.optim.optimizer import Floats
 from samebits.trained import naming
 from samebits.trained.combining import read_factors
 from samebits.trained.model import Trained
-
-_PREFIX = "base_model.model."
 
 
 def for_peft(
@@ -37,19 +37,28 @@ def for_peft(
         by_inputs |= transposed
         outputs, inputs = whole[tensor].shape[:: -1 if transposed else 1]
         rank = ranks[lora.layer_of(tensor)] = config.rank * len(weights)
-        down, up = (_PREFIX + name for name in lora.factors(tensor))
+        down, up = (PREFIX + name for name in lora.factors(tensor))
         tensors[down] = naming.LazyTensor((rank, inputs), partial(_stacked, trained, weights))
         starts = [places[weight].start for weight in weights]
         read = partial(_diagonal, trained, weights, starts, (outputs, rank))
         tensors[up] = naming.LazyTensor((outputs, rank), read)
-    full = {lora.layer_of(part.tensor) for name, part in places.items() if infos[name].trainable}
+    changed = {part.tensor for name, part in places.items() if infos[name].trainable}
     _require_untied(trained, [name for name in places if infos[name].trainable])
-    tensors |= {_PREFIX + name: each for name, each in whole.items() if lora.layer_of(name) in full}
+    full = {lora.layer_of(name) for name in changed if not name.endswith(".bias")}
+    if both := full & ranks.keys():
+        raise Refused(
+            f"Part of {min(both)} was trained in full and part has an adapter, which PEFT can't "
+            "hold. Export the merged model."
+        )
+    tensors |= {PREFIX + name: each for name, each in whole.items() if lora.layer_of(name) in full}
+    biases = sorted(layer for layer in map(lora.layer_of, changed) if layer not in full)
+    for layer in biases:
+        inner = f"{layer}.base_layer" if layer in ranks else layer
+        tensors[f"{PREFIX}{inner}.bias"] = whole[f"{layer}.bias"]
     fused = {re.escape(layer): rank for layer, rank in ranks.items() if rank != config.rank}
-    source = trained.sources.get("model", {})
-    return tensors, {
+    keys = {"bias": "all"} if biases else {}
+    return tensors, keys | _base(trained.sources) | {
         "peft_type": "LORA",
-        "base_model_name_or_path": None if "weights" in source else source.get("pretrained"),
         "r": config.rank,
         "lora_alpha": config.alpha,
         "lora_dropout": config.dropout,
@@ -59,6 +68,15 @@ def for_peft(
         "alpha_pattern": {key: config.alpha * (rank // config.rank) for key, rank in fused.items()},
         "fan_in_fan_out": by_inputs,
     }
+
+
+def _base(sources: Table) -> Table:
+    """The name and the commit of the weights that the adapters were trained on, if any."""
+    model = sources.get("adapter_base") or sources.get("model", {})
+    if "weights" in model or not (name := model.get("pretrained")):
+        return {"base_model_name_or_path": None}
+    commit = hub.pinned(name, model.get("revision"), model.get("commits", {}))
+    return {"base_model_name_or_path": name, "revision": commit}
 
 
 def _stacked(trained: Trained, weights: Sequence[str]) -> Floats:

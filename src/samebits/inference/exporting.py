@@ -122,8 +122,11 @@ def _files_beside(
         if config.get("attention_bias") and not isinstance(contents.model, GPT2):
             contents = contents.with_zeros(llama.zero_biases(contents.model.config))
     elif config and not adapter:
-        beside = _tokenizer_files(trained, tokenizer, config["model_type"], notes)
+        beside = _tokenizer_files(trained, tokenizer, config, notes)
         extras = beside.files if beside else {}
+        # Other models, such as a classifier, compute with the padding token that they trained with.
+        if beside and "".join(config.get("architectures") or ()).endswith("ForCausalLM"):
+            config = config | {key: id for key, id in beside.ids.items() if id is not None}
     if config and adapter:
         extras[folder.ADAPTER_CONFIG] = folder.encoded(config)
     elif config:
@@ -167,13 +170,13 @@ def _source_folder(trained: Trained) -> Path | None:
 
 
 def _tokenizer_files(
-    trained: Trained, chosen: str | os.PathLike[str] | None, kind: str, notes: list[str]
+    trained: Trained, chosen: str | os.PathLike[str] | None, config: Table, notes: list[str]
 ) -> folder.TokenizerFiles | None:
     if not (named := TokenizerName(chosen) if chosen else trained.tokenizer):
         notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
         return None
     try:
-        return folder.tokenizer_files(named, kind)
+        return folder.tokenizer_files(named, config["model_type"], config.get("vocab_size", 0))
     except SamebitsError as error:
         if chosen:
             raise
@@ -195,7 +198,8 @@ def _describe(
     kind = "gpt2" if isinstance(model, GPT2) else llama.family_of(model.config, published)
     bare = "llama" if kind == "qwen2" != published else kind
     beside = folder.TokenizerFiles({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
-    beside = _tokenizer_files(trained, chosen, kind, notes) or beside
+    known = {"model_type": kind, "vocab_size": model.config.vocab}
+    beside = _tokenizer_files(trained, chosen, known, notes) or beside
     if isinstance(model, GPT2):
         ours = gpt2.write(model.config)
     else:

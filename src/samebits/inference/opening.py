@@ -10,6 +10,7 @@ from samebits.config import Train
 from samebits.data import Zipf, token_fields
 from samebits.errors import Refused
 from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
+from samebits.models.hf.load import PublishedWeights
 from samebits.models.pytorch.model import Imported
 from samebits.store.records import has_log
 from samebits.trained.model import Trained
@@ -55,6 +56,8 @@ def _published(source: str | os.PathLike[str]) -> Trained:
         job = jobs.Job(model, rows, _PUBLISHED_TRAIN, weights=weights)
         start = Trained.at_start(source, job.draft, job.sources, job.weights)
         return dataclasses.replace(start, step=None)
+    if isinstance(weights, PublishedWeights) and weights.ambiguity:
+        raise Refused(weights.ambiguity)
     seq = min(_PUBLISHED_SEQ, getattr(model.config, "positions", _PUBLISHED_SEQ))
     return Trained(
         name=os.fspath(source),

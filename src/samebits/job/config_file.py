@@ -12,7 +12,7 @@ from samebits.config import Optimizer, Schedule, Settings, Train
 from samebits.data.table import named_sets
 from samebits.errors import Refused
 from samebits.job.definition import Job, Recorded
-from samebits.models.arrays import FromArrays, kept_in_the_run
+from samebits.models.arrays import kept_in_the_run
 from samebits.models.pytorch.model import Imported
 from samebits.spec import Spec
 from samebits.trained.naming import starting_arrays
@@ -83,8 +83,8 @@ def load(
     model, weights = models.from_table(found, base)
     if "weights" in table:
         arrays, found = starting_arrays(found)
-        origin, weights = found | (weights.origin if weights else {}), FromArrays(arrays)
-        weights.origin = origin
+        arrays.origin = found | (weights.origin if weights else {})
+        weights = arrays
     sources = {"model": weights.origin if weights else table}
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
     vocab = model.vocab if isinstance(model, Imported) else model.config.vocab

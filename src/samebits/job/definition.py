@@ -2,7 +2,7 @@
 
 import copy
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from fnmatch import fnmatchcase
 from os import PathLike, fspath
 from pathlib import Path
@@ -17,12 +17,15 @@ from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Train
 from samebits.data.formats import require_apart
+from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.models.architecture import built_in_part, table_of
 from samebits.models.arrays import FromArrays, Placed, kept_in_the_run, source_places
+from samebits.models.hf.load import PublishedWeights
 from samebits.models.lora import chosen, with_adapters
+from samebits.models.peft import FromAdapter
 from samebits.models.pytorch.model import Imported
 from samebits.nn import editions
 from samebits.runtime.targets import any_target
@@ -57,6 +60,7 @@ class Job:
     held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
     # Why this release refuses a model that an earlier one took. Only a stored run can still use it.
     outdated: str | None = None
+    _frozen_graphs: Sequence[Graph] = ()  # of stored runs, in which LoRA left new tokens frozen
 
     def __init__(
         self,
@@ -107,8 +111,14 @@ class Job:
             self.sources["architecture"] = {"prefix": part[0], "model": table_of(part[1])}
         if lora is not None:
             self._adapt(model, config.convert(lora, models.LoRA, "lora"))
+        if isinstance(self.weights, FromAdapter):
+            self.sources["adapter_base"] = self.weights.base
+            self.weights = self.weights.placed(self.graph, self._spec.lora)
         self._check(model)
         self.hold_out(held_out_sets or {})
+        self.outdated = self.outdated or unread_boundaries(self.data, self._held_out().values())
+        if isinstance(self.weights, PublishedWeights):
+            self.outdated = self.outdated or self.weights.ambiguity
         if self.weights and (unused := self.weights.unused):
             kind = "given" if isinstance(self.weights, FromArrays) else "published"
             warnings.warn(
@@ -119,9 +129,16 @@ class Job:
 
     def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
         names = {name: part.tensor for name, part in source_places(model).items()}
-        weights = self.weights
-        layers = chosen(self.graph, lora, names, lambda n: weights is not None and n not in weights)
-        self._graphs = {n: with_adapters(graph, lora, *layers) for n, graph in self._graphs.items()}
+        weights, plain = self.weights, self._graphs
+        absent = chosen(self.graph, lora, names, lambda n: weights is not None and n not in weights)
+        # A layer that lora.layers names learns its new values through its adapter.
+        named = absent[0] if lora.layers else ()
+        layers = chosen(
+            self.graph, lora, names, lambda n: bool(weights and weights.lacks(n)) and n not in named
+        )
+        self._graphs = {n: with_adapters(graph, lora, *layers) for n, graph in plain.items()}
+        if layers != absent:
+            self._frozen_graphs = [with_adapters(graph, lora, *absent) for graph in plain.values()]
         graph = self._graphs[max(self._graphs)]
         self._spec = msgspec.structs.replace(self._spec, graph=graph, lora=lora)
 
@@ -152,6 +169,10 @@ class Job:
         edition that began the run. The caller compares the specs.
         """
         spec = msgspec.structs.replace(self.seal(), start=stored.start)
+        if stored.graph in self._frozen_graphs:
+            job = self.with_spec(msgspec.structs.replace(spec, graph=stored.graph))
+            job.outdated = None
+            return job
         if self.outdated or self.graph != stored.graph:
             edition, libraries = sources().get("edition", 1), sources().get("captured_with")
             upgraded = libraries and libraries != self.sources.get("captured_with", libraries)
@@ -305,6 +326,20 @@ class Job:
                 "Muon is for the weights of hidden linear layers, and this model trains none. "
                 'Set optimizer.kind = "adamw", which Muon would use for all of its parameters.'
             )
+        if self._spec.optimizer.kind == "muon":
+            places = source_places(model).items()
+            if fused := sorted(
+                {
+                    p.tensor
+                    for n, p in places
+                    if p.start and n in trained & self.graph.hidden_matrices
+                }
+            ):
+                warnings.warn(
+                    "Muon takes each part of these fused layers as a matrix of its own, where "
+                    f"PyTorch's takes the layer as one: {first_few(fused, 3)}",
+                    stacklevel=3,
+                )
         steps, schedule = self._spec.train.steps, self._spec.schedule
         if schedule.decay and schedule.warmup + schedule.decay > steps:
             raise Refused(

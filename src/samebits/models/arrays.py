@@ -5,7 +5,7 @@ import math
 import warnings
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -138,11 +138,18 @@ class FromArrays:
         self._places: dict[str, SourceRows] = {}
         self._rows: dict[str, int] = {}
         self._buffers: Collection[str] = ()
+        self.new_tensors: set[str] = set()  # those that aren't as the base model has them
 
     def __contains__(self, name: str) -> bool:
         return name in self._rows
 
-    def _copy(self) -> "FromArrays":
+    def lacks(self, name: str) -> bool:
+        return name not in self or self._places[name].tensor in self.new_tensors
+
+    def arrays(self) -> dict[str, NDArray[Any]]:
+        return self._arrays
+
+    def _copy(self) -> Self:
         twin = copy.copy(self)
         vars(twin).pop("index", None)
         return twin
@@ -161,6 +168,7 @@ class FromArrays:
                 rows = self._arrays.get(tensor := meant._places[name].tensor)
                 if rows is not None and can_grow(rows.shape, needed):
                     meant._arrays = meant._arrays | {tensor: grown(rows, needed[0])}
+                    meant.new_tensors = meant.new_tensors | {tensor}
         return meant
 
     def fitted(self, parameters: Sequence[ParameterInfo]) -> "FromArrays":

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from samebits.data import hub
 from samebits.errors import Refused
-from samebits.models.hf.folder import ADAPTER_CONFIG, PROVENANCE
+from samebits.models.hf.folder import PROVENANCE
 from samebits.models.hf.load import weight_files
 from samebits.models.hf.tensors import TYPES, read_header, upcast
 from samebits.userfiles import opened
@@ -20,8 +20,6 @@ _TYPES = {**TYPES, "BOOL": np.dtype(bool)} | {k: np.dtype(v) for k, v in _OTHER_
 def read_arrays(path: Path) -> dict[str, NDArray[Any]]:
     """Every tensor by name. An export's `RowLinear` weights are transposed to [outputs, inputs]."""
     folder = path if path.is_dir() else path.parent
-    if path.is_dir() and (path / ADAPTER_CONFIG).exists():
-        raise Refused(f"{path} holds an adapter alone. Start from its run, or a merged export.")
     arrays = {}
     for file in weight_files(path) if path.is_dir() else [path]:
         transposed = _by_inputs(folder, file)

@@ -35,5 +35,8 @@ class Weights(Protocol):
 
     def __contains__(self, name: str) -> bool: ...
 
+    def lacks(self, name: str) -> bool:
+        """Whether a parameter has values that the base model hasn't, such as new tokens' rows."""
+
     def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
         """Rows of a parameter as it is stored: split axis first, and no padding."""

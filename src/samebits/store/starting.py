@@ -42,6 +42,9 @@ class StoredWeights:
     def __contains__(self, name: str) -> bool:
         return name in self.index.parameters
 
+    def lacks(self, name: str) -> bool:
+        return name not in self
+
     def seal(self, memo: Memo | None = None) -> str:
         return self.fingerprint
 

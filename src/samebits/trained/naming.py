@@ -13,9 +13,11 @@ from samebits.config import Table
 from samebits.errors import Refused
 from samebits.graph.nodes import Shape
 from samebits.models import LanguageModel
-from samebits.models.arrays import SourceRows, published_places
+from samebits.models.arrays import FromArrays, SourceRows, published_places
 from samebits.models.files import read_arrays
+from samebits.models.hf.folder import ADAPTER_CONFIG
 from samebits.models.hf.tensors import transposed
+from samebits.models.peft import FromAdapter
 from samebits.store.records import has_log
 from samebits.trained.combining import combined
 from samebits.trained.model import Trained
@@ -58,7 +60,7 @@ def source_places(trained: Trained) -> dict[str, SourceRows]:
     """Where its source had each parameter. By default, a linear layer is [outputs, inputs]."""
     own = {name: SourceRows(name, name in trained.by_inputs) for name in trained.base_parameters}
     if trained.starting:
-        return own | trained.starting.index.places
+        return {name: trained.starting.index.places.get(name, own[name]) for name in own}
     found = trained.architecture() if "pretrained" in trained.sources.get("model", {}) else None
     return own | built_in_places(found) if found else own
 
@@ -88,8 +90,8 @@ def state_dict(run: str | os.PathLike[str], step: int | None = None) -> dict[str
     return _arrays(Trained.from_run(run, step))
 
 
-def starting_arrays(table: Table) -> tuple[dict[str, NDArray[Any]], Table]:
-    """The arrays that a `[model]` table names: a safetensors file, a folder of them or a run.
+def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
+    """The arrays that a `[model]` table names: a safetensors file or folder, an adapter or a run.
 
     For a run, the table comes back with the step that gave them.
     """
@@ -98,10 +100,12 @@ def starting_arrays(table: Table) -> tuple[dict[str, NDArray[Any]], Table]:
         raise Refused(f"model.weights_step must be a step, not {step!r}.")
     if "://" in source or has_log(Path(source)):
         trained = Trained.from_run(source, step)
-        return _arrays(trained), table | {"weights_step": trained.step}
+        return FromArrays(_arrays(trained)), table | {"weights_step": trained.step}
     if step is not None:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
-    return read_arrays(Path(source)), table
+    if Path(source, ADAPTER_CONFIG).exists():
+        return FromAdapter(Path(source), table), table
+    return FromArrays(read_arrays(Path(source))), table
 
 
 def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:

@@ -50,7 +50,7 @@ def encoded(keys: Table) -> bytes:
     return msgspec.json.format(msgspec.json.encode(keys, order="sorted"))
 
 
-def tokenizer_files(named: TokenizerName, model_type: str, vocab: int = 2**31) -> TokenizerFiles:
+def tokenizer_files(named: TokenizerName, model_type: str, vocab: int) -> TokenizerFiles:
     """Files from which `AutoTokenizer` gives the tokens of `named`, beside a `model_type`.
 
     transformers gives every `qwen2` Qwen's way to split text, whatever its files say. So with any

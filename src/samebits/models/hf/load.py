@@ -20,6 +20,7 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import ConfigJson, Place
+from samebits.models.hf.folder import ADAPTER_CONFIG, ADAPTER_WEIGHTS
 from samebits.models.hf.tensors import TYPES, HeaderEntry, read_header, transposed, upcast
 from samebits.models.llama import Llama
 from samebits.models.vocabulary import can_grow, grown, mean_row
@@ -55,7 +56,8 @@ class Folder:
         return table
 
     def download(self) -> Path:
-        wanted = ["model*.safetensors", INDEX, *hub.TOKENIZER_FILES]
+        wanted = ["model*.safetensors", INDEX, ADAPTER_CONFIG, ADAPTER_WEIGHTS]
+        wanted += hub.TOKENIZER_FILES
         return hub.fetch(self._source, wanted, self._revision)
 
     def weights(self, model: Llama | GPT2, origin: Table) -> "PublishedWeights":
@@ -66,7 +68,12 @@ class PublishedWeights:
     """A model's weights in safetensors files. Only the rows that are asked for are read."""
 
     def __init__(self, paths: Sequence[Path], model: Llama | GPT2, origin: Table) -> None:
-        self.origin = origin
+        self.origin, self.ambiguity = origin, None
+        if (paths[0].parent / ADAPTER_CONFIG).exists():
+            self.ambiguity = (
+                f"{origin['pretrained']} holds an adapter beside the model. To start from both, "
+                f'set model.weights = "{paths[0].parent}" too. Otherwise merge it, or move it away.'
+            )
         family = gpt2 if isinstance(model, GPT2) else llama
         headers = [read_header(path) for path in paths]
         self._files = CheckedFiles([extent for extent, _ in headers])
@@ -92,6 +99,20 @@ class PublishedWeights:
 
     def __contains__(self, name: str) -> bool:
         return name in self._places
+
+    def lacks(self, name: str) -> bool:
+        if name not in self:
+            return True
+        grown = {self._published[each] for each in self._vocabularies if self._grows(each)}
+        return self._places[name] in grown
+
+    def _grows(self, name: str) -> bool:
+        return can_grow(self._tensors[self._published[name].tensor][1].shape, self._shapes[name])
+
+    def arrays(self) -> dict[str, NDArray[Any]]:
+        """The tensors that the model takes, under transformers' names."""
+        names = sorted({place.tensor for place in self._places.values()})
+        return {name: upcast(self._rows(name, 0, None)) for name in names}
 
     def meant_for(self, model: nn.Module) -> "PublishedWeights":
         parameters = dict(model.named_parameters())
@@ -194,7 +215,7 @@ class PublishedWeights:
                     f"{place.tensor} in {folder} is {entry.dtype}. Supported: {', '.join(TYPES)}."
                 )
             expected = published_shape(place, self._shapes[name])
-            grows = name in self._vocabularies and can_grow(entry.shape, expected)
+            grows = name in self._vocabularies and self._grows(name)
             if entry.shape != expected and not grows:
                 raise Refused(
                     f"{place.tensor} in {folder} has the shape {entry.shape}, but the model's "

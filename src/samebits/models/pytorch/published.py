@@ -51,10 +51,13 @@ def load(
         if name in report["missing_keys"] and parameter.ndim > 1:  # PyTorch's draws differ by host.
             draws = random.normal(0, name, 0, 0, parameter.numel()).reshape(parameter.shape)
             parameter.data = torch.from_numpy(draws * deviation)
+    shapes = {name: parameter.shape for name, parameter in module.named_parameters()}
     if vocab is not None:
         _grow(torch, module, vocab)
     model, weights = from_torch(module.train(), splits=splits)
     weights.origin = origin
+    resized = {name for name, value in module.named_parameters() if value.shape != shapes[name]}
+    weights.new_tensors = resized | set(report["missing_keys"])
     return model, weights
 
 
