@@ -1,7 +1,8 @@
-"""Hosts of the first release meet today's, and a run is upgraded in the middle."""
+"""Hosts of the earlier releases meet today's, and a run is upgraded in the middle."""
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -9,36 +10,48 @@ import samebits
 from tests import needs
 from tests.cluster.real import CONFIG
 
-FIRST_RELEASE = "b7f91ac"
+RELEASES = {"0.1.0": "b7f91ac", "0.2.0": "103bcc2"}
 
 
-@pytest.fixture
-def first_release(tmp_path):
+def release(version, tmp_path):
     """The start of a command line that runs it, built from this repository's history."""
     archive, site = tmp_path / "first.tar", tmp_path / "site"
-    archive.write_bytes(needs.commit(FIRST_RELEASE))
+    archive.write_bytes(needs.commit(RELEASES[version]))
     needs.package_index()
     install = [sys.executable, "-m", "pip", "install", "--no-deps", "--target", site, archive]
     subprocess.run(install, check=True)
     return ["env", f"PYTHONPATH={site}", sys.executable, "-m", "samebits"]
 
 
-def test_the_other_release_is_refused_alone_and_an_upgrade_loses_no_step(run, first_release):
+@pytest.mark.parametrize("version", RELEASES)
+def test_an_upgrade_loses_no_step_and_the_old_release_can_change_nothing_after_it(
+    run, version, tmp_path
+):
+    old = release(version, tmp_path)
+
     def old_host():
         line = ["join", str(CONFIG), "--run", run.url, "--ranks=1", "--address=127.0.0.1"]
-        return run.adopt([*first_release, *line])
+        return run.adopt([*old, *line])
 
-    def refused_alone(start):
+    def refused_alone(start, *phrases):
         before = run.goes_on(2)
         output = start().ends_with(2)
-        assert "samebits protocol" in output and before.current.leader in output
-        assert "stop every host" in output and "Traceback" not in output
+        assert all(phrase in output for phrase in phrases) and "Traceback" not in output
         assert run.goes_on(2).generation == before.generation
 
+    def files():
+        return {path for name in ("log", "checkpoints") for path in Path(run.url, name).rglob("*")}
+
     old_host(), old_host()
-    refused_alone(lambda: run.join(1))
+    leader = run.goes_on(2).current.leader
+    refused_alone(lambda: run.join(1), "samebits protocol", "stop every host", leader)
     run.stop()
     run.join(1), run.join(2)
-    refused_alone(old_host)
+    refused_alone(old_host, "Upgrade samebits")
     run.stop()
+    before = files()
+    assert "Upgrade samebits" in old_host().ends_with(2)
+    for words in ["--to=1"], ["--skip-damaged"]:
+        assert "Upgrade samebits" in run.adopt([*old, "rewind", run.url, *words]).ends_with(2)
+    assert files() == before
     assert run.redid_nothing() and not samebits.verify(run.url).problems

@@ -20,7 +20,7 @@ from samebits.store.entries import (
     checkpoint_folder,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
-from samebits.store.hashed import encode_hashed
+from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.log import RunLog
 from samebits.store.records import entry_name
 from samebits.store.retention import is_garbage, to_retire
@@ -79,7 +79,7 @@ def write_manifest(
     manifest = Manifest(spec, step, generation, digest, ordered)
     if problem := problem_with(manifest, blocks):
         raise Incomplete(f"The checkpoint of step {step} can't be committed: {problem}.")
-    data, hash = encode_hashed(manifest)
+    data, hash = encode_hashed(manifest, CHECKPOINT_FORMAT)
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
     checkpoint = Checkpoint(step, generation, digest, hash)

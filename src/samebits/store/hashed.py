@@ -11,7 +11,10 @@ from blake3 import blake3
 
 from samebits.errors import Damaged, Refused
 
-FORMAT = 1
+# Log entries have the latest format. Every writer reads the last entry before it changes anything,
+# so raising this number stops the earlier releases, which would misread what a run keeps.
+FORMAT = 2
+CHECKPOINT_FORMAT = 1  # of manifests and shards
 _OPENING_BYTES = len('{"hash":"",') + 64
 
 Document = TypeVar("Document", bound=msgspec.Struct)
@@ -21,9 +24,9 @@ class _Version(msgspec.Struct):
     format: int
 
 
-def encode_hashed(document: msgspec.Struct) -> tuple[bytes, str]:
+def encode_hashed(document: msgspec.Struct, format: int = FORMAT) -> tuple[bytes, str]:
     """The document's bytes and hash."""
-    rest = b'"format":%d,%s\n' % (FORMAT, msgspec.json.encode(document)[1:])
+    rest = b'"format":%d,%s\n' % (format, msgspec.json.encode(document)[1:])
     hash = blake3(rest).hexdigest()
     return _opening(hash) + rest, hash
 
@@ -37,10 +40,10 @@ def decode_hashed(data: bytes | None, kind: type[Document], path: str) -> tuple[
         raise Damaged(f"{path} is damaged: its bytes don't match its hash.")
     try:
         found = msgspec.json.decode(data, type=_Version).format
-        if found != FORMAT:
+        if not 1 <= found <= FORMAT:
             raise Refused(
                 f"{path} has store format {found}, and this release of samebits reads only "
-                f"format {FORMAT}. Upgrade samebits."
+                f"formats 1 to {FORMAT}. Upgrade samebits."
             )
         return msgspec.json.decode(data, type=kind), hash
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

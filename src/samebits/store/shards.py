@@ -12,7 +12,7 @@ from xxhash import xxh3_128
 from samebits.errors import Damaged
 from samebits.store.entries import Number, checkpoint_folder
 from samebits.store.files import Buffer, Store, as_bytes, in_threads
-from samebits.store.hashed import FORMAT
+from samebits.store.hashed import CHECKPOINT_FORMAT
 from samebits.system import pages
 
 SHARD_BYTES = 16 << 20
@@ -53,7 +53,9 @@ class Shard(Struct, frozen=True):
     @property
     def header(self) -> bytes:
         checksum = bytes.fromhex(self.checksum)
-        return _HEADER.pack(_MAGIC, FORMAT, self.step, self.generation, self.size, checksum)
+        return _HEADER.pack(
+            _MAGIC, CHECKPOINT_FORMAT, self.step, self.generation, self.size, checksum
+        )
 
 
 class Draft:

@@ -12,7 +12,7 @@ from samebits.config import Settings
 
 # Raise this when the meaning of a message changes, or anything that ranks send each other. A
 # change to the fields of a message between agents makes a new `PROTOCOL` by itself.
-VERSION = 9
+VERSION = 10
 # A host uses this before it has met any other, so it can't take the job's value.
 TIMEOUT = "cluster.timeout"
 
