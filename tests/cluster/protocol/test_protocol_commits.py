@@ -55,11 +55,26 @@ def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, mo
 def test_the_default_interval_follows_the_runs_failures(write, stall, streaks, interval):
     peers = (m.Peer("a", "", (1,)),)
     plan = m.GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
-    tracker = CommitTracker(plan, {}, [], 0.0, streaks)
+    tracker = CommitTracker(plan, {}, [(write, stall)], 0.0, streaks)
     for step in (1, 2):
         tracker.add("a", m.Stepped(1, StepRecord(step, 1.0, 1.0, 1, 9.0, ""), bytes(64)), 0.0)
     tracker.on_saved([m.Written(1, 1, (), stall=stall, seconds=write)], 5.0)
     assert tracker.interval == pytest.approx(interval)
+
+
+@pytest.mark.parametrize("paused", ["first save", "second save", "step"])
+def test_no_single_pause_lengthens_the_interval(paused):
+    def intervals(paused):
+        peers = (m.Peer("a", "", (1,)),)
+        plan = m.GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
+        tracker = CommitTracker(plan, {}, [], 0.0, (5000,))
+        for step, save in enumerate(["first save", "second save"], 1):
+            record = StepRecord(step, 1.0, 1.0, 1, 14.0 if (paused, step) == ("step", 1) else 1, "")
+            tracker.add("a", m.Stepped(1, record, bytes(64)), 0.0)
+            tracker.on_saved([m.Written(1, step, (), seconds=14 if paused == save else 1)], 5.0)
+            yield tracker.interval
+
+    assert list(intervals(paused)) == list(intervals(None))
 
 
 def test_the_log_counts_lost_steps_as_a_failure_for_any_leader_and_a_resize_as_none():

@@ -1,6 +1,7 @@
 """Which of one generation's steps and checkpoints are whole, and so can be committed."""
 
-from collections import Counter
+from collections import Counter, deque
+from statistics import median_low
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from samebits.store.retention import SHORTEST_INTERVAL, save_interval
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
+STEPS_TIMED = 15  # Their median counts, for the same reason.
 WRITES_ASSUMED = 500  # A young run is taken to have lasted this long: ten writes between saves.
 
 SaveCost = tuple[float, float]  # seconds of writing, and of stalled training
@@ -53,7 +55,7 @@ class CommitTracker:
         self._cleared = 0
         self._costs = costs
         self._streaks = streaks or (0,)
-        self._trained = 0.0  # seconds
+        self._step_seconds: deque[float] = deque(maxlen=STEPS_TIMED)
         self._save = 0
         self._gave_up = False
         self._reports: Counter[str] = Counter()
@@ -160,13 +162,14 @@ class CommitTracker:
         write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
         self._costs.append((write, stall))
         del self._costs[:-COSTS_KEPT]
-        intervals = (save_interval(*cost, self._uptime(write=cost[0])) for cost in self._costs)
-        self.interval = self.plan.saving.seconds or min(intervals)
+        if len(self._costs) > 1:  # One alone may have been paused, so the second follows at once.
+            intervals = (save_interval(*cost, self._uptime(write=cost[0])) for cost in self._costs)
+            self.interval = self.plan.saving.seconds or min(intervals)
 
     def _uptime(self, write: float) -> float:
         """The mean seconds of training between failures, as if the next one came now."""
-        step_seconds = self._trained / max(1, self.whole_step - self.plan.step)
-        trained = sum(self._streaks) * step_seconds + self._trained
+        steps = sum(self._streaks) + self.whole_step - self.plan.step
+        trained = steps * median_low(self._step_seconds or [0.0])
         return max(trained, WRITES_ASSUMED * write) / len(self._streaks)
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
@@ -189,7 +192,7 @@ class CommitTracker:
             )
             return
         self.whole_step = record.step
-        self._trained += record.seconds
+        self._step_seconds.append(record.seconds)
         self.digests[record.step] = digest
         self.steps.append(record)
         if checks := parts[self.workers[0]].spot_checks:
