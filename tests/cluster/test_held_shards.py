@@ -21,6 +21,7 @@ from samebits.store import Checkpoint, Generation, Steps, open_store
 from samebits.store.held import HeldFiles
 from samebits.system import local_disk, processes
 from tests.cluster.real import CONFIG, ROOT, kill, ranks_of
+from tests.processes import wait_for
 
 
 def restart_in_a_save(run, meanwhile):
@@ -88,6 +89,7 @@ class Host:
         for step in steps:
             name = f"{Checkpoint(step, 1, '', '').folder}/shard"
             self.holding.for_next_save(self.store).create(name, [bytes(self.part)])
+            wait_for(lambda: not any(slot._writer for slot in self.slots), "the copy")
 
     @property
     def steps(self):

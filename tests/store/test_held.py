@@ -2,16 +2,18 @@
 
 import errno
 import os
-from itertools import count
+import threading
 
 import pytest
 
 from samebits.store import held as module
 from samebits.store import open_store
 from samebits.store.held import HeldFiles, HoldingStore
+from tests.processes import wait_for
 
 
 def contents(held):
+    wait_for(lambda: not held._writer, "the copies")
     found = []
     for extent in held.extents():
         held.read_into(extent.start, [data := bytearray(extent.size)])
@@ -60,19 +62,33 @@ def test_a_full_disk_loses_only_that_copy(tmp_path, monkeypatch):
     assert contents(held) == [("a/1", 0, b"a"), ("a/3", 0, b"c")]
 
 
-def test_a_disk_that_is_slower_than_the_store_is_given_only_as_long(tmp_path, monkeypatch):
-    """The store takes 1 s for a file, and the disk 4 s."""
-    held, now = HeldFiles(), [0.0]
-    add, ticks = held.add, count()
+def test_a_stalled_disk_holds_up_no_call_and_gets_only_the_backlog(tmp_path, monkeypatch):
+    held, pwrite, stalled, thawed = HeldFiles(), os.pwrite, threading.Event(), threading.Event()
 
-    def slowly(*arguments):
-        now[0] += 3
-        add(*arguments)
+    def stall(*arguments):
+        stalled.set()
+        assert thawed.wait(60)
+        return pwrite(*arguments)
 
-    monkeypatch.setattr(held, "add", slowly)
-    clock = type("Clock", (), {"monotonic": staticmethod(lambda: now[0] + next(ticks))})
-    monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(os, "pwrite", stall)
+    monkeypatch.setattr(module, "BACKLOG_BYTES", 25)
     store = HoldingStore(open_store(tmp_path), held)
-    for number in range(40):
-        store.create(f"a/{number}", [b"x"])
-    assert len(contents(held)) == 13  # 40 s and the grace of 10, at 4 s each
+    for number in range(9):
+        assert store.create(f"a/{number}", [bytes(10)])
+        assert stalled.wait(60)
+    store.read_into("a/8", 0, [part := bytearray(2)])
+    part[:] = b"xx"
+    assert held.nbytes == 0
+    thawed.set()
+    assert contents(held) == [(f"a/{n}", 0, bytes(10)) for n in range(3)] + [("a/8", 0, bytes(2))]
+
+
+def test_a_stalled_disk_is_waited_for_once_and_used_again_when_it_answers(monkeypatch):
+    held, thawed = HeldFiles(), threading.Event()
+    held.add("a/1", 0, [b"kept"])
+    assert held.answers(60)
+    monkeypatch.setattr(os, "ftruncate", lambda *_: thawed.wait(60))
+    assert not held.answers(0.01) and not held.answers(3600)
+    thawed.set()
+    wait_for(lambda: held.answers(60), "the disk")
+    assert contents(held) == [("a/1", 0, b"kept")]

@@ -8,8 +8,8 @@ import math
 import os
 import struct
 import threading
-import time
 import weakref
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -17,8 +17,7 @@ from typing import NamedTuple
 from samebits.store.files import Buffer, Store, as_bytes
 from samebits.system import local_disk, processes
 
-# How much longer than the store a rank's copies may take. On a slower disk they aren't worth it.
-GRACE_SECONDS = 10.0
+BACKLOG_BYTES = 32 << 20  # that a rank keeps for a disk that is behind the store
 _RECORD = struct.Struct("<128s2Q")  # a file's name, an offset in it and a size. The bytes follow.
 
 
@@ -31,6 +30,13 @@ class Extent(NamedTuple):
     start: int
 
 
+class _Copy(NamedTuple):
+    name: str
+    offset: int
+    parts: Sequence[Buffer]
+    most: float
+
+
 class HeldFiles:
     """Parts of the files of one folder of the store. Make it before forking those that use it.
 
@@ -38,11 +44,14 @@ class HeldFiles:
     room, and drops it from there before it would kill a rank.
     """
 
-    def __init__(self) -> None:
-        on_disk = local_disk.unnamed_file()
+    def __init__(self, disk: bool = True) -> None:
+        on_disk = local_disk.unnamed_file() if disk else None
         self.on_disk = on_disk is not None
         self.fd = processes.memory_file() if on_disk is None else on_disk
         self._lock = threading.Lock()
+        self._backlog: deque[_Copy] = deque()
+        self._writer: threading.Thread | None = None
+        self._trial: threading.Thread | None = None
         weakref.finalize(self, os.close, self.fd)
 
     @property
@@ -53,16 +62,51 @@ class HeldFiles:
     def folder(self) -> str:
         return next((os.path.dirname(extent.name) for extent in self.extents()), "")
 
+    def answers(self, seconds: float) -> bool:
+        """Whether the disk takes a change in time. It isn't asked again until it has answered."""
+        if self._trial and self._trial.is_alive():
+            return False
+        self._trial = threading.Thread(target=lambda: self.truncate(self.nbytes), daemon=True)
+        self._trial.start()
+        self._trial.join(seconds)
+        return not self._trial.is_alive()
+
     def truncate(self, size: int = 0) -> None:
         with suppress(OSError):
             os.ftruncate(self.fd, size)
 
+    def add_later(self, name: str, offset: int, parts: Sequence[Buffer], most: float) -> None:
+        """`add` on another thread, so that no disk holds up the caller. Don't change `parts`."""
+        with self._lock:
+            self._backlog.append(_Copy(name, offset, parts, most))
+            if not self._writer:
+                self._writer = threading.Thread(target=self._write_backlog, daemon=True)
+                self._writer.start()
+
+    def shed(self, name: str) -> None:
+        """Gives up the waiting copies of a file, if the disk is too far behind."""
+        with self._lock:
+            waiting = sum(len(as_bytes(part)) for copy in self._backlog for part in copy.parts)
+            if waiting > BACKLOG_BYTES:
+                self._backlog = deque(copy for copy in self._backlog if copy.name != name)
+
+    def _write_backlog(self) -> None:
+        while copy := self._next_copy():
+            self.add(*copy)
+
+    def _next_copy(self) -> _Copy | None:
+        with self._lock:
+            if self._backlog:
+                return self._backlog.popleft()
+            self._writer = None
+            return None
+
     def add(self, name: str, offset: int, parts: Sequence[Buffer], most: float = math.inf) -> None:
         """A part of another folder's file replaces all. One that finds no room, or would make
-        this larger than `most`, is left out."""
+        this larger than `most`, is left out. One thread of a process calls this at a time."""
         views = [as_bytes(part) for part in parts]
         size = sum(map(len, views))
-        with self._lock, suppress(OSError):
+        with suppress(OSError):
             fcntl.lockf(self.fd, fcntl.LOCK_EX)
             try:
                 if self.folder != os.path.dirname(name):
@@ -104,29 +148,24 @@ class HeldFiles:
 
 
 class HoldingStore(Store):
-    """`store`, but what is created in it, or read from it in ranges, is also added to `held`."""
+    """`store`, but what is created in it, or read from it in ranges, is also added to `held`.
+
+    No call waits for that. What the disk is too slow for is not held.
+    """
 
     def __init__(self, store: Store, held: HeldFiles, most: float = math.inf) -> None:
         super().__init__(store.url, store.patience, store.backend)
-        self._accepted, self._held, self._most = store._accepted, held, most
-        self._credit = GRACE_SECONDS
+        self._accepted, self.timeout = store._accepted, store.timeout
+        self._held, self._most = held, most
 
     def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
-        began = time.monotonic()
+        self._held.add_later(name, 0, parts, self._most)  # while the store has its turn
         created = super().create(name, parts, private)
-        self._hold(name, 0, parts, began)
+        self._held.shed(name)
         return created
 
     def read_into(self, name: str, offset: int, parts: Sequence[Buffer]) -> int:
-        began = time.monotonic()
         done = super().read_into(name, offset, parts)
-        self._hold(name, offset, parts, began)
+        self._held.add_later(name, offset, [b"".join(map(as_bytes, parts))], self._most)
+        self._held.shed(name)
         return done
-
-    def _hold(self, name: str, offset: int, parts: Sequence[Buffer], began: float) -> None:
-        stored = time.monotonic()
-        self._credit += stored - began
-        if self._credit > 0:
-            self._held.add(name, offset, parts, self._most)
-            spent = time.monotonic() - stored
-            self._credit -= spent

@@ -99,17 +99,21 @@ class Child:
             with suppress(ProcessLookupError):
                 os.kill(self.pid, number)
 
-    def end(self, patience: float = 0.0) -> str:
-        """Kill it if it still runs after `patience` seconds, wait for it, and say how it ended."""
-        deadline = time.monotonic() + patience
+    def ends_by(self, deadline: float) -> bool:
+        """Wait for it to end, until `time.monotonic()` reaches `deadline`."""
         while self.code is None and time.monotonic() < deadline:
             if not self.poll():
                 time.sleep(0.002)
-        if self.code is None:
+        return self.code is not None
+
+    def end(self, patience: float = 0.0) -> str:
+        """Kill it if it still runs after `patience` seconds, wait for it, and say how it ended."""
+        if not self.ends_by(time.monotonic() + patience):
             self.signal(signal.SIGKILL)
             self.code = -signal.SIGKILL
             with suppress(ChildProcessError):  # the caller's program ignores SIGCHLD
                 self.code = os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1])
+        assert self.code is not None
         if self.code >= 0:
             return f"exited with code {self.code}"
         names = {number.value: number.name for number in signal.Signals}

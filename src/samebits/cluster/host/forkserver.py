@@ -87,8 +87,10 @@ class ForkServer:
         self._agent = Pipe(loop, sock, self._obey, self._close)
         self._secret = b""
         self._orders = SharedOrders()
+        self._disk_wait = cluster.timeout / 3  # twice in a start, which peers give a time-out
         self._held = [HeldFiles(), HeldFiles()]
         self._children: list[Child] = []
+        self._dying: list[Child] = []
         self._pipes: list[Pipe] = []
         self._child_monitors: list[ChildMonitor] = []
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
@@ -128,6 +130,7 @@ class ForkServer:
         self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
         memory = HostMemory(self._job.spec, layout, start.host, self._speeds, self._kept)
+        slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         context = RankContext(
             self._job,
             self._store,
@@ -138,7 +141,7 @@ class ForkServer:
             start.host,
             memory,
             self._orders,
-            Holding(self._held, self._job.spec, plan, layout, start.host),
+            Holding(slots, self._job.spec, plan, layout, start.host),
             began,
         )
         ranks = layout.ranks_on(start.host)
@@ -156,7 +159,12 @@ class ForkServer:
 
     def _kill(self) -> None:
         self._rotation.stop()
-        processes.end_all(self._children)
+        for child in self._children:
+            child.signal(signal.SIGKILL)
+        # One that is writing to a stalled disk runs no more, but ends only once the disk answers.
+        deadline = time.monotonic() + self._disk_wait
+        earlier = [child for child in self._dying if not child.poll() or child.code is None]
+        self._dying = earlier + [child for child in self._children if not child.ends_by(deadline)]
         for pipe in self._pipes:
             pipe.close()
         self._children, self._pipes, self._child_monitors = [], [], []

@@ -35,11 +35,19 @@ class Holding:
     Saves take turns in them, so the last committed one stays whole while the next is written. With
     room for only one they replace it, and with none nothing is held. `loaded` has what this host
     holds of the checkpoint that the generation starts from. That serves the load, room or not.
+    There are no `slots` while their disk is stalled.
     """
 
     def __init__(
-        self, slots: list[HeldFiles], spec: Spec, plan: GenerationPlan, layout: Layout, host: int
+        self,
+        slots: list[HeldFiles] | None,
+        spec: Spec,
+        plan: GenerationPlan,
+        layout: Layout,
+        host: int,
     ) -> None:
+        useless = not slots or len(plan.workers) == 1  # a lone host's loss takes its copies too
+        slots = slots or [HeldFiles(disk=False), HeldFiles(disk=False)]
         folder = plan.checkpoint and plan.checkpoint.folder
         other, self.loaded = sorted(slots, key=lambda slot: slot.folder == folder)
         # Read before the ranks add to it, and cut so that they don't add behind a torn extent.
@@ -47,7 +55,7 @@ class Holding:
         self.loaded.truncate(max((each.start + each.size for each in self._extents), default=0))
         other.truncate()
 
-        if len(plan.workers) == 1:  # a lone host's loss takes its copies too
+        if useless:
             room = 0
         elif all(slot.on_disk for slot in slots):
             room = int(DISK_SHARE * (local_disk.free_bytes(other.fd) + self.loaded.nbytes))
