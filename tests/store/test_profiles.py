@@ -42,7 +42,7 @@ class Handler(BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         status, body = 200, b""
         if self.command == "POST":
-            body = ROLE
+            status, body = self.server.answer
         elif self.path.startswith("/latest/"):
             status = 200 if self.server.has_role else 404
             body = MACHINE if self.path.endswith("/dummy") else b"dummy"
@@ -69,7 +69,7 @@ def server(monkeypatch, tmp_path):
         monkeypatch.delenv(name)
     (tmp_path / ".aws").mkdir()
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.signed, server.has_role = [], False
+        server.signed, server.has_role, server.answer = [], False, (200, ROLE)
         server.url = f"http://127.0.0.1:{server.server_port}"
         server.config = tmp_path / ".aws" / "config"
         for name in ("AWS_ENDPOINT_URL", "AWS_METADATA_ENDPOINT"):
@@ -122,9 +122,9 @@ def test_a_profile_names_the_server_unless_a_variable_does(server, monkeypatch, 
     from samebits.transport.aws import profile_settings
 
     server.config.write_text(f"[default]\n{keys('usual')}{lines.format(server.url)}\n")
-    assert "endpoint" not in profile_settings()
+    assert "endpoint" not in profile_settings(1)
     monkeypatch.delenv("AWS_ENDPOINT_URL")
-    assert profile_settings()["endpoint"] == server.url
+    assert profile_settings(1)["endpoint"] == server.url
 
 
 def test_keys_that_expire_are_renewed_and_a_failure_to_renew_may_pass(
@@ -149,7 +149,6 @@ def test_keys_that_expire_are_renewed_and_a_failure_to_renew_may_pass(
         ("", "could not be found"),
         ("[profile lab", "Unable to parse"),
         ("[profile lab]\naws_access_key_id = half", "aws_secret_access_key"),
-        ("[profile lab]\ncredential_process = false", "custom-process"),
         ("[profile lab]\ncredential_process = /no/such/program", "/no/such/program"),
         ("[profile lab]\nmfa_serial = dummy\nrole_arn = dummy", "MFA code"),
         (
@@ -164,6 +163,37 @@ def test_a_profile_that_cannot_work_is_refused_by_name(server, monkeypatch, conf
     server.has_role = True  # It must not be used in the profile's place.
     monkeypatch.setenv("AWS_PROFILE", "lab")
     with pytest.raises(Refused, match=rf"AWS profile 'lab'.*{reason}"):
+        write()
+    assert server.signed == []
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "error"),
+    [
+        (503, "ServiceUnavailable", Unavailable),
+        (502, None, Unavailable),
+        (400, "Throttling", Unavailable),
+        (400, "IDPCommunicationError", Unavailable),
+        (403, "AccessDenied", Refused),
+    ],
+)
+def test_only_a_clear_no_from_the_source_of_keys_is_final(server, status, code, error):
+    role = "role_arn = arn:aws:iam::000000000000:role/dummy\nsource_profile = lab\n"
+    server.config.write_text(
+        f"[default]\nregion = eu-west-1\n{role}[profile lab]\n{keys('of-the-lab')}"
+    )
+    body = f"<ErrorResponse><Error><Code>{code}</Code></Error></ErrorResponse>" if code else "Down"
+    server.answer = status, body.encode()
+    with pytest.raises(error, match="profile 'default'"):
+        write(store := open_store("s3://runs/a", patience=0))
+    server.answer = 200, ROLE
+    write(store)
+
+
+def test_a_program_that_fails_to_give_the_first_keys_is_worth_a_retry(server):
+    server.config.write_text("[default]\ncredential_process = false\n")
+    server.has_role = True  # It must not be used in the profile's place.
+    with pytest.raises(Unavailable, match=r"profile 'default'.*custom-process"):
         write()
     assert server.signed == []
 

@@ -12,6 +12,8 @@ from samebits.store import open_store
 from tests import needs
 from tests.store.servers import environment_for, use_azure
 
+UNANSWERED = 0
+
 
 class Handler(BaseHTTPRequestHandler):
     """Gives the server's scripted errors first, and then takes every upload."""
@@ -24,8 +26,13 @@ class Handler(BaseHTTPRequestHandler):
             left -= len(piece)
             time.sleep(self.server.pause)
         status, code = self.server.errors.pop(0) if self.server.errors else (200, "")
+        self.server.requests.append(self.command)
+        if status == UNANSWERED:
+            self.server.over.wait()
+            self.close_connection = True
+            return
         body = f"<Error><Code>{code}</Code><Message>No.</Message></Error>".encode() * bool(code)
-        self.server.taken += status == 200 and not left
+        self.server.taken += status == 200 and not left and self.command == "PUT"
         self.send_response(status)
         self.send_header("ETag", '"1"')
         self.send_header("Content-Length", str(len(body)))
@@ -43,10 +50,12 @@ def server(monkeypatch):
     needs.module("obstore")
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.errors, server.taken, server.pause = [], 0, 0
+        server.requests, server.over = [], threading.Event()
         for name, value in environment_for(server.server_port).items():
             monkeypatch.setenv(name, value)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
+        server.over.set()
         server.shutdown()
 
 
@@ -104,8 +113,28 @@ def test_a_wrong_clock_is_named_and_worth_a_retry(server):
         open_store("s3://runs/a", patience=0.05).create("a", [b"1"])
 
 
-def test_an_upload_may_outlast_the_wait_for_an_answer(server, monkeypatch):
-    monkeypatch.setattr("samebits.store.bucket._SILENCE", 0.2)
-    server.pause = 0.04
-    assert open_store("s3://runs/a", patience=0).create("shard", [bytes(1 << 20)])
-    assert server.taken == 1
+def impatient(patience, timeout=0.5):
+    store = open_store("s3://runs/a", patience)
+    store.timeout = timeout
+    return pickle.loads(pickle.dumps(store)).known_to_work(patience)
+
+
+def test_an_upload_may_outlast_the_wait_for_an_answer(server):
+    server.pause = 0.15
+    assert impatient(patience=0).create("shard", [bytes(1 << 20)])
+    assert server.taken in (1, 2)  # It is sent a second time, but no more.
+
+
+@pytest.mark.parametrize(("size", "sent"), [(1, ["PUT", "PUT"]), (1 << 20, ["PUT", "HEAD", "PUT"])])
+def test_an_unanswered_request_is_sent_again_after_a_time_out(server, size, sent):
+    server.errors = [(UNANSWERED, "")]
+    assert impatient(patience=0.5).create("a", [bytes(size)])
+    assert (server.requests, server.taken) == (sent, 1)
+
+
+@pytest.mark.parametrize(("size", "sent"), [(1, ["PUT"]), (1 << 20, ["PUT", "HEAD"])])
+def test_a_store_that_stays_silent_is_given_two_tries(server, size, sent):
+    server.errors = [(UNANSWERED, "")] * 100
+    with pytest.raises(Unavailable, match="doesn't answer"):
+        impatient(patience=0.5).create("a", [bytes(size)])
+    assert server.requests == 2 * sent

@@ -7,7 +7,8 @@ from typing import Protocol
 class Backend(Protocol):
     """Files by name, such as `log/000000/000000007.json`. Each call is one attempt.
 
-    A call raises `OSError` if trying again may work, and `Refused` if it can't.
+    A call raises `OSError` if trying again may work, and `Refused` if it can't. It raises
+    `TimeoutError` if the other side was silent.
     """
 
     remote: bool

@@ -1,10 +1,14 @@
 """A store in an S3-compatible bucket, or in a container of Azure Blob Storage."""
 
 import os
+import queue
+import threading
+import time
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import cached_property
 from typing import TYPE_CHECKING
 
 import obstore
@@ -17,8 +21,8 @@ if TYPE_CHECKING:
     from obstore.store import BackoffConfig, ObjectStore, RetryConfig
 
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
-_SILENCE = 60.0  # seconds that a server may take to answer
-_SLOWEST_UPLOAD = 16 << 10  # bytes a second, for each of a host's uploads
+_SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
+_LONGEST_UPLOAD = 1200.0  # seconds, while the store answers other requests
 _AT_ONCE: "BackoffConfig" = {
     "init_backoff": timedelta(milliseconds=1),
     "max_backoff": timedelta(milliseconds=5),
@@ -35,25 +39,18 @@ class Bucket:
 
     remote = True
 
-    def __init__(self, url: str) -> None:
-        self._url = url
+    def __init__(self, url: str, timeout: float) -> None:
+        self._url, self._timeout = url, timeout
         self._service = azure if url.startswith("az://") else s3
         self._process = os.getpid()
-        self._client = self._connect(_SILENCE)
-        self._uploaders: dict[int, ObjectStore] = {}
+        self._client = self._connect(timeout)
+        self._upload_seconds = 0.0  # of the last large one
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         data = b"".join(parts)
-        client = self._uploader(len(data))
-        with self._translated():
-            try:
-                obstore.put(client, name, data, mode="create", use_multipart=False)
-            except exceptions.AlreadyExistsError as error:
-                # Only 412, or this code of Azure's, says that the object exists.
-                if "409 Conflict" in str(error) and "BlobAlreadyExists" not in str(error):
-                    raise OSError("Another request for the same object was under way") from None
-                return False
-        return True
+        if len(data) <= _SMALL_UPLOAD:
+            return self._put(self._client, name, data)
+        return self._upload(self._uploader, name, data)
 
     def settle(self, name: str) -> None:
         """MinIO acknowledges an object before the rename that shows it has reached the disk, and
@@ -117,22 +114,56 @@ class Bucket:
             with suppress(FileNotFoundError):
                 obstore.delete(self._client, name)
 
-    def _uploader(self, size: int) -> "ObjectStore":
-        """The client's wait for an answer includes the upload, so it must grow with the size.
+    @cached_property
+    def _uploader(self) -> "ObjectStore":
+        """A client's wait for an answer includes the upload, so `_upload` keeps the time."""
+        return self._connect(max(self._timeout, _LONGEST_UPLOAD))
 
-        Sizes are rounded up to a power of four, so that few clients are made.
+    def _upload(self, client: "ObjectStore", name: str, data: bytes) -> bool:
+        """An upload's progress can't be seen, so a slow one looks like a lost one.
+
+        After each time-out, a small request shows whether the store can be reached. If it can, an
+        overdue upload is sent again beside the first, and whichever is answered counts.
         """
-        if size <= _SLOWEST_UPLOAD:
-            return self._client
-        most = 1 << ((size - 1).bit_length() + 1) // 2 * 2
-        if most not in self._uploaders:
-            self._uploaders[most] = self._connect(_SILENCE + most / _SLOWEST_UPLOAD)
-        return self._uploaders[most]
+        answers: queue.SimpleQueue[bool | Exception] = queue.SimpleQueue()
+
+        def send() -> None:
+            began = time.monotonic()
+            try:
+                answers.put(self._put(client, name, data))
+                self._upload_seconds = time.monotonic() - began
+            except Exception as error:
+                answers.put(error)
+
+        began, under_way = time.monotonic(), 0
+        while True:
+            overdue = time.monotonic() - began > 2 * self._upload_seconds
+            if not under_way or (under_way == 1 and overdue):
+                threading.Thread(target=send, daemon=True).start()
+                under_way += 1
+            with suppress(queue.Empty):
+                while isinstance(answer := answers.get(timeout=self._timeout), Exception):
+                    if not (under_way := under_way - 1):
+                        raise answer
+                return answer
+            self._head("cluster/ping")  # Not `name`, which MinIO locks during the upload.
+
+    def _put(self, client: "ObjectStore", name: str, data: bytes) -> bool:
+        with self._translated():
+            try:
+                obstore.put(client, name, data, mode="create", use_multipart=False)
+            except exceptions.AlreadyExistsError as error:
+                # Only 412, or this code of Azure's, says that the object exists.
+                if "409 Conflict" in str(error) and "BlobAlreadyExists" not in str(error):
+                    raise OSError("Another request for the same object was under way") from None
+                return False
+        return True
 
     def _connect(self, wait: float) -> "ObjectStore":
+        # Only for a kept connection that the server has closed. `Store` waits out the rest.
+        soon = timedelta(seconds=min(1, self._timeout / 2))
+        retries: RetryConfig = {"max_retries": 2, "backoff": _AT_ONCE, "retry_timeout": soon}
         with self._translated():
-            # Only for a kept connection that the server has closed. `Store` waits out the rest.
-            retries: RetryConfig = {"max_retries": 2, "backoff": _AT_ONCE}
             client: ObjectStore = self._service.connect(self._url, wait, retries)
         return client
 
@@ -146,4 +177,9 @@ class Bucket:
         if os.getpid() != self._process:
             raise RuntimeError("A bucket client would hang after a fork. Open the store after it.")
         with self._service.translated(self._url):
-            yield
+            try:
+                yield
+            except exceptions.GenericError as error:
+                if "TimedOut" in str(error) and "/token" not in str(error):  # or it has no keys
+                    raise TimeoutError("It doesn't answer") from None
+                raise

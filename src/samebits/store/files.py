@@ -24,6 +24,7 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 PATIENCE = 30.0
+TIMEOUT = 60.0  # for a command. A job's hosts use `cluster.timeout`.
 _FIRST_PATIENCE = 3.0  # with a rejection, until the store has accepted a request of that kind
 MAX_DOCUMENT_BYTES = 64 << 20
 THREADS = 8
@@ -31,7 +32,12 @@ _PERMANENT = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST, errno.ENAMET
 
 
 class Store:
-    """Where a run lives. Calls block, are safe across threads, and retry for `patience` seconds."""
+    """Where a run lives. Calls block, are safe across threads, and retry for `patience` seconds.
+
+    A bucket may be silent for `timeout` seconds. Set that before the first call.
+    """
+
+    timeout = TIMEOUT
 
     def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
         self.url = url
@@ -40,13 +46,14 @@ class Store:
         if backend is not None:
             self.backend = backend
 
-    def __reduce__(self) -> tuple[type["Store"], tuple[str, float], dict[str, set[Kind]]]:
-        return Store, (self.url, self.patience), {"_accepted": set(self._accepted)}
+    def __reduce__(self) -> tuple[type["Store"], tuple[str, float], dict[str, Any]]:
+        state = {"_accepted": set(self._accepted), "timeout": self.timeout}
+        return Store, (self.url, self.patience), state
 
     def known_to_work(self, patience: float) -> "Store":
         """This store for a process that starts after its host has used it. Rejections may pass."""
         store = Store(self.url, patience)
-        store._accepted = {"read", "write", "list"}
+        store._accepted, store.timeout = {"read", "write", "list"}, self.timeout
         return store
 
     @cached_property
@@ -58,7 +65,7 @@ class Store:
             from samebits.store.bucket import Bucket
         except ModuleNotFoundError:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
-        return Bucket(self.url)
+        return Bucket(self.url, self.timeout)
 
     def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
         """Makes the file, whole and durable, unless it exists. Returns whether it made it.
@@ -134,8 +141,9 @@ class Store:
         """`attempt`, until it works. A rejection is final only if none of its kind ever worked.
 
         Patience counts from the first failure, since a slow upload can take longer to fail.
+        A second silence ends it, if the two have taken as long.
         """
-        began, pause = math.inf, 0.01
+        began, pause, silences = math.inf, 0.01, 0
         while True:
             try:
                 result = attempt()
@@ -149,7 +157,8 @@ class Store:
                 never_worked = isinstance(error, Rejected) and kind not in self._accepted
                 if never_worked and time.monotonic() >= min(deadline, began + _FIRST_PATIENCE):
                     raise Refused(problem) from None
-                if time.monotonic() >= deadline:
+                silences += isinstance(error, TimeoutError)
+                if time.monotonic() >= deadline - self.timeout * (silences > 1):
                     raise Unavailable(
                         f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
                         "once the store works and has space, run the same command again."

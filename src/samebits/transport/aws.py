@@ -1,6 +1,7 @@
 """AWS profiles, which obstore doesn't read. botocore resolves them, as it does for the AWS CLI."""
 
 import os
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
@@ -14,22 +15,33 @@ if TYPE_CHECKING:
 _FILES = {"AWS_CONFIG_FILE": "~/.aws/config", "AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials"}
 # obstore asks again five minutes before this is up. botocore renews keys ten or more before theirs.
 _GOOD_FOR = timedelta(minutes=6)
+_LONGEST_WAIT = 60.0  # seconds
+_BUSY = re.compile(r"Throttl|TooManyRequests|RequestLimit|RequestTimeout|IDPCommunication")
 
 
-def profile_settings() -> dict[str, Any]:
-    """Arguments for `S3Store` from the profile in force, if any. The AWS_* variables come first."""
+def profile_settings(wait: float) -> dict[str, Any]:
+    """Arguments for `S3Store` from the profile in force, if any. The AWS_* variables come first.
+
+    A service that gives keys may take `wait` seconds to answer.
+    """
     name = os.environ.get("AWS_PROFILE") or os.environ.get("AWS_DEFAULT_PROFILE")
     files = [os.path.expanduser(os.environ.get(*item)) for item in _FILES.items()]
     if not name and (_given("AWS_ACCESS_KEY_ID") or not any(map(os.path.isfile, files))):
         return {}
     name = name or "default"
     try:
+        from botocore.config import Config
         from botocore.session import Session
     except ModuleNotFoundError:
         raise Refused(f"The AWS profile {name!r} needs: pip install 'samebits[s3]'.") from None
 
     with _explained(name):
         session = Session()
+        wait = min(wait, _LONGEST_WAIT)
+        once = {"total_max_attempts": 1}  # `Store` tries again
+        session.set_default_client_config(
+            Config(connect_timeout=wait, read_timeout=wait, retries=once)
+        )
         profile = session.get_scoped_config()
         if "mfa_serial" in profile and not _given("AWS_ACCESS_KEY_ID"):
             raise Refused(
@@ -69,12 +81,31 @@ def _given(*variables: str) -> bool:
 
 @contextmanager
 def _explained(name: str) -> Iterator[None]:
-    from botocore import exceptions
+    from botocore.exceptions import BotoCoreError, ClientError
+    from botocore.parsers import ResponseParserError
 
     try:
         yield
-    except (exceptions.BotoCoreError, exceptions.ClientError, OSError, ValueError) as error:
-        away = isinstance(error, exceptions.ConnectionError | exceptions.HTTPClientError)
-        kind = OSError if away else Rejected
+    except (BotoCoreError, ClientError, ResponseParserError, OSError, ValueError) as error:
+        kind = OSError if _may_pass(error) else Rejected
         problem = str(error).strip().rstrip(".")
         raise kind(f"The AWS profile {name!r} can't be used: {problem}") from None
+
+
+def _may_pass(error: Exception) -> bool:
+    """Only a fault in the profile, or a service's clear no, is final.
+
+    A `credential_process` that fails doesn't say which it is.
+    """
+    from botocore import exceptions, parsers
+
+    if isinstance(error, exceptions.ClientError):
+        status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 500)
+        return status >= 500 or status in (408, 429) or bool(_BUSY.search(str(error)))
+    return isinstance(
+        error,
+        exceptions.ConnectionError
+        | exceptions.HTTPClientError
+        | exceptions.CredentialRetrievalError
+        | parsers.ResponseParserError,
+    )

@@ -49,7 +49,7 @@ def connect(url: str, wait: float, retries: "RetryConfig") -> S3Store:
         prefix=prefix or None,
         client_options=client_options(wait),
         retry_config=retries,
-        **profile_settings(),
+        **profile_settings(wait),
     )
 
 

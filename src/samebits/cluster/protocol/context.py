@@ -153,7 +153,8 @@ class Context:
         queue = self._queues[reply.queue]
         if reply.failure and reply.failure.exit_code == Unavailable.exit_code:
             queue.problem, queue.retry_at = reply.failure.text, self.now + self.beat
-            queue.failing_from = min(queue.failing_from, self.now)
+            waited = min(self.now - queue.began, self.timeout)  # A silence counts as failing too.
+            queue.failing_from = min(queue.failing_from, self.now - waited)
             return
         _, then, otherwise = queue.waiting.popleft()
         if queue.waiting:
