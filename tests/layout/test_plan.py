@@ -162,3 +162,22 @@ def test_the_target_writes_little_when_failures_are_rare_and_keeps_its_time_when
         2048 * rare.bytes_a_day / found.checkpoint_bytes, abs=1
     )
     assert found.stored_bytes == (99 + 3 + 1 + 2) * found.checkpoint_bytes
+
+
+def test_the_usual_rate_follows_the_precision_and_a_given_one_does_not():
+    def seconds(isa, **rates):
+        each = (jobs.small_job(train__precision=name) for name in ("fp32", "bf16", "int8"))
+        options = {"ranks": 1, "rates": rates, "overrides": {"layout.isa": isa}}
+        return [samebits.plan(job, **options).now.compute_seconds for job in each]
+
+    fp32, bf16, int8 = seconds("avx512bf16")
+    assert int8 < bf16 < fp32
+    fp32, bf16, int8 = seconds("avx2")
+    assert int8 < bf16 == fp32
+    assert len(set(seconds("avx512bf16", core_gflops=80))) == 1
+
+
+def test_the_command_takes_the_rate_of_the_precision():
+    sets = "--set=train.precision=int8", "--set=layout.isa=avx2"
+    shown = jobs.samebits("plan", TARGET, "--ranks", 16, "--memory", 99, *sets).stdout
+    assert "Projected from 75 GFLOP/s a core" in shown

@@ -14,7 +14,9 @@ from samebits.layout.plan import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
 _RATES = Rates()
 
 
-def _one_or_more(_: object, __: object, value: str) -> float | tuple[float, ...]:
+def _one_or_more(_: object, __: object, value: str | None) -> float | tuple[float, ...] | None:
+    if value is None:
+        return None
     rates = tuple(map(click.FLOAT, value.split(",")))
     return rates if len(rates) > 1 else rates[0]
 
@@ -28,9 +30,8 @@ def _one_or_more(_: object, __: object, value: str) -> float | tuple[float, ...]
 @options.tp
 @click.option(
     "--core-gflops",
-    default=f"{_RATES.core_gflops:g}",
     callback=_one_or_more,
-    help="A core's rate in training, or each host's with commas between.",
+    help="A core's rate in training, or each host's with commas between. [default: by precision]",
 )
 @click.option(
     "--link-gbit",

@@ -6,12 +6,13 @@ Layout, memory, traffic and balance are the trainer's own. Times are projections
 import math
 from collections.abc import Mapping
 from os import PathLike
-from typing import Annotated
+from typing import Annotated, cast
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits import config
+from samebits.arithmetic import kernels
 from samebits.config import Count, Decay, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import Refused
 from samebits.job import Job, resolve
@@ -27,6 +28,9 @@ from samebits.system import machine
 
 PREEMPTIONS_A_DAY = (1, 10)
 USUAL_LINK_GBIT = 10.0
+# A core's GFLOP/s in training, in the ratios of docs/benchmarks.md.
+_GFLOPS = {"fp32": 60.0, "bf16": 60.0, "int8": 75.0}
+_GFLOPS_WITH_BF16_INSTRUCTIONS = {"fp32": 60.0, "bf16": 100.0, "int8": 125.0}
 _MOST_RANKS = 16_384
 _DAY = 86_400
 _COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
@@ -38,7 +42,8 @@ class Rates(Section, frozen=True):
     """What the hardware sustains."""
 
     # A rank of one thread, over a whole training step with no other host: one rate, or each host's.
-    core_gflops: Positive | tuple[Positive, ...] = 60.0
+    # The default is a usual one for the job's precision and this machine's instruction set.
+    core_gflops: Positive | tuple[Positive, ...] | None = None
     link_gbit: Positive | None = None  # a host, each way; by default layout.link_gbit
     store_gbytes: Positive = 2.0  # all hosts together, reading or writing
     jitter: Decay = 0.1  # the standard deviation of a host's speed between steps, as a fraction
@@ -155,8 +160,9 @@ def plan(
     wishes = settings.layout if tp is None else replace(settings.layout, tp=tp)
     link = rates.link_gbit or wishes.link_gbit
     wishes = config.convert(replace(wishes, link_gbit=link), LayoutWishes, "layout")
-    rates = replace(rates, link_gbit=link or USUAL_LINK_GBIT)
     spec = job.draft
+    gflops = rates.core_gflops or _usual_gflops(spec, wishes)
+    rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
     now = _situation(spec, choose_layout(spec, shapes, wishes), shapes[0], rates)
     after_loss: Situation | str | None = None
     if hosts > 1:
@@ -185,11 +191,17 @@ def plan(
     )
 
 
+def _usual_gflops(spec: Spec, wishes: LayoutWishes) -> float:
+    if (wishes.isa or kernels.instruction_sets()[0]) == "avx512bf16":
+        return _GFLOPS_WITH_BF16_INSTRUCTIONS[spec.train.precision]
+    return _GFLOPS[spec.train.precision]
+
+
 def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Situation:
     costs = CostModel(spec, layout)
     balance = costs.balance()
     cores = min(max(layout.threads), host.cores / max(layout.ranks))
-    hosts, given = len(layout.ranks), rates.core_gflops
+    hosts, given = len(layout.ranks), cast(float | tuple[float, ...], rates.core_gflops)
     gflops = given[:hosts] if isinstance(given, tuple) else (given,) * hosts
     leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
     byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
