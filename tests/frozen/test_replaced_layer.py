@@ -24,3 +24,14 @@ def test_it_resumes_from_its_checkpoint_and_from_the_start(tmp_path, train, step
     assert steps_of(run) == (STORED / "steps.txt").read_text()
     replayed = samebits.replay(run, job=job, ranks=1)
     assert (replayed.ok, replayed.equal) == (True, 5)
+
+
+@pytest.mark.filterwarnings("ignore:.*(not used|missing)")
+def test_its_fork_and_that_ones_fork_train_with_the_job_that_made_them(tmp_path):
+    parent = shutil.copytree(STORED / "run", tmp_path / "run")
+    for step in (3, 5):
+        run = tmp_path / f"fork-{step}"
+        samebits.fork(parent, job_of(STORED / "base"), run)
+        samebits.train(job_of(STORED / "base"), run, ranks=1, until=step)
+        parent = run
+    assert steps_of(run).splitlines()[-1] == (STORED / "steps.txt").read_text().splitlines()[-1]

@@ -255,8 +255,6 @@ class Job:
         if "pretrained" not in self.weights.origin or not (earlier := recorded()):
             return self
         origin = models.as_recorded(self.weights.origin, earlier.get("model", {}))
-        if earlier.get("edition", 1) == 1:  # Then a replaced layer took the published values.
-            origin = {key: value for key, value in origin.items() if key != "fresh"}
         if origin == self.weights.origin:
             return self
         job, weights = copy.copy(self), models.from_table(origin, Path())[1]

@@ -90,7 +90,7 @@ def resolve(table: Table, base: Path) -> Table:
 
 
 def as_recorded(table: Table, recorded: Table) -> Table:
-    """A resolved `table`, with the step and commits that a run recorded, and what it ignored."""
+    """A resolved `table`, with the step and commits that a run recorded, and what it loaded."""
     if "weights_step" in recorded and table.get("weights") == recorded["weights"]:
         table = {"weights_step": recorded["weights_step"]} | table
     if "pretrained" not in table:
@@ -98,6 +98,8 @@ def as_recorded(table: Table, recorded: Table) -> Table:
     if "commits" in recorded:
         given = convert({"commits": table.get("commits", {})}, _Found, "model").commits
         table = table | {"commits": given | recorded["commits"]}
+    if recorded.get("fresh") == []:
+        table = {key: value for key, value in table.items() if key != "fresh"}
     if "ignore" in recorded and isinstance(ignored := table.get("ignore", ()), list | tuple):
         more = [key for key in recorded["ignore"] if key not in ignored]
         table = table | {"ignore": [*ignored, *more]} if more else table

@@ -7,6 +7,7 @@ from blake3 import blake3
 
 from samebits.data.tokenizer import BYTES
 from samebits.errors import Damaged, Refused
+from samebits.models.arrays import kept_in_the_run
 from samebits.store.entries import Start
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 
@@ -34,7 +35,12 @@ def read_sources(store: Store, start: Start) -> dict[str, Any]:
     if isinstance(data, dict) and data.get("tokenizer", BYTES) != BYTES:
         data.setdefault("tokenizer_rules", 1)  # They were first recorded when there were two.
     model = sources.get("model")
-    if "edition" not in sources and isinstance(model, dict) and "pretrained" in model:
+    if not isinstance(model, dict) or "pretrained" not in model or kept_in_the_run(sources):
+        return sources
+    if "edition" not in sources or start.parent:
+        # In release 0.1.0 a replaced layer took the published values, and a fork inherits them.
+        model.setdefault("fresh", [])
+    if "edition" not in sources:
         # Such a run compared only the start of a tied output layer, and began without the rest.
         model["ignore"] = [*model.get("ignore", ()), "lm_head.weight"]
     return sources
