@@ -172,11 +172,7 @@ def from_script(path: str | PathLike[str]) -> dict[str, Any]:
 
 
 def _training_set(vocab: int, table: config.Table) -> datasets.Dataset:
-    if not isinstance(table.get("held_out", 0), int):  # Separate files, which no step reads.
-        table = {key: value for key, value in table.items() if not key.startswith("held_out")}
-    if table.get("kind") == "text":  # The fingerprint decides, not what the files look like.
-        table = {"field": ""} | table
-    return datasets.from_table(table, Path.cwd(), vocab)[0]
+    return datasets.from_record(table, vocab, held_out=False)[0]
 
 
 def _weights(table: config.Table) -> models.Weights:

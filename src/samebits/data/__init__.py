@@ -4,7 +4,7 @@ from samebits.data.arrays import Arrays, Source, as_dataset, hold_out
 from samebits.data.chunks import Memo
 from samebits.data.dataset import Batch, Dataset, sample_order
 from samebits.data.mixture import Mixture
-from samebits.data.table import from_table, pin, resolve, tokenizer_of
+from samebits.data.table import from_record, from_table, pin, resolve, tokenizer_of
 from samebits.data.tokens import Tokens, Zipf, token_fields
 
 __all__ = [
@@ -17,6 +17,7 @@ __all__ = [
     "Tokens",
     "Zipf",
     "as_dataset",
+    "from_record",
     "from_table",
     "hold_out",
     "pin",

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
@@ -109,19 +109,37 @@ _KINDS: Mapping[str, type[_Table]] = {
 
 def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset | None]:
     """The training set and the held-out set, if there is one. Paths are relative to `base`."""
-    data = _checked(resolve(table, base))
+    return _datasets(resolve(table, base), vocab, new=True)
+
+
+def from_record(table: Table, vocab: int, held_out: bool = True) -> tuple[Dataset, Dataset | None]:
+    """`from_table` for the table that a run recorded. The caller compares the fingerprints.
+
+    The checks that guard a new run against mistakes are left out, since the release that began
+    this one may not have had them. Without `held_out`, held-out files need not exist.
+    """
+    if not held_out and not isinstance(table.get("held_out", 0), int):
+        table = {key: value for key, value in table.items() if not key.startswith("held_out")}
+    return _datasets(resolve(table, Path()), vocab, new=False)
+
+
+def _datasets(table: Table, vocab: int, new: bool) -> tuple[Dataset, Dataset | None]:
+    data = _checked(table)
     train: Dataset
     match data:
         case MixtureTable():
-            return _mixture(data, vocab)
+            return _mixture(data, vocab, new)
         case PydocTable():
             train = _pydoc(data, vocab)
         case ZipfTable():
             train = Zipf(seq=data.seq, vocab=vocab, seed=data.seed)
         case TextTable():
+            if not new and data.field is None:  # It is plain text, whatever it looks like.
+                data = replace(data, field="")
             train = _text(data.files, data, vocab)
             if not isinstance(data.held_out, int):
-                require_apart(find(data.files), find(data.held_out))
+                if new:
+                    require_apart(find(data.files), find(data.held_out))
                 return train, _text(data.held_out, data, vocab)
         case TokensTable():
             common: dict[str, Any] = {"seq": data.seq, "vocab": vocab, "dtype": data.dtype}
@@ -129,7 +147,8 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
             train = Tokens(data.files, mask=data.mask, **common)
             if not isinstance(data.held_out, int):
                 held_out = Tokens(data.held_out, mask=data.held_out_mask, **common)
-                require_apart(train.paths, held_out.paths)
+                if new:
+                    require_apart(train.paths, held_out.paths)
                 return train, held_out
             if data.held_out_mask is not None:
                 raise Refused("data.held_out_mask needs data.held_out to name token files.")
@@ -137,7 +156,7 @@ def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset |
     return split_off(train, rows) if rows and isinstance(rows, int) else (train, None)
 
 
-def _mixture(data: MixtureTable, vocab: int) -> tuple[Dataset, Dataset | None]:
+def _mixture(data: MixtureTable, vocab: int, new: bool) -> tuple[Dataset, Dataset | None]:
     sources: dict[str, Any] = {}
     kept: dict[str, Dataset] = {}
     common = {key: value for key, value in asdict(data).items() if key not in ("kind", "sources")}
@@ -148,7 +167,7 @@ def _mixture(data: MixtureTable, vocab: int) -> tuple[Dataset, Dataset | None]:
             del table["held_out"]
         table |= {key: value for key, value in own.items() if key != "weight"}
         with _in_source(name):
-            train, held_out = from_table(table, Path(), vocab)
+            train, held_out = _datasets(resolve(table, Path()), vocab, new)
         sources[name] = train, own["weight"]
         if held_out is not None:
             kept[name] = held_out
@@ -193,7 +212,7 @@ def named_sets(
 ) -> tuple[dict[str, Dataset], Table]:
     """The `[held_out.NAME]` tables, whose rows are made as those of the `training` table are.
 
-    Returns their datasets, and the tables from which `from_table` makes those again.
+    Returns their datasets, and the tables from which `from_record` makes those again.
     """
     sets, resolved = {}, {}
     for name, own in tables.items():
