@@ -93,6 +93,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Recovering from what the survivors hold](recovery-from-memory.md)
 - [How often to save](checkpoint-interval.md)
 - [Retention, and readers of a live run](retention-and-readers.md)
+- [One slow thing](one-slow-thing.md)
 - [What is left in a bucket](left-in-a-bucket.md)
 - [Schedulers, credentials and other clouds](schedulers-and-clouds.md)
 - [Replay without the user's code, and forks that stand alone](replay.md)

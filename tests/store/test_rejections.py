@@ -132,9 +132,9 @@ def test_an_unanswered_request_is_sent_again_after_a_time_out(server, size, sent
     assert (server.requests, server.taken) == (sent, 1)
 
 
-@pytest.mark.parametrize(("size", "sent"), [(1, ["PUT"]), (1 << 20, ["PUT", "HEAD"])])
-def test_a_store_that_stays_silent_is_given_two_tries(server, size, sent):
+@pytest.mark.parametrize(("size", "sent"), [(1, ["PUT", "PUT"]), (1 << 20, ["PUT", "HEAD"])])
+def test_a_store_that_stays_silent_is_given_two_time_outs(server, size, sent):
     server.errors = [(UNANSWERED, "")] * 100
     with pytest.raises(Unavailable, match="doesn't answer"):
         impatient(patience=0.5).create("a", [bytes(size)])
-    assert server.requests == 2 * sent
+    assert server.requests == sent

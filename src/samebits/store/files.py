@@ -145,6 +145,7 @@ class Store:
         """
         began, pause, silences = math.inf, 0.01, 0
         while True:
+            asked = time.monotonic()
             try:
                 result = attempt()
             except OSError as error:
@@ -157,7 +158,8 @@ class Store:
                 never_worked = isinstance(error, Rejected) and kind not in self._accepted
                 if never_worked and time.monotonic() >= min(deadline, began + _FIRST_PATIENCE):
                     raise Refused(problem) from None
-                silences += isinstance(error, TimeoutError)
+                if isinstance(error, TimeoutError):  # An upload's comes after two time-outs.
+                    silences += max(1, int((time.monotonic() - asked) / self.timeout))
                 if time.monotonic() >= deadline - self.timeout * (silences > 1):
                     raise Unavailable(
                         f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "

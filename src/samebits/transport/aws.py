@@ -38,9 +38,9 @@ def profile_settings(wait: float) -> dict[str, Any]:
     with _explained(name):
         session = Session()
         wait = min(wait, _LONGEST_WAIT)
-        once = {"total_max_attempts": 1}  # `Store` tries again
+        twice = {"total_max_attempts": 2}  # `Store` waits out a longer outage
         session.set_default_client_config(
-            Config(connect_timeout=wait, read_timeout=wait, retries=once)
+            Config(connect_timeout=wait, read_timeout=wait, retries=twice)
         )
         profile = session.get_scoped_config()
         if "mfa_serial" in profile and not _given("AWS_ACCESS_KEY_ID"):
