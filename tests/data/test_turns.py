@@ -171,6 +171,16 @@ def test_a_template_may_want_null_content_and_arguments_as_text(tmp_path):
     assert prepared(tmp_path, {"messages": CALLING})[1] == ['add{"a": 1}<done>\n', "1<done>\n"]
 
 
+def test_an_answer_runs_through_its_last_call(tmp_path):
+    each = "{{ m.content }}{% for c in m.tool_calls %}{{ c.function.name * 2 }}<done>{% endfor %}"
+    save(tmp_path, PLAIN.replace(BODY, each))
+    record = {"messages": chat("q", "", tool_calls=[CALL, CALL])}
+    assert prepared(tmp_path, record)[1] == ["addadd<done>addadd<done><done>\n"]
+    save(tmp_path, PLAIN.replace("m.tool_calls", "(m.tool_calls or [])[:1]"))
+    with pytest.raises(Refused, match="drops a tool call"):
+        prepared(tmp_path, record)
+
+
 def test_parquet_adds_no_nulls_to_calls(tmp_path):
     save(tmp_path, PLAIN)
     calls = [{"name": "f", "arguments": {key: 1}} for key in "ab"]

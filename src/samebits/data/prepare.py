@@ -18,7 +18,7 @@ from samebits.data.encoding import TokenPiece, joined, pieces
 from samebits.data.formats import Paths, documents_beside, find, mask_beside
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
-from samebits.userfiles import expanded, written
+from samebits.userfiles import destination, written
 
 MAX_SEQ = 1 << 24
 _NAMED = 10  # of the bad lines that are skipped
@@ -68,7 +68,7 @@ def prepare(
     """
     if seq is not None and not 1 <= seq <= MAX_SEQ:
         raise Refused(f"seq must be from 1 to {MAX_SEQ}, not {seq}.")
-    paths, out = find(inputs), expanded(out)
+    paths, out = find(inputs), destination(out)
 
     def require_free(path: Path) -> Path:
         if path.exists() and any(map(path.samefile, paths)):

@@ -46,7 +46,7 @@ def answers(
         if start < done or any(not start <= at <= after for at in layout.places(index)):
             raise Refused(f"The chat template mixes message {index + 1} with the others.")
         said = max(layout.places(index), default=start)
-        said = max(said, _after_calls(text, message, index, start, after))
+        said = max(said, _last_call(messages, index, render))
         end = ending.search(text, said, after)
         if end is None and index == len(messages) - 1:
             text += _next_marker(messages, render, ending)
@@ -185,16 +185,21 @@ def _require_rendered(
             )
 
 
-def _after_calls(text: str, message: Mapping[str, Any], index: int, at: int, limit: int) -> int:
-    """Where the name of the last tool call ends. Templates look names up, so they have no marks."""
-    for call in message.get("tool_calls", ()):
-        name = call["function"]["name"]
-        if (found := text.find(name, at, limit)) < 0:
+def _last_call(messages: Messages, index: int, render: Render) -> int:
+    """Where a message's last tool call is. Templates repeat and look up names, so each is marked
+    in a rendering of its own.
+    """
+    at, calls = 0, messages[index].get("tool_calls", [])
+    for number, call in enumerate(calls):
+        function = call["function"] | {"name": call["function"]["name"] + _LEFT}
+        marked = [*calls[:number], call | {"function": function}, *calls[number + 1 :]]
+        changed = [*messages]
+        changed[index] = {**messages[index], "tool_calls": marked}
+        if (at := _TAG.sub("", render(changed, False)).find(_LEFT)) < 0:
             raise Refused(
                 f"The chat template drops a tool call of message {index + 1}. "
                 "Use a template that writes it."
             )
-        at = found + len(name)
     return at
 
 
