@@ -85,7 +85,7 @@ def test_targets_are_the_answers_through_a_stop(tmp_path, template, targets, sto
 
 def test_the_export_stops_where_the_template_ends_a_turn(tmp_path):
     save(tmp_path, PLAIN)
-    files = tokenizer_files(TokenizerName(tmp_path), "llama").files
+    files = tokenizer_files(TokenizerName(tmp_path), "llama", 512).files
     stops = json.loads(files["generation_config.json"])["eos_token_id"]
     assert load_tokenizer(tmp_path).decode(stops) == "<end><done>"
 
