@@ -20,6 +20,8 @@ if TYPE_CHECKING:
     from obstore import ObjectMeta
     from obstore.store import BackoffConfig, ObjectStore, RetryConfig
 
+    from samebits.store.versions import Versions
+
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
 _LONGEST_UPLOAD = 1200.0  # seconds, while the store answers other requests
@@ -44,6 +46,7 @@ class Bucket:
         self._service = azure if url.startswith("az://") else s3
         self._process = os.getpid()
         self._client = self._connect(timeout)
+        self._versioned: bool | None = None if self._service is s3 else False
         self._upload_seconds = 0.0  # of the last large one
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
@@ -108,11 +111,29 @@ class Bucket:
         return [path.rpartition("/")[2] for path in paths]
 
     def delete(self, name: str) -> None:
-        with self._translated():
+        if self._keeps_versions(name):
+            self._versions.purge(name)
+        with self._translated():  # All of it, unless versions are kept and may be deleted.
             for batch in obstore.list(self._client, name, chunk_size=1000):
                 obstore.delete(self._client, [item["path"] for item in batch])
-            with suppress(FileNotFoundError):
-                obstore.delete(self._client, name)
+            if not self._versioned or self._head(name):  # Or it would leave a delete marker.
+                with suppress(FileNotFoundError):
+                    obstore.delete(self._client, name)
+
+    def _keeps_versions(self, name: str) -> bool:
+        """Only an object's head shows it. It is asked once, of the first that is to be deleted."""
+        if self._versioned is None:
+            with self._translated():
+                first = next(iter(obstore.list(self._client, name, chunk_size=1)), None)
+            if head := self._head(first[0]["path"] if first else name):
+                self._versioned = bool(head["version"])
+        return bool(self._versioned)
+
+    @cached_property
+    def _versions(self) -> "Versions":
+        from samebits.store.versions import Versions  # botocore is slow to import
+
+        return Versions(self._url, getattr(self._client, "config", {}), self._timeout)
 
     @cached_property
     def _uploader(self) -> "ObjectStore":
