@@ -68,6 +68,11 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: status.podIP
+            # A host that computes wrongly is kept out by this name, whichever pod lands there.
+            - name: NODE_NAME
+              valueFrom:
+                fieldRef:
+                  fieldPath: spec.nodeName
           envFrom:
             - secretRef:
                 name: samebits-s3

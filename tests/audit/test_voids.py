@@ -12,7 +12,7 @@ from samebits.audit.facts import gather
 from samebits.audit.page import render
 from samebits.cluster.events import Saved
 from samebits.cluster.protocol.messages import Finding, Outcome
-from samebits.cluster.protocol.wrong_hosts import void_for_finding
+from samebits.cluster.protocol.wrong_hosts import advice_for_redo, void_for_finding
 from samebits.store import Generation, Host, Record, RunLog, Steps, collect_garbage
 from samebits.store.faults import Passed, Suspect
 from samebits.store.hashed import encode_hashed
@@ -59,7 +59,7 @@ def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
     void(log, 11, "b")
     if collected:
         collect_garbage(log.store, log.state)
-    assert len(log.store.list("checkpoints")) == (2 if collected else 6)
+    assert len(log.store.list("checkpoints")) == 6
     assert samebits.committed_steps(run) == steps[:5]
     for read in (
         lambda: samebits.fork(run, job, tmp_path / "fork", step=8),
@@ -73,11 +73,26 @@ def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
     assert samebits.fork(run, job, tmp_path / "fork")[0].step == 4
     found = samebits.verify(run)
     assert found.ok and found.checkpoints == (2, 4)
-    assert found.notes == ("Blame b. Steps 6 to 12 are voided.",)
+    assert found.notes == (
+        "Blame b. Steps 6 to 12 are voided. The files of 4 kept checkpoints are set aside.",
+    )
     redone = []
     samebits.train_reference(job, run, on_step=redone.append)
     assert [r.digest for r in redone] == [r.digest for r in steps[4:]]
     assert samebits.replay(run, job=job, ranks=1).ok and samebits.verify(run).ok
+
+
+def test_a_void_deletes_only_the_checkpoints_that_nobody_chose_to_keep(job, tmp_path):
+    saving = {"checkpoint.every": 2, "checkpoint.keep_every": 4, "checkpoint.keep": 9}
+    samebits.train_reference(job, tmp_path, overrides=saving)
+    log = RunLog.open(tmp_path)
+    files = {c.step: sorted((tmp_path / c.folder).iterdir()) for c in log.state.checkpoints}
+    before = {file: file.read_bytes() for step in (4, 8, 12) for file in files[step]}
+    void(log, 3, "b")
+    collect_garbage(log.store, log.state)
+    assert [step for step, found in files.items() if found[0].exists()] == [2, 4, 8, 12]
+    samebits.train_reference(job, tmp_path)
+    assert {file: file.read_bytes() for file in before} == before
 
 
 def test_a_step_may_differ_from_its_voided_try(log):
@@ -150,6 +165,51 @@ def test_a_replays_difference_counts_only_once_its_hosts_are_cleared(
     assert (found.ok, found.equal) == ((True, 12) if auditor_is_wrong else (False, 5))
 
 
+@pytest.mark.parametrize("cleared", [10, None], ids=["the host left", "the stretch ended"])
+@pytest.mark.parametrize(
+    ("tries", "result"), [("1-", "equal"), ("11", "differs"), ("122", "differs"), ("123", None)]
+)
+def test_a_replay_accuses_the_run_only_if_two_tries_agree(
+    log, job, monkeypatch, cleared, tries, result
+):
+    right, left = log.steps(), list(tries)
+
+    def hosts(job, settings, store, ranks, on_event, **_):
+        own, kind = RunLog(store), left.pop(0)
+        own.start(job.spec.encode())
+        other = [*right[:5], *(replace(record, digest=kind * 64) for record in right[5:])]
+        steps = right if kind == "-" else other
+        go_on(own, "abc", steps[:7], cleared=4)
+        go_on(own, "acd", steps, cleared=cleared)
+        return Outcome(12, 12, "finished")
+
+    monkeypatch.setattr(scratch, "run_hosts", hosts)
+    if result:
+        found = samebits.replay(log.store.url, job=job, ranks=3, hosts=3)
+        assert (found.result, found.equal) == (result, 12 if result == "equal" else 5)
+    else:
+        with pytest.raises(samebits.Diverged, match="says nothing about the run"):
+            samebits.replay(log.store.url, job=job, ranks=3, hosts=3)
+    assert not left
+
+
+def test_the_advised_replay_begins_at_the_first_step_that_nothing_has_checked(job, tmp_path):
+    steps = []
+    samebits.train_reference(job, tmp_path / "whole", on_step=steps.append)
+    log = RunLog(samebits.store.open_store(tmp_path / "run"))
+    log.start(job.spec.encode())
+    go_on(log, "abc", steps[:4], cleared=2)
+    go_on(log, "ab", steps, cleared=9)
+
+    def advice(step):
+        return advice_for_redo(Finding(2, step, (), ""), log.state).text
+
+    assert "--from 3 --to 11`" in advice(11) and "--to 10" not in advice(11)
+    assert "--from 1 --to 8`" in advice(
+        8
+    )  # The sweeps had passed that step, so they prove nothing.
+
+
 def test_the_report_clears_a_step_only_once_all_its_hosts_have_passed(job, tmp_path):
     steps = []
     samebits.train_reference(job, tmp_path / "whole", on_step=steps.append)
@@ -158,12 +218,15 @@ def test_the_report_clears_a_step_only_once_all_its_hosts_have_passed(job, tmp_p
 
     def spans():
         checks = gather(log.store.url).spot_checks
-        return [[(s.first, s.last) for s in each] for each in (checks.cleared, checks.not_cleared)]
+        found = [[(s.first, s.last) for s in each] for each in (checks.cleared, checks.not_cleared)]
+        assert list(samebits.status(log.store.url).unchecked) == found[1]
+        return found
 
     go_on(log, ["a", "b", HOSTILE], steps[:4], cleared=2)
     assert spans() == [[(1, 2)], [(3, 4)]]
     go_on(log, ["a", HOSTILE], steps[:9], cleared=7)
     assert spans() == [[(1, 2), (5, 7)], [(3, 4), (8, 9)]]
+    assert "followed steps 3 to 4, 8 to 9" in command("status", log.store.url).stdout
     void(log, 9, HOSTILE)
     assert spans() == [[(1, 2), (5, 7)], [(3, 4)]]
     go_on(log, "ab", steps, cleared=10)

@@ -1,8 +1,7 @@
 """`prune` and `readmit` on a job of real processes, which must redo no step for them."""
 
-import socket
-
 import samebits
+from samebits.system import machine
 from tests.cluster.test_voiding import OFTEN, bad_host, wrong_steps
 
 RARE_SAVES = "--set=checkpoint.every=1000000"
@@ -32,7 +31,7 @@ def test_a_readmitted_host_joins_with_a_save(run):
     run.wait(lambda: "takes no part" in mended.output, "its machine to be kept out")
     run.wait(lambda: run.state.position > fault.last, "unsaved steps")
     before = run.state
-    samebits.readmit(run.url, [socket.gethostname()])
+    samebits.readmit(run.url, [machine.name()])
     run.wait(lambda: len(run.state.current.hosts) == 4, "the host to join")
     after = run.state.current
     assert after.number == before.generation + 1 and "joined" in after.cause

@@ -1,10 +1,10 @@
 """A core that computes wrongly, on real processes: its host is named, and no wrong step is left."""
 
-import socket
 import sys
 
 import samebits
 from samebits.store import Steps
+from samebits.system import machine
 from tests.cluster.real import CONFIG, agent_of, reference_digest
 from tests.processes import descendants
 
@@ -36,7 +36,7 @@ def test_the_host_is_left_out_until_it_is_readmitted_and_the_run_equals_the_refe
     bad.ends_with(75)
     mended = run.join(1, OFTEN)
     run.wait(lambda: "takes no part" in mended.output, "its machine to be kept out")
-    assert samebits.readmit(run.url, [socket.gethostname()])
+    assert samebits.readmit(run.url, [machine.name()])
     run.goes_on(4, after=run.state.generation)
     for each in (*sound, mended):
         each.terminate()

@@ -95,7 +95,7 @@ def gather(
         events=tuple(_events(records)),
         steps=tuple(committed(records)),
         audits=check(receipts, records, start.spec, state.first_step),
-        spot_checks=summarize(records),
+        spot_checks=summarize(records, state),
     )
 
 

@@ -6,6 +6,7 @@ So the hosts meet, save and recover as they do in training. The audited run is o
 import os
 import tempfile
 from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 
 import msgspec
@@ -26,6 +27,7 @@ from samebits.store.records import entry_name
 from samebits.training.local import Start
 
 _REQUEST = "replay.json"
+MOST_TRIES = 3  # of a stretch: one that a bad host spoils, and two that agree
 
 
 class Request(Struct, frozen=True):
@@ -66,6 +68,21 @@ def _resolved(url: str) -> str:
 
 
 @dataclass
+class _Tries:
+    """The last step that has matched the log, and the digests of those that earlier didn't."""
+
+    done: int
+    results: set[str] = field(default_factory=set)
+
+
+@dataclass
+class _Unconfirmed(Exception):
+    """A step differs from the log, with a digest that no earlier try got."""
+
+    digest: str
+
+
+@dataclass
 class Hosts:
     """This machine's agents. Without a `scratch` they are alone, and use a temporary folder."""
 
@@ -79,17 +96,39 @@ class Hosts:
     def compute(
         self, job: Job, last: int, start: Start, on_step: Callable[[StepRecord], None]
     ) -> None:
-        """Reports each step once and in order, whichever hosts computed it."""
-        if self.scratch is None:
-            with tempfile.TemporaryDirectory(prefix="samebits-replay-") as folder:
-                self._compute_in(folder, job, last, start, on_step)
-        else:
-            # A fork and its parent have no step in common, so the steps name a stretch.
-            name = f"steps-{start[1].step + 1 if start else 1}-to-{last}"
-            self._compute_in(self.scratch.path(name), job, last, start, on_step)
+        """Reports each step once and in order, whichever hosts computed it.
+
+        One of these hosts may be the one that is wrong. So a difference is held against the run
+        only if a second scratch run gets the same result.
+        """
+        first = start[1].step + 1 if start else 1
+        # A fork and its parent have no step in common, so the steps name a stretch.
+        name, tried = f"steps-{first}-to-{last}", _Tries(first - 1)
+        with ExitStack() as stack:
+            scratch = self.scratch or open_store(
+                stack.enter_context(tempfile.TemporaryDirectory(prefix="samebits-replay-"))
+            )
+            for number in range(1, MOST_TRIES + 1):
+                url = scratch.path(name + f"-try-{number}" * (number > 1))
+                try:
+                    return self._compute_in(url, job, last, start, on_step, tried)
+                except _Unconfirmed as found:
+                    tried.results.add(found.digest)
+                    if self.on_event:
+                        self.on_event(Notice(f"Step {tried.done + 1} differs. Computing it again."))
+        raise Diverged(
+            f"The replay's own hosts don't agree with each other: {MOST_TRIES} tries each differed "
+            "from the log in another way. That says nothing about the run. Use other machines."
+        )
 
     def _compute_in(
-        self, url: str, job: Job, last: int, start: Start, on_step: Callable[[StepRecord], None]
+        self,
+        url: str,
+        job: Job,
+        last: int,
+        start: Start,
+        on_step: Callable[[StepRecord], None],
+        tried: _Tries,
     ) -> None:
         store, origin = open_store(url), None
         if start:
@@ -98,7 +137,7 @@ class Hosts:
         try:
             if origin:
                 RunLog(store).start(job.spec.encode(), origin=origin)
-            self._train(store, job, origin.step if origin else 0, last, on_step)
+            self._train(store, job, tried, last, on_step)
         except Damaged as error:
             if start and origin and origin.folder in str(error):
                 where = open_store(start[0]).path(origin.folder)
@@ -111,28 +150,34 @@ class Hosts:
             ) from None
 
     def _train(
-        self, store: Store, job: Job, done: int, last: int, on_step: Callable[[StepRecord], None]
+        self,
+        store: Store,
+        job: Job,
+        tried: _Tries,
+        last: int,
+        on_step: Callable[[StepRecord], None],
     ) -> None:
-        # One of these hosts may be the one that is wrong. So a difference is held against the run
-        # only once spot checks have cleared its step, or the stretch has ended.
-        held: Mismatch | None = None
+        # A try goes on past a difference until sweeps have followed it, as they may void it.
+        held: _Unconfirmed | None = None
 
         def report(record: StepRecord) -> None:
-            nonlocal done, held
+            nonlocal held
             try:
                 on_step(record)
-            except Mismatch as found:
-                if not self.settings.cluster.spot_checks:
+            except Mismatch:
+                if record.digest in tried.results:
                     raise
-                held = found
+                held = _Unconfirmed(record.digest)
+                if not self.settings.cluster.spot_checks:
+                    raise held from None
             else:
-                done, held = record.step, None
+                tried.done, held = record.step, None
 
         def catch_up() -> RunLog:
             """Other hosts compute steps while this one is away."""
             nonlocal held
             log, held = RunLog(store), None
-            for record in log.steps_after(done).values():
+            for record in log.steps_after(tried.done).values():
                 report(record)
                 if held and log.state.checks.cleared >= record.step:
                     raise held
@@ -142,9 +187,9 @@ class Hosts:
 
         def hear(event: Event) -> None:
             if isinstance(event, StepRecord):
-                if event.step == done + 1:
+                if event.step == tried.done + 1:
                     report(event)
-                elif event.step > done and not held:
+                elif event.step > tried.done and not held:
                     catch_up()
             elif isinstance(event, Saved) and held:
                 catch_up()
@@ -165,7 +210,7 @@ class Hosts:
                     on_event=hear,
                 )
                 if outcome.reason == "stopped":
-                    raise Unavailable(f"The replay was stopped at step {done}. Run it again.")
+                    raise Unavailable(f"The replay was stopped at step {tried.done}. Run it again.")
                 catch_up()
             if held:
                 raise held
@@ -174,8 +219,8 @@ class Hosts:
             for record in log.records(log.state.elections):
                 if isinstance(record.entry, Generation):
                     self.processors |= {host.machine for host in record.entry.hosts}
-        if done < last:
-            raise Unavailable(f"{store.url} has no record of step {done + 1}. Run it again.")
+        if tried.done < last:
+            raise Unavailable(f"{store.url} has no record of step {tried.done + 1}. Run it again.")
 
 
 def _checkpoint_of(url: str, manifest: Manifest) -> Checkpoint:

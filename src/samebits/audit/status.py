@@ -15,7 +15,7 @@ from samebits.spec import Spec
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import Generation, Host, Parent, Record, RunLog, Steps
 from samebits.store.entries import Quarantined
-from samebits.store.faults import Checks
+from samebits.store.faults import Checks, Span
 from samebits.store.loading import Loading
 from samebits.store.records import read_record
 from samebits.text import count
@@ -44,6 +44,7 @@ class Status(Struct, frozen=True):
     `updated` is the Unix time of the last entry, and `rate` the recent steps' tokens a second.
     `compute` has each present host's median seconds of compute in them.
     `spot_checks` has how far they have got, the wrong results, and the hosts left out for them.
+    `unchecked` has the first and last of each range of steps that they have not cleared.
     `loading` says where the last generation's hosts got their checkpoint from.
     """
 
@@ -63,6 +64,7 @@ class Status(Struct, frozen=True):
     generations: tuple[Period, ...]
     spot_checks: Checks
     loading: Loading | None
+    unchecked: tuple[Span, ...]
 
 
 def committed_steps(run: Run) -> list[StepRecord]:
@@ -97,6 +99,7 @@ def status(run: Run) -> Status:
         generations=periods,
         spot_checks=state.checks,
         loading=_loading(log),
+        unchecked=state.checks.unchecked(state.first_step, state.step),
     )
 
 

@@ -41,8 +41,9 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None, run: st
         saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
         if outcome.reason == "finished":
             with suppress(SamebitsError):  # The run is done, whatever the store does now.
-                if run and (checks := RunLog.open(run).state.checks).passed:
-                    output.write(f"Spot checks: {checks.in_words(outcome.step)}.\n")
+                if run and (state := RunLog.open(run).state).checks.passed:
+                    words = state.checks.in_words(state.first_step, outcome.step)
+                    output.write(f"Spot checks: {words}.\n")
             output.write(f"Finished at step {outcome.step}. {saved}\n")
         else:
             output.write(

@@ -71,7 +71,7 @@ def _lines(run: Status) -> Iterator[tuple[str, str]]:
 def _spot_checks(run: Status) -> Iterator[tuple[str, str]]:
     checks = run.spot_checks
     if checks.passed:
-        yield "spot checks", checks.in_words(run.step)
+        yield "spot checks", checks.in_words(run.parent.step if run.parent else 0, run.step)
     for index, fault in enumerate(checks.faults):
         yield "" if index else "wrong", f"in generation {fault.generation}: {fault.text}"
     for index, host in enumerate({host.hostname: host for host in checks.suspects}.values()):

@@ -9,6 +9,9 @@ from typing import Literal
 import msgspec
 
 Phase = Literal["forward", "backward", "reduction", "update"]
+# The steps of each kind's last checks, oldest first. A piece may miss the wrong part of its call,
+# so a step is cleared only by three of each kind.
+Turns = dict[str, tuple[int, int, int]]
 
 
 class Kind(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -53,8 +56,9 @@ class Round(msgspec.Struct, frozen=True):
     """The checks of the work of `step`, which are reported with the step after it.
 
     `agreed` counts the pieces of all ranks. `cleared` is the last step at or after which every kind
-    has agreed three times on every rank, or 0 until this generation has done so.
+    has agreed three times on every rank, or 0 until the run has done so.
     So a core that gets every call of some kernel wrong began that after `cleared`.
+    `turns` has those steps for each kind, by its name, for a later generation to go on from.
     Of several differences in a round, one is settled and reported.
     """
 
@@ -63,3 +67,4 @@ class Round(msgspec.Struct, frozen=True):
     agreed: int
     cleared: int = 0
     difference: Difference | None = None
+    turns: Turns = {}

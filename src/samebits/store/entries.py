@@ -298,7 +298,7 @@ def _begin(state: RunState, entry: Generation) -> RunState:
         f"generation {entry.number} doesn't start from a kept checkpoint",
     )
     position = entry.checkpoint.step if entry.checkpoint else 0
-    state = replace(state, checks=state.checks.after_start(entry.hostnames, position))
+    state = replace(state, checks=state.checks.after_start(entry.hostnames, position, state.step))
     return replace(
         state, generation=entry.number, current=entry, live=True, ended=None, position=position
     )

@@ -5,36 +5,49 @@ honours a void, which to it is a rewind.
 """
 
 import shlex
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Annotated
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from samebits.text import step_range
+from samebits.state.spot_checks import Turns
+from samebits.text import first_few
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
+Span = tuple[Count, Count]  # a first and a last step
 
 # A machine that comes back and is then found wrong answers for what it did before it left, but not
 # for ever: its fault is far more likely to be new, and the whole run would be redone.
 STEPS_REMEMBERED = 1000
+MOST_NAMED = 40  # ranges of steps in one line
 
 
 class Passed(Struct, frozen=True):
     """The spot checks that came with some steps, in summary.
 
     Every kind of piece has since passed on every rank in a step after `cleared`, if that is set.
+    `turns` has the kinds that these checks moved on.
     """
 
     pieces: Count
     cleared: Count | None = None
+    turns: Turns = {}
+
+
+class Gap(Struct, frozen=True, array_like=True, order=True):
+    """Steps that no sweep has followed on `machine`. With no machine, none ever will."""
+
+    first: Count
+    last: Count
+    machine: str = ""
 
 
 class Suspect(Struct, frozen=True):
     """A host whose result differed. If that is `confirmed`, two other hosts contradicted it.
 
-    It is known by its `hostname`, which outlasts its process. The hosts that were working `beside`
-    it under the same one are not meant.
+    It is known by `hostname`, the name of its machine, which outlasts its process. The hosts that
+    were working `beside` it there are not meant.
     """
 
     name: str
@@ -50,7 +63,8 @@ class Fault(Struct, frozen=True):
     """A wrong result, seen at `step` of `generation`. One in a redone step has no `hosts`.
 
     It voided the steps after `kept` up to `last`, and the `checkpoints`, as (step, generation).
-    It `ended` that generation, and with `stops` the job too.
+    It `ended` that generation, and with `stops` the job too. The files of those that the user had
+    chosen to keep are `set_aside`, and the others are deleted.
     """
 
     generation: Count
@@ -62,6 +76,7 @@ class Fault(Struct, frozen=True):
     checkpoints: tuple[tuple[Count, Count], ...]
     ended: Count
     stops: bool = False
+    set_aside: tuple[tuple[Count, Count], ...] = ()
 
     @property
     def cause(self) -> str:
@@ -80,9 +95,10 @@ class Fault(Struct, frozen=True):
 
 
 class Checks(Struct, frozen=True, omit_defaults=True):
-    """A part of the run's state. `cleared` is the last step that a full sweep has followed.
+    """The one record of which steps are checked: those up to `cleared`, but for the `gaps`.
 
-    `machines` has, for each hostname, the step after which its work is not cleared.
+    `machines` has, for each hostname, the step after which its work is not cleared, and `since` the
+    step after which each present one has worked without a break. `turns` outlast a generation.
     `suspects` are left out if confirmed, and otherwise may train only where a third host can judge.
     """
 
@@ -91,37 +107,90 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     machines: dict[str, Count] = {}
     faults: tuple[Fault, ...] = ()
     suspects: tuple[Suspect, ...] = ()
+    since: dict[str, Count] = {}
+    gaps: tuple[Gap, ...] = ()
+    turns: Turns = {}
 
-    def after_start(self, hostnames: Collection[str], step: int) -> "Checks":
-        """A generation begins at `step`. One with no `hostnames` has no spot checks."""
+    def unchecked(self, after: int, last: int) -> tuple[Span, ...]:
+        """The steps from `after` + 1 to `last` that are not cleared on all of their hosts."""
+        gaps = (*self._all_gaps(), Gap(self.cleared + 1, last))
+        spans = (Gap(max(gap.first, after + 1), min(gap.last, last)) for gap in gaps)
+        return tuple((gap.first, gap.last) for gap in _joined(spans))
+
+    def is_checked(self, step: int) -> bool:
+        return not self.unchecked(step - 1, step)
+
+    def after_difference(self, step: int) -> "Checks":
+        """A step has had two results. If it was checked, the sweeps miss this fault, and so they
+        say nothing of any step."""
+        if not self.is_checked(step):
+            return self
+        return replace(self, gaps=_joined((*self.gaps, Gap(1, self.cleared))))
+
+    def after_start(self, hostnames: Collection[str], step: int, last: int) -> "Checks":
+        """A generation begins at `step`, of a run that has got to `last`.
+
+        One with no `hostnames` has no spot checks.
+        """
         if not hostnames:
-            return replace(self, cleared=0, machines={})
-        cleared = self.cleared if self.machines else step
-        new = dict.fromkeys(hostnames, max(step, cleared))
-        return replace(self, cleared=cleared, machines=new | self.machines)
+            return Checks(self.passed, faults=self.faults, suspects=self.suspects)
+        cleared, gaps = (
+            (self.cleared, self._all_gaps()) if self.machines else (step, [Gap(1, step)])
+        )
+        left = (
+            Gap(max(since, self.machines.get(name, 0)) + 1, last, name)
+            for name, since in self.since.items()
+            if name not in hostnames
+        )
+        # No check from before `step` may count for a host that joins there.
+        turns = {
+            kind: (min(a, step), min(b, step), min(c, step))
+            for kind, (a, b, c) in self.turns.items()
+        }
+        return replace(
+            self,
+            cleared=cleared,
+            machines=dict.fromkeys(hostnames, max(step, cleared)) | self.machines,
+            since={name: min(self.since.get(name, step), step) for name in hostnames},
+            gaps=_joined((*gaps, *left)),
+            turns=turns,
+        )
 
     def after_pass(self, passed: Passed, hostnames: Collection[str]) -> "Checks":
-        checks = replace(self, passed=self.passed + passed.pieces)
-        if passed.cleared is None:
+        checks = replace(self, passed=self.passed + passed.pieces, turns=self.turns | passed.turns)
+        if (mark := passed.cleared) is None:
             return checks
-        cleared = max(self.cleared, passed.cleared)
+        cleared = max(self.cleared, mark)
+        swept = {name for name in hostnames if self.since.get(name, 0) <= mark}
         machines = {
-            name: max(step, passed.cleared) if name in hostnames else step
+            name: max(step, mark) if name in swept else step
             for name, step in self.machines.items()
             if name in hostnames or step >= cleared - STEPS_REMEMBERED
         }
-        suspects = tuple(s for s in self.suspects if s.confirmed or s.hostname not in hostnames)
-        return replace(checks, cleared=cleared, machines=machines, suspects=suspects)
+        gaps = _joined(
+            Gap(max(gap.first, mark + 1), gap.last, gap.machine)
+            if gap.machine in swept
+            else Gap(gap.first, gap.last, gap.machine if gap.machine in machines else "")
+            for gap in self.gaps
+        )
+        suspects = tuple(s for s in self.suspects if s.confirmed or s.hostname not in swept)
+        return replace(checks, cleared=cleared, machines=machines, gaps=gaps, suspects=suspects)
 
     def after_rewind(self, step: int, fault: Fault | None) -> "Checks":
-        machines = {name: min(step, last) for name, last in self.machines.items()}
-        checks = replace(self, cleared=min(self.cleared, step), machines=machines)
+        known = self.after_difference(fault.step) if fault and not fault.hosts else self
+        checks = replace(
+            self,
+            cleared=min(self.cleared, step),
+            machines={name: min(step, last) for name, last in self.machines.items()},
+            gaps=_joined(replace(gap, last=min(gap.last, step)) for gap in known.gaps),
+        )
         if fault is None:
             return checks
         wrong = {host.hostname for host in fault.hosts if host.confirmed}
         explained = any(s.hostname in wrong and not s.confirmed for s in self.suspects)
         suspects = (*(s for s in self.suspects if s.confirmed or not explained), *fault.hosts)
-        return replace(checks, faults=(*self.faults, fault), suspects=suspects)
+        # Only sweeps that begin after a fault can lift a doubt.
+        return replace(checks, faults=(*self.faults, fault), suspects=suspects, turns={})
 
     def after_readmitting(self, hostnames: Collection[str]) -> "Checks":
         suspects = tuple(s for s in self.suspects if s.hostname not in hostnames)
@@ -132,12 +201,33 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         found = (s for s in self.suspects if s.confirmed == confirmed and s.means(name, hostname))
         return next((f for s in found for f in reversed(self.faults) if s in f.hosts), None)
 
-    def in_words(self, last: int) -> str:
-        """For a run whose last step is `last`."""
-        first = self.cleared + 1
-        rest = f"; no full sweep has followed {step_range(first, last)}" if first <= last else ""
-        return f"{self.passed:,} passed{rest}"
+    def in_words(self, after: int, last: int) -> str:
+        """For a run whose own steps are `after` + 1 to `last`."""
+        spans = self.unchecked(after, last)
+        if not spans:
+            return f"{self.passed:,} passed"
+        words = [f"{a} to {b}" if a < b else str(a) for a, b in spans]
+        total = sum(b - a + 1 for a, b in spans)
+        more = f" ({total:,} in all, which `report` lists)" * (len(spans) > MOST_NAMED)
+        named = f"step{'s' * (total > 1)} {first_few(words, MOST_NAMED)}{more}"
+        return f"{self.passed:,} passed; no full sweep has followed {named}"
 
     def discarded(self, step: int, generation: int) -> bool:
-        """Whether a fault voided this checkpoint. It is deleted, so that no release can load it."""
+        """Whether a fault voided this checkpoint. Nothing loads it, even if it is set aside."""
         return any((step, generation) in fault.checkpoints for fault in self.faults)
+
+    def _all_gaps(self) -> list[Gap]:
+        """A state that release 0.2.0 wrote has no `since`, and doesn't say where its gaps are."""
+        return list(self.gaps) if self.since else [Gap(1, self.cleared)]
+
+
+def _joined(gaps: Iterable[Gap]) -> tuple[Gap, ...]:
+    """Without the empty ones, and with those of one machine joined where they touch."""
+    by_machine: dict[str, list[Gap]] = {}
+    for gap in sorted(gap for gap in gaps if gap.first <= gap.last):
+        row = by_machine.setdefault(gap.machine, [])
+        if row and row[-1].last >= gap.first - 1:
+            row[-1] = replace(row[-1], last=max(row[-1].last, gap.last))
+        else:
+            row.append(gap)
+    return tuple(sorted(gap for row in by_machine.values() for gap in row))

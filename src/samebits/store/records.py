@@ -112,17 +112,18 @@ def follow(store: Store, state: RunState, head: str, record: Record) -> RunState
         state = fold(state, record.entry)
     except Illegal as error:
         raise Damaged(f"{where} breaks the rules of the log: {error}.") from None
-    if record.state not in (None, state) and record.state != _as_first_release(state):
+    if record.state not in (None, state) and record.state not in _as_older_releases(state):
         raise Damaged(f"{where} holds a state that the entries before it don't add up to.")
     return record.state or state
 
 
-def _as_first_release(state: RunState) -> RunState:
-    """The state as samebits 0.1.0 writes it, which ignores these keys and may write at any time."""
+def _as_older_releases(state: RunState) -> Iterator[RunState]:
+    """The state as samebits 0.2.0 and 0.1.0 wrote it, each without the keys that came later."""
+    yield replace(state, checks=replace(state.checks, since={}, gaps=(), turns={}))
     if current := state.current:
         hosts = tuple(replace(host, hostname="") for host in current.hosts)
         current = replace(current, hosts=hosts, retention=None, quarantined=(), streaks=())
-    return replace(state, current=current, damaged=(), checks=Checks())
+    yield replace(state, current=current, damaged=(), checks=Checks())
 
 
 def scan(store: Store, entries: int, lost: Iterable[Lost] = ()) -> Iterator[Record | Flaw]:

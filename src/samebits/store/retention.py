@@ -117,5 +117,7 @@ def is_garbage(state: RunState, step: int, generation: int) -> bool:
     """
     if any((c.step, c.generation) == (step, generation) for c in state.stored):
         return False
+    if any((step, generation) in fault.set_aside for fault in state.checks.faults):
+        return False
     overtaken = any(c.generation == generation and c.step > step for c in state.checkpoints)
     return generation < state.generation or overtaken or state.checks.discarded(step, generation)

@@ -3,6 +3,8 @@
 import ctypes
 import math
 import os
+import re
+import socket
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -10,6 +12,7 @@ from xxhash import xxh3_64_hexdigest
 
 CGROUPS = Path("/sys/fs/cgroup")
 MEMBERSHIP = Path("/proc/self/cgroup")
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
 def cores() -> list[int]:
@@ -39,10 +42,23 @@ def current_cpu() -> int:
 
 def identity() -> str:
     """The same for all processes that compete for the same CPUs, as far as they can tell."""
-    boot = _text(Path("/proc/sys/kernel/random/boot_id"))
+    boot = _text(BOOT_ID)
     return xxh3_64_hexdigest(
         f"{boot} {os.uname().nodename} {sorted(os.sched_getaffinity(0))}".encode()
     )
+
+
+def name() -> str:
+    """What the machine is known by when it computes wrongly, whichever process runs on it.
+
+    A pod's or container's hostname moves between machines. So if it isn't told its node's name, it
+    goes by the kernel's boot id, which all containers on a machine share.
+    """
+    if node := os.environ.get("NODE_NAME"):
+        return node
+    hostname, boot = socket.gethostname(), _text(BOOT_ID).strip()
+    contained = "KUBERNETES_SERVICE_HOST" in os.environ or re.fullmatch("[0-9a-f]{12}", hostname)
+    return f"boot-{boot}" if contained and boot else hostname
 
 
 def processor() -> str:

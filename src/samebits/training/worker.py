@@ -22,6 +22,7 @@ from samebits.runtime.scoring import Scorer
 from samebits.state import digest, held_out, metrics
 from samebits.state.non_finite import naming_bad_data
 from samebits.state.record import StepRecord
+from samebits.state.spot_checks import Turns
 from samebits.store import Manifest, Store, read_blocks
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
@@ -61,10 +62,11 @@ class Worker:
         memory: HostMemory,
         mesh: Mesh,
         spot_checks: float = 0.0,
+        turns: Turns | None = None,
     ) -> None:
         kernels.configure(layout.isa, layout.threads[memory.host])
         selftest.check()
-        self._checks = SpotChecks(layout, mesh, spot_checks)
+        self._checks = SpotChecks(layout, mesh, spot_checks, turns)
         self.job, self.layout, self.rank = job, layout, rank
         self._spec, self._memory, self.mesh = job.spec, memory, mesh
         self._span = mesh.timeline.span

@@ -214,6 +214,24 @@ def test_a_host_that_passed_checks_by_luck_is_traced_back():
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
 
 
+def test_an_old_fault_is_traced_back_through_every_checkpoint_that_it_spoiled():
+    def flip_a_bit(ranks, step):
+        if (ranks.host, ranks.plan.generation) == (bad, 1) and step >= 43:
+            ranks.blocks[ranks.index] ^= 1 << step % 7
+            ranks.erred[step] = None  # in no kind of piece
+        return False
+
+    world = checked(checkpoint=Checkpoints(every=20, keep_every=20))
+    bad, world.sabotage = pick(world, "member"), flip_a_bit
+    world.wrong |= {"nowhere": 0, bad.address: None}
+    assert world.run(20 * TIMEOUT, lambda: world.promises.step > 155)
+    assert caught(world, bad).kept > 140
+    world.run(10 * TIMEOUT)
+    assert [fault.kept for fault in world.promises.faults[1:]] == [139, 119, 99, 79, 59, 39]
+    assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
+    assert RunLog(world.store).state.checks.unchecked(0, 50) == ((1, 39),)
+
+
 def test_a_cleared_checkpoint_is_always_kept_and_at_most_two_more_in_all():
     world = checked(checkpoint=Checkpoints(every=1, keep=2, keep_every=0), seconds=15)
     log = RunLog(world.store)
@@ -240,7 +258,7 @@ def test_the_promises_hold_and_training_goes_on_among_other_faults(first):
 
 
 def void_only_the_step_that_was_caught(patch):
-    patch(Checks, "after_start", lambda self, hostnames, step: self)
+    patch(Checks, "after_start", lambda self, hostnames, step, last: self)
 
 
 def clear_a_step_too_many(patch):

@@ -63,7 +63,8 @@ def run(world):
     found = any(fault.hosts and fault.hosts[0].confirmed for fault in world.promises.faults)
     require(not (found and world.promises.wrong_steps), "a wrong step is left")
     if wrong := world.promises.wrong_steps:  # Its host left, or the run ended, before a check.
-        cleared = summarize(list(RunLog(world.store).history())).cleared
+        log = RunLog(world.store)
+        cleared = summarize(list(log.history()), log.state).cleared
         hidden = any(span.first <= min(wrong) <= span.last for span in cleared)
         require(not hidden, "the report calls the first wrong step cleared")
     require(len(world.promises.faults) <= 5, "steps were voided again and again")

@@ -44,7 +44,8 @@ def rounds_with(layout, faults, optimizer=None, errs=lambda step: True):
     def prepare(host):
         return HostMemory(job.spec, layout, host)
 
-    (rounds,) = set(spawn.run_ranks(layout.ranks, prepare, work))  # all ranks learn the same
+    rounds, *others = spawn.run_ranks(layout.ranks, prepare, work)
+    assert all(each == rounds for each in others)
     return rounds
 
 

@@ -5,8 +5,8 @@ from collections import Counter
 import pytest
 
 from samebits.state.spot_checks import Kind
-from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule
-from samebits.training.spot_checks.tally import Tally
+from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule, cleared_by
+from samebits.training.spot_checks.tally import Tally, merge
 
 KINDS = [Kind("forward", f"kernel {number}") for number in range(20)]
 BUDGET = 0.015
@@ -36,10 +36,26 @@ def test_cheap_pieces_are_limited():
     assert max(map(len, rounds)) == MOST_KINDS
 
 
+def test_a_new_generation_goes_on_with_the_kinds_that_have_waited_longest():
+    turns = {}
+    for step in range(1, 3 * len(KINDS) + 1):  # Each generation lasts for one piece.
+        schedule, coverage = Schedule(0.01, turns), Coverage(turns)
+        schedule.account(step - 1, Tally(1.0, new_kinds=frozenset(KINDS)))
+        assert cleared_by(turns) == 0
+        coverage.add(step, schedule.choose(step))
+        turns = coverage.turns(KINDS)
+    assert cleared_by(turns) == 1
+
+
+def test_a_kind_has_had_a_turn_once_every_rank_has_checked_it():
+    parts = Tally(turns={"a": (1, 4, 7)}), Tally(turns={"a": (0, 1, 7), "b": (2, 5, 8)})
+    assert merge(parts).turns == {"a": (0, 1, 7), "b": (2, 5, 8)}
+
+
 def test_a_step_is_cleared_by_three_pieces_of_every_kind():
     coverage, found = Coverage(), []
     for step in range(1, 9):
         coverage.add(step, [KINDS[step % 2]])
-        found.append(coverage.cleared(KINDS[:2]))
+        found.append(cleared_by(coverage.turns(KINDS[:2])))
     assert found == [0, 0, 0, 0, 0, 1, 2, 3]
-    assert coverage.cleared(KINDS[:3]) == 0
+    assert cleared_by(coverage.turns(KINDS[:3])) == 0

@@ -136,8 +136,8 @@ class Rank:
         tracer = Tracer(mesh.timeline, context.store, plan, context.host, self._rank, self._fail)
         mesh.timeline.since("fork", context.began)
         with span("set up"):
-            budget = context.cluster.spot_checks
-            worker = Worker(context.job, context.layout, self._rank, context.memory, mesh, budget)
+            checks = context.cluster.spot_checks, plan.turns
+            worker = Worker(context.job, context.layout, self._rank, context.memory, mesh, *checks)
         loading = None
         if plan.checkpoint:
             try:

@@ -148,9 +148,9 @@ class Leader:
         self._fruitless = 0 if progressed else self._fruitless + 1
         self._start_at = self._context.now + self._context.beat * (self._fruitless > QUICK_RETRIES)
         tracker, state = monitor.tracker, self._log.state
-        if tracker.differing and self._void(
-            partial(wrong_hosts.void_for_redo, tracker.differing, tracker.plan)
-        ):
+        if differing := tracker.differing:
+            if not self._void(partial(wrong_hosts.void_for_redo, differing, tracker.plan)):
+                self._end(wrong_hosts.advice_for_redo(differing, state))
             return
         verdict = monitor.finding(state)
         if verdict.end:

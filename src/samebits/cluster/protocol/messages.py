@@ -9,7 +9,7 @@ from msgspec import Struct
 from samebits import errors
 from samebits.config import Checkpoints, Evaluation, Trace
 from samebits.state.record import StepRecord
-from samebits.state.spot_checks import Round
+from samebits.state.spot_checks import Round, Turns
 from samebits.store.entries import Checkpoint
 from samebits.store.faults import Suspect
 from samebits.store.loading import Loading
@@ -22,7 +22,8 @@ _KINDS = (errors.Refused, errors.Damaged, errors.Diverged, errors.NonFinite, err
 class Peer(Struct, frozen=True):
     """A host. `name` is new at every start, and `ports` has one entry for each rank it offers.
 
-    Hosts with the same `computer` share their cores and memory. `hostname` outlasts a restart.
+    Hosts with the same `computer` share their cores and memory. `hostname` names the machine, and
+    outlasts a restart.
     """
 
     name: str
@@ -75,6 +76,7 @@ class GenerationPlan(Struct, frozen=True):
     evaluation: Evaluation
     cause: str
     trace: Trace = Trace()
+    turns: Turns = {}  # of the spot checks so far
 
     @property
     def step(self) -> int:

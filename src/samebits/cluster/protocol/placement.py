@@ -53,6 +53,7 @@ def next_generation(
         settings.eval,
         cause,
         settings.trace,
+        state.checks.turns,
     )
     checked = plan.workers if settings.cluster.spot_checks else []
     named = tuple(

@@ -8,10 +8,12 @@ from collections.abc import Iterable, Sequence
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.membership import some
+from samebits.errors import Diverged
 from samebits.state.spot_checks import Difference
 from samebits.store.entries import Rewound, RunState
 from samebits.store.faults import Fault, Suspect
-from samebits.text import step_range
+from samebits.store.retention import kept_for_good
+from samebits.text import count, step_range
 
 JUDGES = 3  # hosts that it takes to tell which is wrong
 STEPS_TO_CATCH = 100  # within which spot checks find a core that errs in every step
@@ -57,19 +59,36 @@ def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
 def void_for_redo(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -> Rewound | None:
     """A redone step differs from the log. None means that a person must look into it."""
     checks = state.checks
-    recent = checks.faults[-MOST_UNEXPLAINED:]
-    unexplained = sum(not fault.hosts for fault in recent)
-    if not (checks.machines and checks.passed) or unexplained == MOST_UNEXPLAINED:
+    if not (checks.machines and checks.passed):
         return None
+    recent = checks.faults[-MOST_UNEXPLAINED:]
     if recent and recent[-1].kept == state.step and not recent[-1].stops:
         # The host that was just left out erred earlier too, and passed some checks by luck. So the
-        # checkpoint goes as well, and the steps before it are redone and compared in turn.
+        # checkpoint goes as well, and the steps before it are redone and compared in turn. Each
+        # such void goes further back, so they end when a redo agrees, or at the run's start.
         return _void(finding, plan.step - 1, False, state)
+    if sum(not fault.hosts for fault in recent) == MOST_UNEXPLAINED:
+        return None
     # Either try may be the wrong one, so there must be the hosts and the steps to catch a bad host.
-    kept = _saved_by(min(checks.cleared, plan.step), state)
+    spans = checks.unchecked(state.first_step, finding.step)
+    trusted = next((first - 1 for first, last in spans if last == finding.step), plan.step)
+    kept = _saved_by(min(trusted, plan.step), state)
     if len(plan.workers) < JUDGES or plan.until - kept <= STEPS_TO_CATCH:
         return None
     return _void(finding, kept, False, state)
+
+
+def advice_for_redo(finding: m.Finding, state: RunState) -> m.Failure:
+    """The first step that was compared need not be the first wrong one, so it names no rewind."""
+    step = finding.step
+    (first, _), *_ = state.checks.after_difference(step).unchecked(state.first_step, step)
+    return m.Failure(
+        f"{finding.text} That means bad hardware or a bug, and the error may be older. Run"
+        f" `samebits replay RUN --from {first} --to {step}` on a machine that you trust: it begins"
+        " at the first step that nothing has checked. If it finds a step that differs, go on after"
+        " `samebits rewind` to the step before that one.",
+        Diverged.exit_code,
+    )
 
 
 def _saved_by(step: int, state: RunState) -> int:
@@ -90,8 +109,11 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
         verb = "are" if state.step - kept > 1 else "is"
         text += f" {step_range(kept + 1, state.step).capitalize()} {verb} voided."
     gone = tuple((c.step, c.generation) for c in state.checkpoints if c.step > kept)
-    generation, step, hosts = finding.generation, finding.step, finding.hosts
-    fault = Fault(generation, step, hosts, text, kept, state.step, gone, state.generation, stops)
+    chosen = {(c.step, c.generation) for c in kept_for_good(state)}
+    if aside := tuple(each for each in gone if each in chosen):
+        text += f" The files of {count(len(aside), 'kept checkpoint')} are set aside."
+    found = finding.generation, finding.step, finding.hosts, text
+    fault = Fault(*found, kept, state.step, gone, state.generation, stops, aside)
     return Rewound(kept, text, fault=fault)
 
 

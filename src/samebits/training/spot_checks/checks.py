@@ -13,12 +13,12 @@ from msgspec.structs import replace
 
 from samebits.arithmetic import kernels
 from samebits.layout.layout import Layout
-from samebits.state.spot_checks import Difference, Kind, Phase, Result, Round
+from samebits.state.spot_checks import Difference, Kind, Phase, Result, Round, Turns
 from samebits.system import machine
 from samebits.training.spot_checks import pieces
 from samebits.training.spot_checks.pieces import Piece, Redo
 from samebits.training.spot_checks.sampler import Sampler
-from samebits.training.spot_checks.schedule import Coverage, Schedule
+from samebits.training.spot_checks.schedule import Coverage, Schedule, cleared_by
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh
 from samebits.zero.partition import relay_for
@@ -31,11 +31,13 @@ STEPS_A_PIECE = 2  # whose budget its bytes may take, so that a sweep of 20 kind
 class SpotChecks:
     """`budget` is the part of the steps' time to spend. Make this before any kernel is bound."""
 
-    def __init__(self, layout: Layout, mesh: Mesh, budget: float) -> None:
+    def __init__(
+        self, layout: Layout, mesh: Mesh, budget: float, earlier: Turns | None = None
+    ) -> None:
         self._layout, self._mesh, self._budget = layout, mesh, budget
         self._host = layout.host_of(mesh.rank)
-        self._sampler, self._schedule = Sampler(self._result), Schedule(budget)
-        self._coverage, self._cleared = Coverage(), 0
+        self._sampler, self._schedule = Sampler(self._result), Schedule(budget, earlier)
+        self._coverage, self._cleared = Coverage(earlier), 0
         kernels.watch(self._sampler.watched if budget else None)
         # Where ranks outnumber cores, a step's wall time is mostly that of other ranks.
         self._clock = time.perf_counter if mesh.spin else time.process_time
@@ -73,10 +75,10 @@ class SpotChecks:
                     ours = self._result(redone.hash)
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
         nbytes = max(_size(self._given), _size(received))
-        cleared = self._coverage.cleared(new.union(self._schedule.taken))
+        turns = self._coverage.turns(new.union(self._schedule.taken))
         moving = FRAME_SECONDS * (self._layout.size > 1) + nbytes * self._byte_seconds()
         cost = self._cost + time.thread_time() - began + moving
-        return replace(tally, cost=cost, agreed=agreed, cleared=cleared, difference=difference)
+        return replace(tally, cost=cost, agreed=agreed, turns=turns, difference=difference)
 
     def conclude(
         self, step: int, total: Tally, all_reduce: Callable[[Tally], Tally]
@@ -87,9 +89,9 @@ class SpotChecks:
         self._given = None
         if not (kinds := self._schedule.account(step - 1, total)):
             return None
-        if not difference:
-            self._cleared = max(self._cleared, total.cleared)
-        return Round(step - 1, tuple(kinds), total.agreed, self._cleared, difference)
+        turns = {} if difference else total.turns
+        self._cleared = max(self._cleared, cleared_by(turns))
+        return Round(step - 1, tuple(kinds), total.agreed, self._cleared, difference, turns)
 
     def end(self, step: int, updated: bool) -> None:
         if (sample := self._sampler.stop()) and self._kinds:

@@ -6,22 +6,22 @@ dearer pieces are, the rarer they get.
 """
 
 import math
-from collections import defaultdict, deque
 from collections.abc import Iterable
 from random import Random
 
-from samebits.state.spot_checks import Kind
+from samebits.state.spot_checks import Kind, Turns
 from samebits.training.spot_checks.tally import Tally
 
 MOST_KINDS = 8  # in a round, which bounds the memory that pieces take
-# A piece may miss the wrong part of its call. So a step is cleared only by so many of each kind.
-SWEEPS = 3
+_NEVER = 0, 0, 0
 _MEMORY = 32  # pieces: the price is a mean over about so many, and so many can be saved for
 
 
 class Schedule:
-    def __init__(self, budget: float) -> None:
-        self._budget = budget
+    """It goes on where the `earlier` turns, of other generations, left off."""
+
+    def __init__(self, budget: float, earlier: Turns | None = None) -> None:
+        self._budget, self._earlier = budget, earlier or {}
         self.taken: dict[Kind, int] = {}  # the step in which each was last chosen
         self.income = self._credit = 0.0  # the seconds that the last step earned, and those unspent
         self._cost = self._pieces = 0.0  # of late
@@ -48,7 +48,8 @@ class Schedule:
 
     def account(self, step: int, tally: Tally) -> list[Kind]:
         """Take in the tally of `step`, and return the kinds that were chosen in it."""
-        self.taken = dict.fromkeys(tally.new_kinds, 0) | self.taken
+        for kind in tally.new_kinds:
+            self.taken.setdefault(kind, self._earlier.get(str(kind), _NEVER)[-1])
         kinds, advance = self._advances.pop(step, ([], 0.0))
         self.income = self._budget * tally.seconds
         self._credit += self.income + advance - tally.cost
@@ -62,12 +63,16 @@ class Schedule:
 class Coverage:
     """When one rank's kinds were last checked."""
 
-    def __init__(self) -> None:
-        self._steps = defaultdict[Kind, deque[int]](lambda: deque([0] * SWEEPS, SWEEPS))
+    def __init__(self, earlier: Turns | None = None) -> None:
+        self._turns = dict(earlier or {})
 
     def add(self, step: int, kinds: Iterable[Kind]) -> None:
-        for kind in kinds:
-            self._steps[kind].append(step)
+        for name, (_, before, last) in self.turns(kinds).items():
+            self._turns[name] = before, last, step
 
-    def cleared(self, kinds: Iterable[Kind]) -> int:
-        return min((self._steps[kind][0] for kind in kinds), default=0)
+    def turns(self, kinds: Iterable[Kind]) -> Turns:
+        return {name: self._turns.get(name, _NEVER) for name in map(str, kinds)}
+
+
+def cleared_by(turns: Turns) -> int:
+    return min((steps[0] for steps in turns.values()), default=0)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from samebits.state.spot_checks import Difference, Kind
+from samebits.state.spot_checks import Difference, Kind, Turns
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -13,7 +13,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     seconds: float = 0.0
     cost: float = 0.0
     agreed: int = 0
-    cleared: int = 0  # unless there is a difference
+    turns: Turns = {}  # unless there is a difference
     new_kinds: frozenset[Kind] = frozenset()  # that a rank computes, and the schedule lacks
     difference: Difference | None = None
 
@@ -24,7 +24,18 @@ def merge(parts: Sequence[Tally]) -> Tally:
         max(part.seconds for part in parts),
         max(part.cost for part in parts),
         sum(part.agreed for part in parts),
-        min(part.cleared for part in parts),
+        _oldest([part.turns for part in parts]),
         frozenset[Kind]().union(*(part.new_kinds for part in parts)),
         next((part.difference for part in parts if part.difference), None),
     )
+
+
+def _oldest(parts: Sequence[Turns]) -> Turns:
+    """A kind has had a turn once it has had one on every rank."""
+    oldest: Turns = {}
+    for part in parts:
+        if part != oldest:  # Most ranks have the same.
+            for kind, (a, b, c) in part.items():
+                x, y, z = oldest.get(kind, (a, b, c))
+                oldest[kind] = min(a, x), min(b, y), min(c, z)
+    return oldest
