@@ -12,8 +12,8 @@ host out, and go on with nobody on call, whatever crashes meanwhile.
 | **One `rewound` entry with a `fault` key** | Chosen. Every reader already honoured a rewind. The same entry bars the host, and may stop the job. |
 
 Run on a voided log, 0.1.0 gave the right status, verified it, resumed from the earlier checkpoint, and replayed all 300
-steps of a repaired run. But its `fork --step` loads a voided checkpoint on purpose, to undo a rewind. So a fault's checkpoints are deleted,
-unlike a rewind's, and that fork now says that the manifest is missing. It also keeps `plan`'s disk figure true.
+steps of a repaired run. But its `fork --step` loads a voided checkpoint on purpose, to undo a rewind. So a fault's checkpoints were at first all deleted,
+unlike a rewind's. That let one void delete every checkpoint that a user had chosen to keep. Those now stay on disk, though nothing loads them.
 
 Passed checks are two numbers on the `steps` entry that is written anyway: 4.4 kB of a 487 kB log of 300 tiny steps, with checks in every step.
 
@@ -32,7 +32,8 @@ A barred host would then keep a failing job alive for ever. The quarantine also 
 Making it exit was the second. The Slurm and Kubernetes examples give up on code 4, and restart without end on 75.
 
 So a barred host stays outside: it calls nobody, takes no lease, and reads the log every third of a time-out. It is known
-by hostname. A boot id doesn't outlast a reboot, and a machine id is often missing from a container or shared by clones.
+by its node's name or hostname. A boot id doesn't outlast a reboot, and a machine id is often missing from a container or shared by clones.
+A pod's hostname is worse than either, as it moves between machines, so a pod that isn't told its node goes by the boot id.
 The price is that a new machine under an old name must be readmitted.
 
 ## Letting it back
@@ -66,6 +67,16 @@ but a newcomer would then void steps that it never saw, and a host that left and
 Keeping only the last cleared checkpoint doesn't work. A sweep takes longer than three saves, so each later checkpoint is retired
 before a sweep has followed it, and the cleared one never moves. The run also keeps the first that is not yet cleared.
 
+## One record of what is checked
+
+There were two: one mark in the state, and a list that the report worked out from the whole log. The mark passed over the last steps of a
+host that had left, so `status` hid them and a replay trusted them. Now the state holds the gaps, and every reader asks it.
+Deriving them from the generations' entries would have covered older logs too, but the leader holds only the state.
+
+Each generation also began its sweeps afresh, so a job that was resized more often than it swept cleared nothing. All ranks check the
+same kinds in the same step, so one table for the job, of each kind's last three turns, is enough to carry on. The leader's memory would
+lose it with the leader, so it is in the log. The turns are cut back to a generation's first step, so none counts for a host that joins there.
+
 ## A redone step that differs
 
 That used to end the job. With a bad core and a preemption it is the likely first sign, since a sweep takes tens of steps.
@@ -74,6 +85,8 @@ The first version voided to just before the last checkpoint, so that the steps b
 host that was still in the job then spoiled the first compared step, before any spot check could name it. Three of 300 schedules
 used up both allowed voids that way, and stopped. Now such a void goes back exactly to a checkpoint, which leaves nothing to compare.
 The comparing kind is kept for after a verdict, when the bad host is gone. It traces a fault that passed some checks by luck.
+It used to stop after two voids and advise a rewind by one step, which kept a wrong checkpoint: 391 of 400 steps ended wrong. Each such
+void goes further back, so it needs no limit.
 
 Near the end of a run, or with fewer than three hosts, the job still stops. It might otherwise void right steps, and finish with
 wrong ones before a check could tell.
@@ -81,4 +94,5 @@ wrong ones before a check could tell.
 ## A replay on many hosts
 
 It used to blame the audited run for the first step that differed, even if one of the auditor's own hosts was the wrong one.
-It now holds a difference until its own spot checks have cleared that step, or the stretch ends.
+Holding a difference until the replay's spot checks had cleared its step was not enough: a host may leave first, or the stretch may end.
+Now two scratch runs must agree on it. That doubles the cost of a stretch that differs, and of no other.

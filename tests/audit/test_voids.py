@@ -205,9 +205,7 @@ def test_the_advised_replay_begins_at_the_first_step_that_nothing_has_checked(jo
         return advice_for_redo(Finding(2, step, (), ""), log.state).text
 
     assert "--from 3 --to 11`" in advice(11) and "--to 10" not in advice(11)
-    assert "--from 1 --to 8`" in advice(
-        8
-    )  # The sweeps had passed that step, so they prove nothing.
+    assert "--from 1 --to 8`" in advice(8)  # Sweeps had passed it, so they prove nothing.
 
 
 def test_the_report_clears_a_step_only_once_all_its_hosts_have_passed(job, tmp_path):

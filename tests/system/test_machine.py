@@ -1,3 +1,10 @@
+"""The name by which a machine that computes wrongly is kept out."""
+
+import pytest
+
+from samebits.system import machine
+
+
 @pytest.mark.parametrize(
     ("hostname", "environment", "name"),
     [

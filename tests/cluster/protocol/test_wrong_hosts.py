@@ -216,8 +216,8 @@ def test_a_host_that_passed_checks_by_luck_is_traced_back():
 
 def test_an_old_fault_is_traced_back_through_every_checkpoint_that_it_spoiled():
     def flip_a_bit(ranks, step):
-        if (ranks.host, ranks.plan.generation) == (bad, 1) and step >= 43:
-            ranks.blocks[ranks.index] ^= 1 << step % 7
+        if (ranks.host, ranks.plan.generation) == (bad, 1) and step > 40 and step % 20 == 3:
+            ranks.blocks[ranks.index] ^= 1
             ranks.erred[step] = None  # in no kind of piece
         return False
 
