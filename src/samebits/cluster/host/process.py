@@ -140,7 +140,7 @@ class Host:
             machine=machine.processor(),
             computer=machine.identity(),
             diskless=not local_disk.exists(),
-            hostname=socket.gethostname() + f"/{self._index}" * (len(launch.ranks_per_host) > 1),
+            hostname=machine.name() + f"/{self._index}" * (len(launch.ranks_per_host) > 1),
         )
         setup = Setup(
             me=me,

@@ -52,7 +52,7 @@ class CommitTracker:
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
         self._passed = Passed(0)  # with `steps`
-        self._cleared = 0
+        self._cleared, self._turns = 0, plan.turns
         self._costs = costs
         self._streaks = streaks or (0,)
         self._step_seconds: deque[float] = deque(maxlen=STEPS_TIMED)
@@ -183,13 +183,7 @@ class CommitTracker:
                 f" {logged[:16]}."
             )
             self.differing = m.Finding(self.plan.generation, record.step, (), text)
-            self.failure = m.Failure(
-                f"{text} That means bad hardware or a bug. To see which is right, run"
-                f" `samebits replay RUN --from {record.step} --to {record.step}` on a machine that"
-                " you trust. If the log is wrong, go on after"
-                f" `samebits rewind RUN --to {record.step - 1}`.",
-                Diverged.exit_code,
-            )
+            self.failure = m.Failure(text, Diverged.exit_code)
             return
         self.whole_step = record.step
         self._step_seconds.append(record.seconds)
@@ -198,5 +192,7 @@ class CommitTracker:
         if checks := parts[self.workers[0]].spot_checks:
             # A fault may have begun within the step of a sweep's first check, just after the piece.
             cleared = checks.cleared - 1 if checks.cleared > self._cleared else self._passed.cleared
-            self._passed = Passed(self._passed.pieces + checks.agreed, cleared)
+            moved = {k: steps for k, steps in checks.turns.items() if steps != self._turns.get(k)}
+            turns, self._turns = self._passed.turns | moved, self._turns | moved
+            self._passed = Passed(self._passed.pieces + checks.agreed, cleared, turns)
             self._cleared = checks.cleared
