@@ -66,10 +66,10 @@ def plant(phase, errs, kernels=None):
 def plant_in_last_rank(phase, first_step):
     original = SpotChecks.__init__
 
-    def init(self, layout, mesh, budget):
+    def init(self, layout, mesh, *rest):
         if mesh.rank == layout.ranks_on(layout.host_of(mesh.rank))[-1]:
             plant(phase, lambda step: step >= first_step)
-        original(self, layout, mesh, budget)
+        original(self, layout, mesh, *rest)
 
     SpotChecks.__init__ = init
 
