@@ -18,6 +18,7 @@ from samebits.graph.graph import needed_nodes
 from samebits.job import Job
 from samebits.optim import clipping, optimizer
 from samebits.reference.plain.interpreter import Interpreter, Leaf
+from samebits.state import metrics
 from samebits.state.blocks import blocks_of
 
 
@@ -53,7 +54,7 @@ class Statistics(Struct, frozen=True):
             max(self.largest, other.largest),
         )
 
-    def divided(self, by: int) -> "Statistics":
+    def divided(self, by: float) -> "Statistics":
         return replace(self, mean=self.mean / by, rms=self.rms / by, largest=self.largest / by)
 
 
@@ -72,11 +73,12 @@ class BadValue(Struct, frozen=True):
 
 
 class Sums(NamedTuple):
-    """A subtree's summed loss, its targets, and the gradient of each use."""
+    """A subtree's summed loss, its targets, the gradient of each use, and its metrics."""
 
     loss: np.float32
     targets: int
     by_use: list[Array]
+    named: metrics.Sums
 
 
 class Dissection:
@@ -102,12 +104,17 @@ class Dissection:
             for total, value in zip(left.by_use, right.by_use, strict=True):
                 total += value
             loss, targets = left.loss + right.loss, left.targets + right.targets
-            by_use = left.by_use
+            by_use, named = left.by_use, [*left.named.items(), *right.named.items()]
         else:
             leaf = self.leaf(span.lo)
             loss, targets, by_use = leaf.loss, leaf.targets, [x.copy() for x in leaf.backward()]
             visit(span.lo, leaf, by_use)
-        return Sums(loss, targets, [kernels.rounded(x, self.graph.gradient_format) for x in by_use])
+            named = metrics.of_pass(leaf.metrics)
+        rounded = [kernels.rounded(x, self.graph.gradient_format) for x in by_use]
+        return Sums(loss, targets, rounded, metrics.add_by_name(named))
+
+    def divisor(self, sums: Sums) -> float:
+        return metrics.divisor(self.graph, sums.named, sums.targets)
 
     @np.errstate(all="ignore")
     def by_parameter(self, by_use: Iterable[Array]) -> dict[str, Array]:
@@ -128,7 +135,7 @@ class Dissection:
         """As the run did, but a step that is not finite raises nothing."""
         spec = replace(self.job.spec, train=replace(self.job.spec.train, non_finite="skip"))
         total = clipping.add_squares(squares.values())
-        return optimizer.decide(spec, self.step, sums.loss, sums.targets, total)
+        return optimizer.decide(spec, self.step, sums.loss, self.divisor(sums), total)
 
     @cached_property
     def outputs(self) -> dict[str, int]:

@@ -84,7 +84,7 @@ class Inspection:
         squares = parts.squares(self._gradients)
         decision = parts.decide(sums, squares)
         self.loss, self.grad_norm, self.tokens = decision.loss, decision.grad_norm, sums.targets
-        targets = max(sums.targets, 1)
+        targets = parts.divisor(sums) or 1
         self.rows, self.layers = seen.rows(tokenizer, targets), seen.layers(targets)
         self.parameters = [
             Layer(
@@ -186,11 +186,11 @@ class _Survey:
         self._rows += [(float(x), int(n), norm) for x, n in zip(*leaf.by_row(), strict=True)]
         self._on_progress(len(self._rows), self._parts.rows)
 
-    def layers(self, targets: int) -> list[Layer]:
+    def layers(self, targets: float) -> list[Layer]:
         gradients = {index: each.divided(targets) for index, each in self._gradients.items()}
         return [Layer(name, self._values[i], gradients.get(i)) for i, name in self._names.items()]
 
-    def rows(self, tokenizer: Tokenizer | None, targets: int) -> list[Row]:
+    def rows(self, tokenizer: Tokenizer | None, targets: float) -> list[Row]:
         job, rows = self._parts.job, []
         order = job.spec.order(job.data, job.spec.rows(self._parts.step))
         for place, (loss, count, norm) in enumerate(self._rows):

@@ -34,11 +34,16 @@ class Field(Data, frozen=True):
     dtype: DType
 
 
-class Metric(Data, frozen=True):
-    """A mean for the log. `node` has the shape [batch, 2]: each row's sum, and its count."""
+class Metric(Data, frozen=True, omit_defaults=True):
+    """A mean for the log. `node` has the shape [batch, 2]: each row's sum, and its count.
+
+    With a `floor` it holds the loss's weights. The loss is divided by their sum, or by the floor
+    if that is more, and not by the count of targets.
+    """
 
     name: str
     node: Annotated[int, Meta(ge=0)]
+    floor: float | None = None
 
 
 class Init(Data, frozen=True):

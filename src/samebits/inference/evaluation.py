@@ -120,7 +120,8 @@ def _score(
     perplexity = float(elementary.exp(rest[0].mean)) if cut else None
     sums = metrics.add_by_name(zip(held_out.names(graph)[1:], rest[cut:], strict=True))
     reported = {key: metrics.if_finite(total.mean) for key, total in sums.items()}
-    return Score(loss.mean, perplexity, loss.targets, rows, runner.trained.step, name, reported)
+    mean = held_out.mean_loss(graph, loss, sums)
+    return Score(mean, perplexity, loss.targets, rows, runner.trained.step, name, reported)
 
 
 def _totals(

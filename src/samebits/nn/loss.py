@@ -1,9 +1,15 @@
 """A loss: a mean over the global batch, and the little arithmetic that such a mean allows."""
 
+from samebits.errors import Refused
 from samebits.graph.ops.base import require
 from samebits.nn import editions, tape
 from samebits.nn.tensor import Operand, Tensor, as_tensor, where
 from samebits.nn.traced import MEAN_USED, BatchMean
+
+_ONE_DIVISION = (
+    "Losses with different masks or weights are means over different counts, and a step divides "
+    "only once. Add their values, and make one nn.Loss(values, mask)."
+)
 
 
 class Loss(BatchMean):
@@ -36,23 +42,27 @@ class Loss(BatchMean):
     def __add__(self, other: "Loss | Operand") -> "Loss":
         if not isinstance(other, Loss):
             return Loss(self.unmasked + _scalar(other), self.mask)
-        if _same(self.mask, other.mask) and self.unmasked.shape == other.unmasked.shape:
-            return Loss(self.unmasked + other.unmasked, self.mask)
-        require(
-            self.mask is None and other.mask is None,
-            "Losses with different masks are means over different counts, and a step divides "
-            "only once. Add their values, and make one nn.Loss(values, mask).",
-        )
+        require(not isinstance(other, WeightedLoss), _ONE_DIVISION)
+        if _same(self.mask, other.mask):
+            pairs = [(x.unmasked.shape, x.mask is not None and x.mask.shape) for x in (self, other)]
+            if pairs[0] == pairs[1]:
+                return Loss(self.unmasked + other.unmasked, self.mask)
+            if all(shape == mask for shape, mask in pairs):
+                return Loss(self.unmasked + other.unmasked.reshape(self.unmasked.shape), self.mask)
+        require(self.mask is None and other.mask is None, _ONE_DIVISION)
         rows = [
             each.unmasked.reshape(each.unmasked.type.batch, -1).mean(1) for each in (self, other)
         ]
         return Loss(rows[0] + rows[1])
 
+    def _with(self, values: Tensor) -> "Loss":
+        return Loss(values, self.mask)
+
     def __mul__(self, factor: Operand) -> "Loss":
-        return Loss(self.unmasked * _scalar(factor), self.mask)
+        return self._with(self.unmasked * _scalar(factor))
 
     def __truediv__(self, divisor: Operand) -> "Loss":
-        return Loss(self.unmasked / _scalar(divisor), self.mask)
+        return self._with(self.unmasked / _scalar(divisor))
 
     def __neg__(self) -> "Loss":
         return self * -1
@@ -81,6 +91,35 @@ class Loss(BatchMean):
 
     __radd__ = __add__
     __rmul__ = __mul__
+
+
+class WeightedLoss(Loss):
+    """The sum of `values` over the global batch, divided by that of `weights`, or by `least`."""
+
+    def __init__(self, values: Tensor, mask: Tensor | None, weights: Tensor, least: float) -> None:
+        super().__init__(values, mask)
+        self.weights, self.least = weights.float(), least
+
+    def _with(self, values: Tensor) -> Loss:
+        return WeightedLoss(values, self.mask, self.weights, self.least)
+
+    def __add__(self, other: "Loss | Operand") -> Loss:
+        if isinstance(other, WeightedLoss):
+            require(other.least == self.least and _same(self.weights, other.weights), _ONE_DIVISION)
+            term, mask = other.unmasked, other.mask
+        elif isinstance(other, Loss):
+            raise Refused(_ONE_DIVISION)
+        else:
+            term, mask = self.weights * _scalar(other), self.mask
+        if term.shape == self.unmasked.shape and _same(mask, self.mask):
+            return self._with(self.unmasked + term)
+        return WeightedLoss(by_row(self.unmasked) + by_row(term), None, self.weights, self.least)
+
+    __radd__ = __add__
+
+
+def by_row(values: Tensor) -> Tensor:
+    return values.reshape(values.type.batch, -1).sum(1)
 
 
 def _same(x: Tensor | None, y: Tensor | None) -> bool:

@@ -5,8 +5,8 @@ from samebits.graph.nodes import Metric
 from samebits.graph.ops.base import require
 from samebits.nn import tape
 from samebits.nn.functional import constant, gather, stack, zeros_like
-from samebits.nn.loss import Loss
-from samebits.nn.tensor import Operand, Tensor, as_tensor, where
+from samebits.nn.loss import Loss, WeightedLoss, by_row
+from samebits.nn.tensor import Operand, Tensor, as_tensor, record, where
 
 MOST_METRICS = 100
 _LOGGED_ALREADY = ("loss", "grad_norm", "lr", "skipped", "tokens_seen")
@@ -26,6 +26,11 @@ def metric(name: str, values: Loss | Operand, mask: Operand | None = None) -> No
     )
     if isinstance(values, Loss):
         require(mask is None, f"The metric {name} is a mean already, so it takes no mask.")
+        if isinstance(values, WeightedLoss):  # A metric is divided by a count: of weights of 1.
+            ones = record("index", gather(values.weights), ints=(2,), name="a metric's mask")
+            pair = [by_row(gather(values.values)), by_row(ones.float())]
+            on.metrics.append(Metric(name, stack(pair, 1).node(on)))
+            return
         mask, values = values.mask, values.unmasked
     values = gather(as_tensor(values).float())
     counted = constant(True) if mask is None else gather(as_tensor(mask))
@@ -43,11 +48,11 @@ def metric(name: str, values: Loss | Operand, mask: Operand | None = None) -> No
         f"A mask of shape {counted.shape} doesn't fit the metric {name}, of shape {values.shape}.",
     )
     rows = values.type.batch
-    sums = masked.reshape(rows, -1).sum(1)
+    sums = by_row(masked)
     if mask is None:
         counts = zeros_like(sums) + values.numel() // rows
     else:
-        counts = counted.expand_as(values).float().reshape(rows, -1).sum(1)
+        counts = by_row(counted.expand_as(values).float())
     on.metrics.append(Metric(name, stack([sums, counts], 1).node(on)))
 
 

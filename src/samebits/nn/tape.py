@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from samebits.errors import Refused
 from samebits.graph.nodes import MAX_CONSTANT_BYTES, Constant, Metric, Node, ParameterInfo, Type
+from samebits.graph.ops import OPS
+from samebits.graph.ops.elementwise import Elementwise
 
 
 class Tape:
@@ -42,12 +44,20 @@ class Tape:
         return self.constants[constant]
 
     def same(self, a: int, b: int) -> bool:
-        """Whether two nodes compute the same thing in the same way."""
-        kinds: dict[Node, int] = {}
+        """Whether two nodes compute the same elements in the same way, in whatever shape."""
+        kinds: dict[object, int] = {}
         first: list[int] = []
-        for node in self.nodes:
+        for node, kind in zip(self.nodes, self.types, strict=True):
             inputs = tuple(first[i] for i in node.inputs)
-            first.append(kinds.setdefault(replace(node, inputs=inputs, layer=""), len(first)))
+            if node.op == "reshape":
+                first.append(inputs[0])
+                continue
+            sources = [self.types[i] for i in node.inputs]
+            aligned = all(each.size == 1 or each.shape == kind.shape for each in sources)
+            flat = aligned and isinstance(OPS.get(node.op), Elementwise)
+            shapes = () if flat else (kind.shape, *(each.shape for each in sources))
+            key = replace(node, inputs=inputs, layer=""), shapes
+            first.append(kinds.setdefault(key, len(first)))
         return first[a] == first[b]
 
     def stream(self) -> str:

@@ -16,10 +16,13 @@ from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
 from samebits.nn import ambient
 from samebits.nn.functional import constant, gather
-from samebits.nn.loss import Loss
+from samebits.nn.loss import Loss, WeightedLoss
+from samebits.nn.metrics import metric
 from samebits.nn.modules import Module
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor, where
+
+_WEIGHTS = "loss_weight"  # the metric that a weighted loss is divided by
 
 
 class _Batch(dict[str, Tensor]):
@@ -109,7 +112,13 @@ def _forward(model: Module, fields: Mapping[str, Field], rows: int) -> tuple[Tap
         for name in sorted(fields):
             index = tape.append(Node("input", name=name), input_type(fields[name], rows))
             batch[name] = Tensor(tape, index)
-        loss, mask = (x.node(tape) for x in _masked(model(batch)))
+        result = model(batch)
+        loss, mask = (x.node(tape) for x in _masked(result))
+        if isinstance(result, WeightedLoss):
+            taken = any(each.name == _WEIGHTS for each in tape.metrics)
+            require(not taken, f"The log has {_WEIGHTS} already. Rename the metric.")
+            metric(_WEIGHTS, result.weights)
+            tape.metrics[-1] = replace(tape.metrics[-1], floor=float(result.least))
     return tape, loss, mask
 
 

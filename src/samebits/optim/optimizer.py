@@ -70,12 +70,16 @@ def peak_rate(spec: Spec, info: ParameterInfo) -> float:
 
 
 def decide(
-    spec: Spec, step: int, loss_sum: float | np.float32, count: int, squares: int | None
+    spec: Spec, step: int, loss_sum: float | np.float32, count: float, squares: int | None
 ) -> Decision:
-    """Settle a step from its batch's totals. Raises NonFinite if the spec says to stop on it."""
-    targets = max(count, 1)
-    loss = _single(float(loss_sum) / targets) if math.isfinite(loss_sum) else None
-    norm = None if squares is None else math.sqrt(squares / clipping.UNITS) / targets
+    """Settle a step from its batch's totals. Raises NonFinite if the spec says to stop on it.
+
+    `count` is that of the targets, or the sum of their weights.
+    """
+    targets = count or 1
+    loss = _single(float(loss_sum) / targets) if math.isfinite(float(loss_sum) + count) else None
+    finite = squares is not None and math.isfinite(count)
+    norm = math.sqrt((squares or 0) / clipping.UNITS) / abs(targets) if finite else None
     if loss is None or norm is None:
         if spec.train.non_finite == "stop" and step not in spec.train.skip:
             raise NonFinite(

@@ -26,6 +26,7 @@ from samebits.models.pytorch.model import Imported
 from samebits.runtime.gradients import Writer
 from samebits.runtime.program import Predictor, Program
 from samebits.runtime.targets import any_target
+from samebits.state import metrics
 from samebits.system import machine
 from samebits.tensor_parallel.group import Alone
 
@@ -177,9 +178,13 @@ def _in_samebits(
     each = [{name: batch[name][at : at + 1] for name in batch} for at in range(count)]
     sketches = _Sketches(graph)
     program = Program(graph, 1, Alone(), working, recompute=training, training=training)
-    totals = [program.run(row, 0, 0, sketches) for row in each]
+    totals, named = [], []
+    for row in each:
+        totals.append(program.run(row, 0, 0, sketches))
+        named += metrics.of_pass(program.metrics())
     del program
-    targets = max(1, sum(count for _, count in totals))
+    counted = sum(count for _, count in totals)
+    targets = metrics.divisor(graph, metrics.add_by_name(named), counted) or 1
     loss = np.array(sum(float(loss) for loss, _ in totals))
     if training:
         trained = [info for info in graph.parameters if info.trainable]

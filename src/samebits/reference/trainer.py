@@ -73,8 +73,10 @@ class Reference:
                 rows = slice(block.start, block.stop)
                 self._sums += metrics.of_block(name, gradient[rows], self.arrays[name][0][rows])
         self.check()
+        sums = metrics.add_by_name(self._sums)
         with naming_bad_data(self.spec, self.job.data, step):
-            decision = optimizer.decide(self.spec, step, loss, count, squares)
+            divisor = metrics.divisor(self.graph, sums, count)
+            decision = optimizer.decide(self.spec, step, loss, divisor, squares)
         for info in self.graph.parameters:
             if decision.applies and info.trainable:
                 state, gradient = self.arrays[info.name], gradients[info.name]
@@ -92,7 +94,7 @@ class Reference:
             seconds,
             digest,
             not decision.applies,
-            metrics=metrics.of_step(self.graph, metrics.add_by_name(self._sums), count),
+            metrics=metrics.of_step(self.graph, sums, count),
         )
         return self._last
 

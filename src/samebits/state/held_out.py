@@ -51,4 +51,10 @@ def names(graph: Graph) -> list[str]:
 
 
 def means(graph: Graph, sums: Mapping[str, Total]) -> Metrics:
-    return {name: metrics.if_finite(sums.get(name, Total()).mean) for name in names(graph)}
+    found = {name: sums.get(name, Total()).mean for name in names(graph)}
+    found["loss"] = mean_loss(graph, sums.get("loss", Total()), sums)
+    return {name: metrics.if_finite(mean) for name, mean in found.items()}
+
+
+def mean_loss(graph: Graph, loss: Total, sums: Mapping[str, Total]) -> float:
+    return loss.over(metrics.divisor(graph, sums, loss.targets, prefix=""))

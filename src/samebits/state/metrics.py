@@ -24,10 +24,13 @@ class Total(NamedTuple):
 
     @property
     def mean(self) -> float:
+        return self.over(self.targets)
+
+    def over(self, divisor: float) -> float:
         """A float32. It is NaN if a row's sum was not finite, or if nothing counts."""
-        if self.units is None or not self.targets:
+        if self.units is None or not divisor:
             return math.nan
-        return float(np.float32(self.units / (UNITS * self.targets)))
+        return float(np.float32(self.units / (UNITS * divisor)))
 
 
 Sums = dict[str, Total]
@@ -53,6 +56,16 @@ def add_by_name(parts: Iterable[tuple[str, Total]]) -> Sums:
 def of_pass(reported: Iterable[tuple[str, Array]]) -> list[tuple[str, Total]]:
     """From the values of a graph's metric nodes, which have each row's sum and count."""
     return [(f"train/{name}", of_rows(*rows.reshape(-1, 2).T)) for name, rows in reported]
+
+
+def divisor(graph: Graph, sums: Mapping[str, Total], targets: int, prefix: str = "train/") -> float:
+    """What the summed loss is divided by: the count of targets, or the sum of its weights."""
+    for each in graph.metrics:
+        if each.floor is not None:
+            units = sums.get(prefix + each.name, Total()).units
+            total = math.nan if units is None else units / UNITS
+            return max(total, each.floor) if each.floor else total
+    return targets
 
 
 def layer_of(parameter: str) -> str:
@@ -86,8 +99,8 @@ def of_step(graph: Graph, sums: Mapping[str, Total], targets: int) -> Metrics:
         if kind not in _NORMS or total.units is None:
             found[name] = if_finite(total.mean)
         else:  # The gradient is of the mean loss, and is not clipped yet.
-            divisor = max(targets, 1) if kind == "grad_norm" else 1
-            found[name] = float(np.float32(math.sqrt(total.units / UNITS) / divisor))
+            by = abs(divisor(graph, sums, targets) or 1) if kind == "grad_norm" else 1
+            found[name] = if_finite(float(np.float32(math.sqrt(total.units / UNITS) / by)))
     return found
 
 

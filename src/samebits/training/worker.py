@@ -223,7 +223,8 @@ class Worker:
 
     def _decide(self, step: int, total: Totals) -> optimizer.Decision:
         with naming_bad_data(self._spec, self.job.data, step):
-            return optimizer.decide(self._spec, step, total.loss, total.count, total.exact_sum)
+            divisor = metrics.divisor(self._spec.graph, total.sums, total.count)
+            return optimizer.decide(self._spec, step, total.loss, divisor, total.exact_sum)
 
     def _update_and_all_gather(
         self, step: int, buckets: list[int], decision: optimizer.Decision | None

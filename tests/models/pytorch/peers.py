@@ -3,6 +3,7 @@
 import numpy as np
 
 import samebits
+from samebits.audit.dissection import Dissection
 from tests import needs
 from tests.nn import harness
 
@@ -24,11 +25,15 @@ def agrees(module, data, tolerance=1e-4, **options):
     batch = job.data.read(np.arange(graph.batch))
     ours = harness.run(graph, weights, batch)
     assert harness.run(graph, weights, batch, graph.degrees[-1], 2).bits() == ours.bits()
+    divisor = ours.count
+    if graph.metrics:
+        leaves = Dissection(job, weights, 1)
+        divisor = leaves.divisor(leaves.sums(lambda *_: None))
     module.zero_grad()
     output = module(**data)
     loss = output[-1] if isinstance(output, tuple) else getattr(output, "loss", output)
     loss.backward()
-    np.testing.assert_allclose(ours.loss / ours.count, loss.item(), rtol=tolerance)
+    np.testing.assert_allclose(ours.loss / divisor, loss.item(), rtol=tolerance)
     theirs = {name: p.grad.numpy() for name, p in module.named_parameters() if p.grad is not None}
     largest = max(np.abs(gradient).max() for gradient in theirs.values())
     trainable = [info for info in graph.parameters if info.trainable]
@@ -37,7 +42,7 @@ def agrees(module, data, tolerance=1e-4, **options):
         part = model.places[info.name]
         whole = np.atleast_1d(theirs[part.tensor])
         wanted = (whole.T if part.transposed else whole)[part.start :][: info.rows]
-        found = ours.gradients[info.name][: info.rows] / ours.count
+        found = ours.gradients[info.name][: info.rows] / divisor
         slack = tolerance * (np.abs(wanted).max() + largest / 100)
         np.testing.assert_allclose(found, wanted, rtol=0, atol=slack, err_msg=info.name)
     return model, job

@@ -1,14 +1,19 @@
 """Single expressions give PyTorch's value and gradient, or are refused with the user's line."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 
 import samebits
 from samebits.errors import Refused
+from tests import needs
 from tests.models.pytorch.modules import F, nn, torch
 from tests.models.pytorch.peers import agrees, job_of
 from tests.nn import harness
 from tests.reference import plain
+
+checkpoint = needs.module("torch.utils.checkpoint").checkpoint
 
 
 class Probe(nn.Module):
@@ -81,6 +86,58 @@ def changed_behind_the_gradient(x, ids, m, w):
     return x
 
 
+def switched_off_and_on(x, ids, m, w):
+    with torch.inference_mode():
+        taught = F.linear(x, w.T).relu_()
+    torch.set_grad_enabled(False)
+    same, (largest, _), (low, high) = x.float(), x.max(-1, keepdim=True), x.chunk(2, -1)
+    with torch.enable_grad():
+        learning = x @ w
+    torch.set_grad_enabled(True)
+    return (taught.clone() + largest + torch.cat([high, low], -1).clone()) * same + learning * x
+
+
+def checkpointed(x, ids, m, w):
+    def block(h):
+        with torch.no_grad():
+            size = h.abs().mean(-1, keepdim=True)
+        return (h @ w).tanh() / size
+
+    return sum(checkpoint(block, x, use_reentrant=each) for each in (True, False))
+
+
+def aliased(x, ids, m, w):
+    y, result = x * 2, torch.empty_like(x)
+    seen, spread = y.detach(), y[:, :1].expand(-1, 4, -1)
+    F.dropout(y, 0.5, training=False).add_(1)
+    torch.add(seen, 1, out=result)
+    return y * result + spread
+
+
+def stale_alias(x, ids, m, w):
+    windows = x.unfold(2, 2, 2)
+    x.mul_(2)
+    return windows
+
+
+def labelled(loss):
+    """Gives it the cross-entropy, each token's, a z-loss, the mask, and weights."""
+
+    def function(x, ids, m, w):
+        flat = x.flatten(0, 1), ids.masked_fill(~m, -100).flatten()
+        each = F.cross_entropy(*flat, reduction="none").view_as(m)
+        kept = (flat[1] != -100).view_as(m)
+        return loss(F.cross_entropy(*flat), each, x.logsumexp(-1) ** 2, kept, ids * 0.01)
+
+    return function
+
+
+def finite_penalty(x, ids, m, w):
+    heads = x.view(len(x), 4, 2, 4).transpose(1, 2)
+    hidden = (ids < 5)[:, None, None] | torch.ones(4, 4).triu(1).bool()
+    return (heads @ heads.mT).masked_fill(hidden, -1e9).softmax(-1) @ heads.cos()
+
+
 def recurrent(x, ids, m, w):
     weights = [w[:6], w[2:, :2], w[0, :6], w[1, :6]]
     return torch.gru(x, x.new_zeros(1, len(x), 2), weights, True, 1, 0.0, True, False, True)[0]
@@ -98,6 +155,37 @@ def rotary(x, ids, m, w):
 
 AGREE = {
     "recurrent": recurrent,
+    "switched_off_and_on": switched_off_and_on,
+    "checkpointed": checkpointed,
+    "aliased": aliased,
+    "finite_penalty": finite_penalty,
+    "literals": lambda x, ids, m, w: (
+        x.index_select(1, torch.tensor([1, 2, 3, 0])) * torch.tensor([0.5, 2.0] * 4)
+    ),
+    "arguments": lambda x, ids, m, w: (
+        F.softplus(x, threshold=0.5) * torch.rsub(torch.arange(8.0), 1, alpha=2)
+        + x.var(-1, correction=0.5, keepdim=True) * m.sum(1, True, dtype=torch.bool)[..., None]
+        + x * torch.div(torch.arange(-4.0, 4.0), 3, rounding_mode="trunc")
+    ),
+    "certain": lambda x, ids, m, w: F.binary_cross_entropy(
+        (x[..., 0] + torch.tensor([0.0, 30.0, -200.0, 0.0])).sigmoid(), m.float()
+    ),
+    "z_loss": labelled(lambda mean, ce, z, m, w: mean + 0.1 * (z * m).sum() / m.float().sum()),
+    "mask_twice": lambda x, ids, m, w: (
+        F.cross_entropy(x.mT, ids, ignore_index=3)
+        + (x.logsumexp(-1) * (ids != 3)).sum() / ((ids != 3).sum() + 1e-8)
+    ),
+    "sorted": lambda x, ids, m, w: x.gather(2, x.argsort(-1)) * (ids - 3).sign()[..., None],
+    "options_of_losses": lambda x, ids, m, w: (
+        F.huber_loss(x, x.cos(), delta=0.5)
+        + F.binary_cross_entropy_with_logits(x, x.sigmoid(), pos_weight=torch.arange(8.0))
+    ),
+    "weights": labelled(lambda mean, ce, z, m, w: (ce * w).sum() / w.sum()),
+    "weights_by_count": labelled(lambda mean, ce, z, m, w: mean - (ce * w).sum() / m.sum()),
+    "weights_clamped": labelled(lambda mean, ce, z, m, w: (z * w).sum() / (w / 9).sum().clamp(1)),
+    "two_weighted": labelled(
+        lambda mean, ce, z, m, w: ce.sum() / w.sum() + (z * w).sum() / (2 * w.sum()) + 3
+    ),
     "decomposed": lambda x, ids, m, w: (
         F.glu(x).repeat(1, 1, 2) + F.hardswish(x) + F.cosine_similarity(x, x.cos(), -1)[..., None]
     ),
@@ -188,7 +276,16 @@ REFUSED = {
     "shape that depends on the data": lambda x, ids, m, w: x[m].sum(),
     "can't branch": lambda x, ids, m, w: x if x.sum() > 0 else -x,
     "Only dropout draws": lambda x, ids, m, w: x + torch.randn_like(x),
-    "and by nothing else": lambda x, ids, m, w: x.sum() / m.sum(),
+    "and by nothing else": lambda x, ids, m, w: x.sum() / x.exp().sum(),
+    "different masks or weights": labelled(lambda mean, ce, z, m, w: mean + z.sum() / w.sum()),
+    "`reduce` is not supported": lambda x, ids, m, w: (
+        x * x.detach().scatter(2, ids[..., None], 2.0, reduce="add")
+    ),
+    "`padding_idx` is not": lambda x, ids, m, w: x * F.embedding(ids, w * 2, padding_idx=2),
+    "another type": lambda x, ids, m, w: x * x.detach().view(torch.int32),
+    "uint8 wraps around": lambda x, ids, m, w: x[..., 0] * (ids - 3).to(torch.uint8),
+    "in place.*shares its memory": lambda x, ids, m, w: x.unfold(2, 2, 2).mul_(3),
+    "changed in place later": stale_alias,
 }
 
 
@@ -223,3 +320,22 @@ def test_splits_and_arguments_can_be_named():
     assert "x" in job_of(module, rows, arguments={"points": "x"})[1].graph.fields
     with pytest.raises(Refused, match="no starting values"):
         samebits.Job(model, {k: np.asarray(v) for k, v in data().items()}, samebits.Train(1, 6))
+
+
+def test_a_long_causal_mask_takes_no_memory_for_each_pair_of_positions():
+    class Long(nn.Linear):
+        def forward(self, x):
+            heads, places = super().forward(x)[:, None], torch.arange(x.shape[1])
+            mask = (places <= places[:, None]) & torch.ones(len(places), len(places)).triu(
+                -9
+            ).bool()
+            return F.scaled_dot_product_attention(heads, heads, heads, mask).mean()
+
+    agrees(Long(4, 4), {"x": torch.randn(2, 300, 4, generator=torch.Generator().manual_seed(0))})
+    length = 8192
+    tracemalloc.start()
+    try:
+        job_of(Long(4, 4), {"x": torch.zeros(2, length, 4)})
+        assert tracemalloc.get_traced_memory()[1] < length**2 / 4
+    finally:
+        tracemalloc.stop()

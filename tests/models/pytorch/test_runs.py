@@ -35,6 +35,37 @@ def digests(run):
     return [step.digest for step in samebits.committed_steps(run)]
 
 
+class Weighted(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        torch.manual_seed(0)
+        self.layer = torch.nn.Linear(4, 4)
+
+    def forward(self, x, weights):
+        return (self.layer(x).square() * weights).sum() / weights.sum()
+
+
+def test_a_weighted_mean_trains_and_evaluates_as_in_pytorch(tmp_path):
+    x, weights = np.random.default_rng(0).random((2, 8, 4), np.float32)
+    data, module = {"x": x, "weights": weights * (weights > 0.3) / 50}, Weighted()
+    model, start = samebits.from_torch(module)
+    sgd = samebits.Optimizer(kind="sgd", lr=0.1, momentum=0.0, clip=0.0)
+    settings = samebits.Train(3, 8, precision="fp32"), sgd, samebits.Schedule(kind="constant")
+    job = samebits.Job(model, data, *settings, weights=start)
+    samebits.train(job, tmp_path / "many", ranks=2)
+    samebits.train_reference(job, tmp_path / "one")
+    assert digests(tmp_path / "many") == digests(tmp_path / "one")
+    losses, optimizer = [], torch.optim.SGD(module.parameters(), lr=0.1)
+    for _ in range(4):
+        optimizer.zero_grad()
+        losses.append(module(**{name: torch.tensor(array) for name, array in data.items()}))
+        losses[-1].backward()
+        optimizer.step()
+    ours = [step.loss for step in samebits.committed_steps(tmp_path / "many")]
+    ours.append(samebits.evaluate(tmp_path / "many", data, ranks=1).loss)
+    np.testing.assert_allclose(ours, [loss.item() for loss in losses], rtol=1e-5)
+
+
 def without_pytorch(folder, script):
     start = "import sys; sys.modules['torch'] = sys.modules['transformers'] = None; import samebits"
     done = subprocess.run(

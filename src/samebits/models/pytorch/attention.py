@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, field, replace
+from functools import partial, reduce
 from itertools import product
 from typing import Any
 
@@ -9,6 +10,7 @@ import numpy as np
 
 from samebits.arithmetic.floats import Array
 from samebits.models.pytorch.calls import ROWS, Call, behind, either_way, in_order, is_op, number
+from samebits.models.pytorch.diagonals import all_of, elementwise, lower_triangle
 from samebits.models.pytorch.folding import geometric
 
 _NEVER = -1e4  # A score that is lowered by this much gets no weight in float32.
@@ -26,11 +28,18 @@ class _Mask:
     fixed: list[Array] = field(default_factory=list)
     keys: list[Call] = field(default_factory=list)
     padding: list[Call] = field(default_factory=list)
+    finite: bool = False  # whether a masked score is only lowered, and not to minus infinity
+
+    def excludes(self, penalty: object) -> bool:
+        """Whether a key with this score gets no weight beside one that is seen."""
+        score = number(penalty) or 0
+        self.finite |= -math.inf < score <= _NEVER
+        return score <= _NEVER
 
     def allow(self, mask: Call, where: bool = True) -> None:
         mask = behind(mask, "expand")
         if mask.op == "constant":
-            self.fixed.append(mask["value"] == where)
+            self.fixed.append(elementwise(np.equal, mask["value"], where))
         elif mask.op == "not":
             self.allow(mask[0], not where)
         elif mask.op == ("and" if where else "or"):
@@ -50,12 +59,13 @@ class _Mask:
         source = behind(bias, "expand", "reshape")
         if bias.op == "constant":
             value = bias["value"]
-            if not ((value == 0) | (value <= _NEVER)).all():
+            if not all_of(elementwise(lambda x: (x == 0) | (x <= _NEVER), value)):
                 raise _Unfit
-            self.fixed.append(value == 0)
-        elif source.op == "where" and _is_zero(source[1]) and _is_never(source[2]):
+            self.finite |= not all_of(elementwise(lambda x: (x == 0) | np.isinf(x), value))
+            self.fixed.append(elementwise(np.equal, value, 0))
+        elif source.op == "where" and _is_zero(source[1]) and self.excludes(source[2]):
             self.allow(self._as_seen(source[0], source, bias))
-        elif source.op == "masked_fill" and _is_zero(source[0]) and _is_never(source[2]):
+        elif source.op == "masked_fill" and _is_zero(source[0]) and self.excludes(source[2]):
             self.allow(self._as_seen(source[1], source, bias), False)
         else:
             raise _Unfit
@@ -73,18 +83,17 @@ class _Mask:
 
     def pattern(self) -> tuple[bool, int | None]:
         """Whether it is causal, and its window."""
-        seen = np.ones((self.length, self.length), bool)
-        for each in self.fixed:
-            each = np.broadcast_to(each, np.broadcast_shapes(each.shape, seen.shape))
-            first = each[(0,) * (each.ndim - 2)]
-            if (each != first).any():
-                raise _Unfit
-            seen &= first
-        if seen.all():
+        if self.finite and (self.keys or self.padding):
+            raise _Unfit  # A query that sees only padding would share its weight out over it.
+        square = self.length, self.length
+        seen = reduce(
+            partial(elementwise, np.logical_and), self.fixed, np.broadcast_to(True, square)
+        )
+        if all_of(seen):
             return False, None
-        window = int(seen[-1].sum())
-        band = np.tri(self.length, dtype=bool) & ~np.tri(self.length, k=-window, dtype=bool)
-        if not window or (seen != band).any():
+        window = int(seen[(-1,) * (seen.ndim - 1)].sum())
+        band = elementwise(np.not_equal, lower_triangle(*square), lower_triangle(*square, -window))
+        if not window or not all_of(elementwise(np.equal, seen, band)):
             raise _Unfit
         return True, window if window < self.length else None
 
@@ -95,15 +104,11 @@ def _is_zero(value: object) -> bool:
     )
 
 
-def _is_never(value: object) -> bool:
-    return (number(value) or 0) <= _NEVER
-
-
 def _fused(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, float]:
     if (given := call["attn_mask"]) is not None:
         mask.allow(given) if given.dtype == "bool" else mask.add(given)
     if call["is_causal"]:
-        mask.fixed.append(np.tri(mask.length, dtype=bool))
+        mask.fixed.append(lower_triangle(mask.length, mask.length))
     scale = 1 / math.sqrt(call[0].shape[-1]) if call["scale"] is None else call["scale"]
     return call[0], call[1], call[2], scale, call["dropout_p"]
 
@@ -121,11 +126,11 @@ def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, floa
             raise _Unfit
         if scores.op in ("mul", "div") and (factor := number(scores[1])) and factor > 0:
             scale = scale * factor if scores.op == "mul" else scale / factor
-        elif scores.op == "masked_fill" and _is_never(scores[2]) and scale == 1:
+        elif scores.op == "masked_fill" and mask.excludes(scores[2]) and scale == 1:
             mask.allow(scores[1], False)
         elif (
             scores.op == "where"
-            and _is_never(scores[2])
+            and mask.excludes(scores[2])
             and scale == 1
             and is_op(scores[1], "matmul", "mul", "div")
         ):

@@ -3,7 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from samebits.errors import Refused
@@ -30,9 +31,21 @@ class Call:
     number: int = 0  # its place in the forward pass
     layer: str = ""
     line: str = ""
+    given: frozenset[str] = frozenset()  # the arguments that a rule must not ignore
+    read: set[str] = field(default_factory=set)  # shared with its copies
 
     def __getitem__(self, key: int | str) -> Any:
-        return list(self.args.values())[key] if isinstance(key, int) else self.args.get(key)
+        name = list(self.args)[key] if isinstance(key, int) else key
+        self.read.add(name)
+        return self.args.get(name)
+
+    @contextmanager
+    def read_whole(self) -> Iterator[None]:
+        """Refuses the call if the rule that runs meanwhile leaves out one of its arguments."""
+        self.read.clear()
+        yield
+        for name in sorted(self.given.intersection(self.args) - self.read):
+            raise Refused(f"Its argument `{name}` is not supported.")
 
     @property
     def size(self) -> int:
@@ -50,7 +63,8 @@ class Call:
                     yield each
 
     def become(self, op: str, /, **args: Any) -> None:
-        self.op, self.args = op, args
+        """Gives way to another operation, which takes care of all its arguments."""
+        self.op, self.args, self.given = op, args, frozenset()
 
     def like(self, op: str, /, **args: Any) -> "Call":
         """Another call with this one's type and place."""

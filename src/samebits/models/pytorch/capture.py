@@ -17,6 +17,7 @@ from torch.fx.experimental.proxy_tensor import make_fx
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.models.arrays import as_array
+from samebits.models.pytorch import gradients
 from samebits.models.pytorch.calls import ROWS, Call
 from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.guards import HOOK, require_capturable
@@ -41,7 +42,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         self.note = note  # is told the metrics' names, since export undoes changes to attributes
 
     def forward(self, batch: dict[str, Any]) -> Any:
-        with _Watch():
+        with _Watch(), gradients.without_checkpoints():
             return self.results(batch)
 
     def results(self, batch: dict[str, Any]) -> Any:
@@ -157,7 +158,7 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        here = inspect.currentframe()
+        here, trusted = inspect.currentframe(), False
         _require_one_path(traceback.walk_stack(here))
         if function in (
             torch.Tensor.register_hook,
@@ -166,6 +167,7 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             raise Refused(f"Can't import the backward hook at {current_line()}. {HOOK}")
         for frame, _ in () if torch.is_grad_enabled() else traceback.walk_stack(here):
             own = frame.f_code is torch.autograd.Function.apply.__code__ and frame.f_locals["cls"]
+            trusted |= bool(own)
             if own and not own.__module__.startswith(_TRUE_GRADIENTS):
                 raise Refused(
                     f"Can't import {own.__name__} at {_users_line(traceback.walk_stack(frame))}. "
@@ -173,7 +175,9 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
                     "detach, as in `x + (x.sign() - x).detach()`."
                 )
         with torch.fx.traceback.annotate({"line": current_line()}):
-            return function(*args, **(kwargs or {}))
+            if trusted:
+                return function(*args, **(kwargs or {}))
+            return gradients.call(function, args, kwargs or {})
 
 
 def _simpler(node: Any) -> Any:

@@ -25,15 +25,10 @@ def _second(c: Call) -> Any:
     return c[1] if c["alpha"] in (None, 1) else c[1] * c["alpha"]
 
 
-def _divide(c: Call) -> Any:
-    require(not c["rounding_mode"], "A division that rounds is not supported.")
-    return c[0] / c[1]
-
-
 def _logical(function: Callable[..., Any]) -> Rule:
     def apply(c: Call) -> Any:
         require(c.dtype == "bool", "Bitwise operations on integers are not supported.")
-        return function(*(as_tensor(each).bool() for each in c.args.values()))
+        return function(*(as_tensor(c[name]).bool() for name in c.args))
 
     return apply
 
@@ -51,12 +46,28 @@ def _elu(c: Call) -> Any:
     return nn.where(c[0] > 0, c[0], below * c["alpha"]) * c["scale"]
 
 
+def _softplus(c: Call) -> Any:
+    smooth = nn.softplus(c[0] * c["beta"]) / c["beta"]
+    if c["threshold"] >= 20:  # From there on it rounds to its argument anyway.
+        return smooth
+    return nn.where(c[0] * c["beta"] > c["threshold"], c[0], smooth)
+
+
 def _huber(c: Call, delta: float) -> Any:
     error = (c[0] - c[1]).abs()
     return nn.where(error < delta, 0.5 * error * error, delta * (error - 0.5 * delta))
 
 
 def _binary_cross_entropy(c: Call) -> Any:
+    """PyTorch bounds the logarithms, and apart from that the divisor in the gradient."""
+    p, target = c[0].detach(), c[1]
+    values = (target - 1.0) * (-p).log1p().clamp(-100.0) - target * p.log().clamp(-100.0)
+    slope = (p - target.detach()) / ((1.0 - p) * p).clamp(1e-12)
+    values = values + slope * (c[0] - p)
+    return values if c["weight"] is None else values * c["weight"]
+
+
+def _binary_cross_entropy_with_logits(c: Call) -> Any:
     gain = 1.0 if c["pos_weight"] is None else (c["pos_weight"] - 1.0) * c[1] + 1.0
     values = (1.0 - c[1]) * c[0] + gain * nn.softplus(-c[0])
     return values if c["weight"] is None else values * c["weight"]
@@ -73,7 +84,7 @@ ELEMENTWISE: Mapping[str, Rule] = {
     "add": lambda c: c[0] + _second(c),
     "sub": lambda c: c[0] - _second(c),
     "rsub": lambda c: c[1] - (c[0] if c["alpha"] == 1 else c[0] * c["alpha"]),
-    "div": _divide,
+    "div": _pair(operator.truediv),
     "neg": _single(operator.neg),
     "reciprocal": lambda c: 1 / c[0],
     "and": _logical(operator.and_),
@@ -92,12 +103,12 @@ ELEMENTWISE: Mapping[str, Rule] = {
     "addcmul": lambda c: c[0] + c["value"] * c[1] * c[2],
     "isnan": lambda c: c[0] != c[0],
     "isinf": lambda c: c[0].abs() == math.inf,
-    "sign": lambda c: (c[0] > 0).float() - (c[0] < 0).float(),
+    "sign": lambda c: nn.where(c[0] > 0, 1, nn.where(c[0] < 0, -1, 0)),
     "gelu": lambda c: nn.gelu(c[0], c["approximate"]),
     "silu": _single(nn.silu),
     "swiglu": _pair(nn.swiglu),
     "mish": lambda c: c[0] * nn.softplus(c[0]).tanh(),
-    "softplus": lambda c: nn.softplus(c[0] * c["beta"]) / c["beta"],
+    "softplus": _softplus,
     "log_sigmoid": _single(nn.logsigmoid),
     "leaky_relu": lambda c: nn.where(c[0] > 0, c[0], c[0] * c[1]),
     "elu": _elu,
@@ -107,6 +118,9 @@ LOSSES: Mapping[str, Rule] = {
     "mse_loss": lambda c: (c[0] - c[1]).square(),
     "l1_loss": lambda c: (c[0] - c[1]).abs(),
     "huber_loss": lambda c: _huber(c, c["delta"]),
-    "smooth_l1_loss": lambda c: _huber(c, c["beta"]) / c["beta"],
-    "binary_cross_entropy_with_logits": _binary_cross_entropy,
+    "smooth_l1_loss": lambda c: (
+        _huber(c, c["beta"]) / c["beta"] if c["beta"] else (c[0] - c[1]).abs()
+    ),
+    "binary_cross_entropy_with_logits": _binary_cross_entropy_with_logits,
+    "binary_cross_entropy": _binary_cross_entropy,
 }

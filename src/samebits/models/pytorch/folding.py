@@ -6,6 +6,7 @@ the same on every processor and with every PyTorch. Anything else is left for th
 
 import math
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -13,7 +14,9 @@ import numpy as np
 from samebits import nn
 from samebits.arithmetic import elementary
 from samebits.arithmetic.floats import Array
+from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call, behind, in_order, is_op
+from samebits.models.pytorch.diagonals import elementwise, lower_triangle
 
 _DTYPES = {"float32": np.float32, "int32": np.int64, "bool": np.bool_}
 
@@ -54,18 +57,20 @@ def _wide(function: Callable[..., Any]) -> Callable[[Call], Any]:
 
 def _pair(function: Callable[..., Any]) -> Callable[[Call], Any]:
     def apply(c: Call) -> Any:
-        operands = [c[0], c[1] if c["alpha"] in (None, 1) else c[1] * c["alpha"]]
+        x, y = (c[1], c[0]) if c.op == "rsub" else (c[0], c[1])
+        operands = [x, y if c["alpha"] in (None, 1) else y * c["alpha"]]
         if c.dtype == "float32":
             operands = [np.asarray(each, np.float32) for each in operands]
-        return function(*operands)
+        return elementwise(function, *operands)
 
     return apply
 
 
-def _divide(c: Call) -> Any:
-    if c["rounding_mode"] == "floor":
-        return _pair(np.floor_divide)(c)
-    return _pair(np.divide)(c)  # An integer result is truncated by its conversion.
+def _triangle(c: Call) -> Any:
+    rows, columns = c.shape[-2:]
+    if c.op == "tril":
+        return elementwise(np.where, lower_triangle(rows, columns, c[1]), c[0], 0)
+    return elementwise(np.where, lower_triangle(rows, columns, c[1] - 1), 0, c[0])
 
 
 def _power(c: Call) -> Any:
@@ -82,6 +87,9 @@ _BINARY: Mapping[str, Callable[..., Any]] = {
     "add": np.add,
     "sub": np.subtract,
     "mul": np.multiply,
+    "rsub": np.subtract,
+    "div": np.divide,
+    "trunc_divide": lambda x, y: np.trunc(x / y),
     "floor_divide": np.floor_divide,
     "remainder": np.remainder,
     "maximum": np.maximum,
@@ -97,7 +105,7 @@ _BINARY: Mapping[str, Callable[..., Any]] = {
 }
 _RULES: Mapping[str, Callable[[Call], Any]] = {
     "arange": lambda c: (c["start"] or 0) + (c["step"] or 1) * np.arange(c.shape[0]),
-    "eye": lambda c: np.eye(c.shape[0], c.shape[1]),
+    "eye": lambda c: np.eye(c["n"], c["m"]),
     "reshape": lambda c: c[0].reshape(c.shape),
     "permute": lambda c: c[0].transpose(c["dims"]),
     "slice": lambda c: c[0][sliced(c, c.shape[c["dim"]])],
@@ -110,10 +118,9 @@ _RULES: Mapping[str, Callable[[Call], Any]] = {
     "index": lambda c: c[0][tuple(slice(None) if each is None else each for each in c[1])],
     "gather": lambda c: np.take_along_axis(c[0], c["index"], c["dim"]),
     "embedding": lambda c: c[0][c[1]],
-    "tril": lambda c: np.tril(c[0], c[1]),
-    "triu": lambda c: np.triu(c[0], c[1]),
-    "where": lambda c: np.where(c[0], c[1], c[2]),
-    "masked_fill": lambda c: np.where(c[1], c[2], c[0]),
+    **dict.fromkeys(("tril", "triu"), _triangle),
+    "where": lambda c: elementwise(np.where, c[0], c[1], c[2]),
+    "masked_fill": lambda c: elementwise(np.where, c[1], c[2], c[0]),
     "clamp": lambda c: np.clip(c[0], c["min"], c["max"]),
     "diff": lambda c: np.diff(
         np.concatenate([x for x in (c["prepend"], c[0], c["append"]) if x is not None], c["dim"]),
@@ -124,11 +131,9 @@ _RULES: Mapping[str, Callable[[Call], Any]] = {
     "sum": _of_integers(lambda c: c[0].sum(tuple(c["dim"] or ()) or None).reshape(c.shape)),
     "matmul": lambda c: c[0] * c[1] if c[0].shape[-1] == 1 and c[1].ndim > 1 else None,
     "outer": lambda c: np.multiply.outer(*(np.asarray(c[i], _DTYPES[c.dtype]) for i in range(2))),
-    "div": _divide,
     "pow": _power,
-    "rsub": _pair(lambda a, b: b - a),
     "min": lambda c: None if c["other"] is None else np.minimum(c[0], c[1]),
-    "not": lambda c: np.logical_not(c[0]) if c.dtype == "bool" else None,
+    "not": lambda c: elementwise(np.logical_not, c[0]) if c.dtype == "bool" else None,
     "neg": lambda c: -c[0],
     "abs": lambda c: np.abs(c[0]),
     "floor": lambda c: np.floor(c[0]),
@@ -188,8 +193,11 @@ def fold(root: Call) -> None:
             continue
         try:
             known = call.like(call.op, **{k: _known(v, call) for k, v in call.args.items()})
-        except LookupError:
+            with known.read_whole():
+                value = _RULES[call.op](known)
+        except (LookupError, Refused):
             continue
-        if (value := _RULES[call.op](known)) is not None:
-            value = np.asarray(value).astype(_DTYPES[call.dtype], copy=False)
+        if value is not None:
+            if np.asarray(value).dtype != (dtype := _DTYPES[call.dtype]):
+                value = elementwise(partial(np.asarray, dtype=dtype), value)
             call.become("constant", value=np.broadcast_to(value, call.shape))

@@ -12,7 +12,7 @@ import numpy as np
 from samebits import nn
 from samebits.graph.ops.base import require
 from samebits.models.pytorch import losses
-from samebits.models.pytorch.calls import MIXES_ROWS, Call, resized
+from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, resized
 from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.patterns import RMS_NORM_EPS
 from samebits.models.pytorch.scope import Scope
@@ -236,8 +236,8 @@ def _norm_of(x: nn.Tensor, axes: list[int], c: Call) -> nn.Tensor:
     return x.abs().sum(axes) if kind == 1 else x.norm(dim=axes)
 
 
-def _correction(c: Call) -> int:
-    return int(c["unbiased"] is not False) if c["correction"] is None else int(c["correction"])
+def _correction(c: Call) -> Any:
+    return int(c["unbiased"] is not False) if c["correction"] is None else c["correction"]
 
 
 _REDUCTIONS: Mapping[str, Callable[[nn.Tensor, list[int], Call], nn.Tensor]] = {
@@ -254,14 +254,19 @@ _REDUCTIONS: Mapping[str, Callable[[nn.Tensor, list[int], Call], nn.Tensor]] = {
 }
 
 
+def _with_rows(s: Scope, x: Value) -> Value:
+    return replace(x, tensor=s.with_rows(x.laid(x.order)))
+
+
 def _reduction(s: Scope, c: Call) -> Value | BatchTotal:
     x, dims = s[c[0]], c["dim"]
     dims = [dims] if isinstance(dims, int) else dims or list(x.axes)
     axes = [dim % len(x.shape) for dim in dims]
     if x.batch in axes:
         require(c.op in ("sum", "mean") and c.size == 1, MIXES_ROWS)
-        terms = replace(x, tensor=s.with_rows(x.laid(x.order)))
-        return losses.reduced(terms.tensor, c.op == "mean", terms)
+        value, source = _with_rows(s, x), behind(c[0], "cast", "reshape")
+        mask = _with_rows(s, s[source]) if source.dtype == "bool" else None
+        return losses.reduced(value.tensor, c.op == "mean", losses.Terms(c[0], value, mask))
     if not axes:
         return x
     order = x.having(*axes)
@@ -285,7 +290,7 @@ def _ranked(s: Scope, c: Call) -> Value | BatchTotal:
     count = c["k"] or (x.shape[axis] if "sort" in c.op else 1)
     largest = bool(c["largest"] or c["descending"] or "max" in c.op)
     which = 1 if c.op.startswith("arg") else c["result"]
-    kept = replace(c[0], shape=resized(c[0].shape, axis, count))
+    kept = replace(c[0], shape=resized(c[0].shape, axis, count), dtype=c.dtype)
     y = x.along(axis, kept, lambda x, at: nn.topk(x, count, at, largest)[which])
     return y.reshaped(c.row_shape, c.batch)
 

@@ -1,17 +1,29 @@
 """Sums and means over the batch, which become an `nn.Loss`."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from samebits import nn
 from samebits.errors import Refused
 from samebits.graph.ops.base import require
-from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, either_way, is_op
+from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, either_way, is_op, number
 from samebits.models.pytorch.values import Value
-from samebits.nn.tensor import record
+from samebits.nn.loss import WeightedLoss
 
 _NONE, _MEAN = 0, 1  # PyTorch's reductions; the other is the sum
+_TINY = 1e-6  # Added to a divisor, so little only keeps it from being 0.
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What a sum adds up, and the `factor` since. `mask` is the same as bools, if it is a count."""
+
+    call: Call
+    value: Value
+    mask: Value | None
+    factor: float = 1.0
+    least: float = 0.0  # what the sum was clamped to
 
 
 @dataclass(frozen=True)
@@ -24,7 +36,7 @@ class BatchTotal:
 
     loss: nn.Loss
     factor: float = 1.0
-    terms: Value | None = None
+    terms: Terms | None = None
     strict: nn.Loss | None = None
 
     @property
@@ -33,16 +45,19 @@ class BatchTotal:
         return math.isnan(self.factor)
 
     def scaled(self, factor: float) -> "BatchTotal":
-        return BatchTotal(self.loss, self.factor * factor, None, self.strict)
+        terms = self.terms and replace(self.terms, factor=self.terms.factor * factor)
+        return BatchTotal(self.loss, self.factor * factor, terms, self.strict)
 
     def whole(self, strict: bool = False) -> nn.Loss:
         loss = self.strict if strict and self.strict is not None else self.loss
         return loss if self.factor == 1 else loss * self.factor
 
 
-def reduced(values: nn.Tensor, mean: bool, terms: Value | None = None) -> BatchTotal:
+def reduced(values: nn.Tensor, mean: bool, terms: Terms | None = None) -> BatchTotal:
     loss = nn.Loss(values)
-    return BatchTotal(loss) if mean else BatchTotal(loss, values.numel(), terms)
+    if mean:
+        return BatchTotal(loss, terms=terms and replace(terms, factor=1 / values.numel()))
+    return BatchTotal(loss, values.numel(), terms)
 
 
 def finished(call: Call, values: nn.Tensor, order: list[int], outer: int) -> Value | BatchTotal:
@@ -74,39 +89,78 @@ def cross_entropy(call: Call, logits: Value, labels: Value) -> Value | BatchTota
 
     loss = of(call["ignore_index"])
     if call["reduction"] != _MEAN:
-        return finished(call, loss.values.reshape(targets.shape), order[:-1], logits.outer)
+        values = loss.values.reshape(targets.shape)
+        if call["reduction"] == _NONE:
+            return Value.of(values, order[:-1], call, logits.outer)
+        each = replace(call[1], dtype="float32").like(call.op, **call.args)
+        value = Value.of(values, order[:-1], each, logits.outer)
+        return reduced(values, False, Terms(each, value, None))
     no_class = call["ignore_index"] not in range(x.shape[-1])
     given = no_class and behind(call[1], "reshape", "slice", "clamp").op == "input"
     return BatchTotal(loss, strict=of(None) if given else None)
 
 
-def _masked_mean(call: Call, top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
-    """(values * mask).sum() / mask.sum()"""
-    count = behind(call[1], "cast", "clamp")
-    if top.terms and bottom.terms and is_op(call[0], "sum") and count.op == "sum":
-        mask = behind(count[0], "cast", "reshape")
-        factors = [each for each, _ in either_way(call[0][0], "mul") if isinstance(each, Call)]
-        masked = any(behind(each, "cast", "reshape") is mask for each in factors)
-        if masked and top.terms.shape == bottom.terms.shape:
-            order = top.terms.order
-            ones = record("index", bottom.terms.laid(order), ints=(2,), name="a loss's mask")
-            return BatchTotal(nn.Loss(top.terms.laid(order), ones == 1))
-    raise Refused(
-        "A sum over the batch can be divided by a number, or as in "
-        "(values * mask).sum() / mask.sum(), and by nothing else."
-    )
+def _alike(x: Any, y: Any) -> bool:
+    """Whether two masks have the same elements, as when one expression is written twice."""
+    if not isinstance(x, Call) or not isinstance(y, Call):
+        return isinstance(x, int | float) and x == y
+    x, y = behind(x, "reshape"), behind(y, "reshape")
+    if x is y or x.dtype == "float32" or x.op not in ("ne", "eq", "gt", "ge", "slice"):
+        return x is y
+    same = (x.op, x.shape, list(x.args)) == (y.op, y.shape, list(y.args))
+    shapes = [[source.shape for source in each.inputs()] for each in (x, y)]
+    return same and shapes[0] == shapes[1] and all(map(_alike, x.args.values(), y.args.values()))
+
+
+def _vanishes(values: Any, mask: Call) -> bool:
+    """Whether `values` are plainly 0 wherever `mask` is false."""
+    if not isinstance(values, Call):
+        return False
+    values = behind(values, "cast", "reshape")
+    if values.size != mask.size:
+        return False
+    if values.op == "where" and number(values[2]) == 0:
+        return _alike(values[0], mask)
+    if values.op == "masked_fill" and number(values[2]) == 0 and is_op(values[1], "not", "eq"):
+        return _alike(values[1][0] if values[1].op == "not" else replace(values[1], op="ne"), mask)
+    if values.op == "cross_entropy_loss" and mask.op == "ne":
+        return _alike(values[1], mask[0]) and number(mask[1]) == values["ignore_index"]
+    return _alike(values, mask) or any(_vanishes(x, mask) for x, _ in either_way(values, "mul"))
+
+
+def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
+    """values.sum() / weights.sum(). If the weights are a mask, the step divides by its count."""
+    terms, weights = top.terms, bottom.terms
+    if terms is None or weights is None or weights.value.tensor.type.learns:
+        raise Refused(
+            "A sum over the batch can be divided by a number, or by a sum of weights that have no "
+            "gradient, as in (values * weights).sum() / weights.sum(), and by nothing else."
+        )
+    values, factor = terms.value.laid(terms.value.axes), terms.factor / weights.factor
+    require(not top.is_count, MIXES_ROWS)
+    divisor = weights.value.laid(weights.value.axes)
+    if not _vanishes(terms.call, behind(weights.call, "cast", "reshape")):
+        return BatchTotal(WeightedLoss(values, None, divisor, weights.least), factor)
+    if weights.mask:
+        mask = weights.mask.laid(weights.mask.axes).reshape(values.shape)
+        return BatchTotal(nn.Loss(values, mask), factor)
+    divisor = divisor.reshape(values.shape)
+    return BatchTotal(WeightedLoss(values, divisor != 0, divisor, weights.least), factor)
 
 
 def combined(call: Call, x: Any, y: Any) -> BatchTotal:
     """Arithmetic on a total. `x` and `y` are totals, numbers or scalar tensors."""
-    if call.op in ("reshape", "cast", "expand") or (call.op in ("mean", "sum") and call.size == 1):
+    call.read.update(list(call.args)[:2])
+    if call.op in ("reshape", "cast", "expand", "mean", "sum") and call.size == 1:
+        require(call.dtype == "float32" or call[0].dtype == call.dtype, MIXES_ROWS)
         return x  # type: ignore[no-any-return]
-    if call.op == "clamp" and x.terms and call["max"] is None and 0 <= call["min"] <= 1:
-        return BatchTotal(x.loss, math.nan, x.terms)
+    if call.op in ("clamp", "clamp_min") and call["max"] is None and isinstance(y, int | float):
+        require(x.terms and x.terms.factor == 1 and 0 <= y <= 1, MIXES_ROWS)
+        return BatchTotal(x.loss, math.nan, replace(x.terms, least=max(y, x.terms.least)))
     if call.op == "neg":
         return x.scaled(-1)  # type: ignore[no-any-return]
     if call.op == "div" and isinstance(x, BatchTotal) and isinstance(y, BatchTotal):
-        return _masked_mean(call, x, y)
+        return _weighted_mean(x, y)
     require(
         call.op in ("add", "sub", "rsub", "mul", "div") and call["alpha"] in (None, 1), MIXES_ROWS
     )
@@ -131,4 +185,7 @@ def combined(call: Call, x: Any, y: Any) -> BatchTotal:
     lenient = any(
         isinstance(e, BatchTotal) and e.loss.mask is not None and e.strict is None for e in (x, y)
     )
-    return BatchTotal(loss, strict=None if lenient else total(True))
+    lenient |= isinstance(loss, WeightedLoss)
+    guarded = call.op == "add" and isinstance(y, float) and 0 < y <= _TINY and x.terms
+    terms = replace(x.terms, least=y) if guarded and x.terms.factor == 1 else None
+    return BatchTotal(loss, 1.0, terms, None if lenient else total(True))

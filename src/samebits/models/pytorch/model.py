@@ -213,6 +213,10 @@ class Imported(Placed):
         return found.whole() if isinstance(found, BatchTotal) else found
 
     def _translated(self, scope: Scope, call: Call) -> Value | BatchTotal:
+        with call.read_whole():
+            return self._by_rule(scope, call)
+
+    def _by_rule(self, scope: Scope, call: Call) -> Value | BatchTotal:
         axes = range(len(call.shape))
         if call.op == "input":
             return Value.of(scope.batch[call["name"]], axes, call)
@@ -228,7 +232,8 @@ class Imported(Placed):
             tensor, order, outer = scope.each(call, ELEMENTWISE[call.op])
             return Value.of(tensor, order, call, outer)
         whole = max(call[0], call[1], key=lambda operand: operand.size)
-        each = scope.each(whole.like(call.op, **call.args), LOSSES[call.op])
+        spread = replace(call, shape=whole.shape, batch=whole.batch)
+        each = scope.each(spread, LOSSES[call.op])
         return losses.finished(call, *each)
 
 

@@ -59,7 +59,7 @@ def _rms_norm(call: Call) -> None:
         )
         return
     forms = [(x, _power_of(factor, -0.5)) for x, factor in either_way(call, "mul")]
-    if call.op == "div" and not call["rounding_mode"]:
+    if call.op == "div":
         forms.append((call[0], _power_of(call[1], 0.5)))
     for x, inside in forms:
         for mean, eps in either_way(inside, "add"):

@@ -10,7 +10,7 @@ import numpy as np
 
 from samebits.errors import Refused
 from samebits.graph.nodes import DType
-from samebits.models.pytorch.calls import ROWS, Call, behind, in_order, resized
+from samebits.models.pytorch.calls import ROWS, Call, in_order, resized
 from samebits.models.pytorch.folding import FOLDED
 
 _NAMES = {
@@ -36,13 +36,24 @@ _FILLED = {"zeros": 0, "zero": 0, "empty": 0, "ones": 1, "full": None, "scalar_t
 _READ = ("split", "narrow", "select", "copy", "fill", "broadcast_tensors")
 _SIZED = ("arange", "slice", "narrow", "split")  # Their numbers follow from their shapes.
 _NUMPY = {"float32": np.float32, "int32": np.int64, "bool": np.bool_}
+_ARITHMETIC = ("cast", "add", "sub", "rsub", "mul", "neg", "pow", "square", "sum", "cumsum")
+# Arguments that only choose the result's shape, or where and how it is computed.
+_IMPLIED = (
+    "keepdim size repeats output_size num_classes end layout device pin_memory memory_format "
+    "cudnn_enable cudnn_enabled half_to_float momentum count_include_pad sparse sparse_grad "
+    "stable sorted"
+)
 _LASTING = "Only the optimizer carries anything from one step to the next."
 _HIDDEN = "PyTorch hides it from the gradient. Write `x = x + (y - x).detach()` to change x to y."
+_ALIASED = "It shares its memory with another tensor, in a way that isn't followed. Clone it first."
 
 
 @dataclass
 class _Slot:
-    """A tensor's memory. If it is a view, `seen` is what its parent held when it was last read."""
+    """A tensor's memory. If it is a view, `seen` is what its parent held when it was last read.
+
+    A view that is `fixed` follows its parent's changes, but can't pass on its own.
+    """
 
     call: Call
     parent: "_Slot | None" = None
@@ -56,7 +67,6 @@ class Reader:
     def __init__(self, batch: int, known: Container[str], simpler: Callable[[Any], Any]) -> None:
         self._batch, self._known, self._simpler = batch, known, simpler
         self._here = Call("", {}, (), "float32", None)
-        self._gradients = True
 
     def read(
         self, small: Any, large: Any, sources: Sequence[tuple[str, dict[str, Any]]]
@@ -69,6 +79,8 @@ class Reader:
         ):
             slot = _Slot(self._typed(node.meta["val"], twin.meta["val"]).like(op, **args))
             slot.fixed = "" if op == "input" else _LASTING
+            if op == "constant":
+                slot.call.args["value"] = np.asarray(args["value"], _NUMPY[slot.call.dtype])
             tied = op == "parameter" and made.setdefault(args["name"], slot)
             slots.append(tied or slot)
         return [self._current(each) for each in self._graph(small, large, slots)]
@@ -116,6 +128,8 @@ class Reader:
             return self._python(name, given(node.args, twin.args))
         args, others = _by_name(node), _by_name(twin)
         in_place = node.target._schema.is_mutable
+        if (name, *args) == ("view", "self", "dtype"):
+            raise self._here.like(name).refusal("A tensor's bits can't be read as another type.")
         op = name if name.startswith("__") else name.removesuffix("_")
         op = _CANONICAL.get(op, op)
         native = (
@@ -125,17 +139,23 @@ class Reader:
             or op.removeprefix("new_").removesuffix("_like") in _FILLED
         )
         if not native and not in_place and (results := self._decomposed(node, twin, given)):
-            return results
+            return self._linked(results, node, given(node.all_input_nodes, twin.all_input_nodes))
         for key, value in args.items():
             args[key] = given(value, others[key])
             if isinstance(value, int | float) and op not in _SIZED:
                 args[key] = self._for_the_batch(op, value, others[key])
         result, larger = node.meta.get("val"), twin.meta.get("val")
         first: Any = next(iter(args.values()), None)
+        target = args.pop("out", first)
+        if op == "dropout" and not (args.pop("train") and args["p"]):
+            return first
+        self._here = replace(self._here, given=_given(node, args), read=set())
         if isinstance(result, list | tuple):
             if len(result) != len(larger):
                 raise self._varying()
             parts = [self._typed(*pair) for pair in zip(result, larger, strict=True)]
+            if in_place:
+                raise self._here.like(op).refusal("It writes to several tensors.")
             if op == "split":
                 return self._parts(name, first, args["dim"], parts)
             if op == "broadcast_tensors":
@@ -144,14 +164,33 @@ class Reader:
             return [self._plain(op, args | {"result": i}, part) for i, part in enumerate(parts)]
         out = self._typed(result, larger)
         source = getattr(node.args[0], "meta", {}).get("val") if node.args else None
-        shared = op in ("reshape", "cast") and _shares_memory(result, source)
-        slot = self._view(name, op, first, args, out, shared) or self._plain(op, args, out)
-        if op in ("detach", "expand") and not in_place and slot is not first:
-            slot.fixed = first.fixed or _HIDDEN
+        shared = name != "lift_fresh_copy" and _shares_memory(result, source)
+        exact = op == "cast" and str(getattr(source, "dtype", "")) in (
+            "torch.bool",
+            str(result.dtype),
+        )
+        if op in _ARITHMETIC and _is_narrow(result) and not exact:
+            raise out.like(op).refusal(f"{result.dtype} wraps around. Use int64 or bool.")
         if in_place and op not in ("reshape", "permute"):
-            self._write(first, self._current(slot))
-            return first
-        return slot
+            self._write(target, self._plain(op, args, out).call)
+            return target
+        if view := self._view(name, op, first, args, out, shared):
+            return view
+        inputs = given(node.all_input_nodes, twin.all_input_nodes)
+        return self._linked(self._plain(op, args, out), node, inputs)
+
+    def _linked(self, results: Any, node: Any, inputs: list[Any]) -> Any:
+        """Ties each result to any input whose memory it shares, unless it is a view of it."""
+        types = node.meta.get("val")
+        several = isinstance(types, list | tuple)
+        slots = list(results) if isinstance(results, list) else [results]
+        for at, result in enumerate(types if several else [types]):
+            for source, parent in zip(node.all_input_nodes, inputs, strict=True):
+                shared = _shares_memory(result, source.meta.get("val"))
+                if shared and _root(slots[at]) is not _root(parent):
+                    call = self._current(slots[at])
+                    slots[at] = _Slot(call, parent, self._current(parent), _ALIASED)
+        return slots if isinstance(results, list) else slots[0]
 
     def _decomposed(self, node: Any, twin: Any, given: Callable[[Any, Any], Any]) -> Any:
         """PyTorch's own definition of an operation, if we have all that it is made of."""
@@ -171,11 +210,8 @@ class Reader:
             return args[0][args[1]]
         if not name.startswith(("wrap_with_set_grad_enabled", "wrap_with_autocast")):
             return _Slot(self._here.like(name, inputs=self._values(args)))
-        at, outer = (1 if "grad" in name else 4), self._gradients
-        self._gradients = args[0] if "grad" in name else outer
-        results = self._graph(args[at][0], args[at][1], args[at + 1 :])
-        self._gradients = outer
-        return results
+        at = 1 if "grad" in name else 4  # Where gradients are off, the graph has `detach` already.
+        return self._graph(args[at][0], args[at][1], args[at + 1 :])
 
     def _for_the_batch(self, op: str, small: float, large: float) -> float:
         """A number that the module worked out from its batch's size, for the real batch."""
@@ -220,18 +256,18 @@ class Reader:
             source = list(args.values())[1]
             if not isinstance(source, Call):
                 return self._plain("full", {"fill_value": source}, out)
-            cast = replace(out, op="cast", args={"x": source}, shape=source.shape)
-            filled = out.like("expand", x=replace(cast, batch=source.batch))
-            return _Slot(filled if self._gradients else out.like("detach", x=filled))
+            return _Slot(out.like("expand", x=_converted(source, out)))
+        if args.pop("dtype", None) is not None and isinstance(x := args.get("self"), Call):
+            args["self"] = x if x.dtype == out.dtype else _converted(x, out)
+        op = "any" if (op, out.dtype) == ("sum", "bool") else op
+        if op == "div" and (mode := args.pop("rounding_mode", None)):
+            op = f"{mode}_divide"
         if op == "cat":
             parts = [part for part in args["tensors"] if part.size]
             if len(parts) == 1 and parts[0].dtype == out.dtype:
                 return _Slot(parts[0])
             args["tensors"] = parts
-        if op == "dropout" and not (args["p"] and args["train"]):
-            return _Slot(args["input"])
-        call = out.like(op, **args)
-        return _Slot(call if self._gradients else out.like("detach", x=call))
+        return _Slot(out.like(op, **args))
 
     def _view(
         self, name: str, op: str, slot: Any, args: dict[str, Any], out: Call, shared: bool
@@ -239,14 +275,14 @@ class Reader:
         if not isinstance(slot, _Slot) or out.op:
             return None
         x = self._current(slot)
-        same = (x.shape, x.dtype, x.batch) == (out.shape, out.dtype, out.batch) and self._gradients
+        same = (x.shape, x.dtype, x.batch) == (out.shape, out.dtype, out.batch)
         if same and op in ("reshape", "cast", "expand", "slice", "narrow"):
             return slot if shared or op not in ("reshape", "cast") else _Slot(x)
-        if op in ("cast", "expand"):
+        if op == "cast":
             return self._plain(op, {"x": x}, out)
-        views = ("reshape", "permute", "slice", "narrow", "select")
-        if op in views and self._hides(x):
-            slot = _Slot(x.like("detach", x=x), fixed=slot.fixed or _HIDDEN)
+        if op in ("detach", "expand"):
+            reason = _root(slot).fixed or (_HIDDEN if op == "detach" else _ALIASED)
+            return _Slot(out.like(op, x=x), slot, x, reason)
         if op == "reshape":
             return self._viewed(slot if shared else _Slot(x), out.like(op))
         if op == "permute":
@@ -258,14 +294,6 @@ class Reader:
         if op == "select":
             return self._selected(slot, dim, start, out)
         return self._viewed(slot, out.like("slice", dim=dim, start=start, step=args.get("step", 1)))
-
-    def _hides(self, x: Call) -> bool:
-        """Whether no_grad is in force, and `x` may have a gradient outside it."""
-        outside = behind(x, "reshape", "permute", "slice", "slice_scatter").op not in (
-            "detach",
-            "constant",
-        )
-        return not self._gradients and x.dtype == "float32" and outside
 
     def _selected(self, slot: _Slot, dim: int, index: int, out: Call) -> _Slot:
         x = self._current(slot)
@@ -292,6 +320,8 @@ class Reader:
 
     def _current(self, slot: _Slot) -> Call:
         if slot.parent and (x := self._current(slot.parent)) is not slot.seen:
+            if slot.call["x"] is not slot.seen:
+                raise slot.call.refusal(f"Its input is changed in place later. {_ALIASED}")
             slot.call = replace(slot.call, args=slot.call.args | {"x": x}, number=self._here.number)
             slot.seen = x
         return slot.call
@@ -299,10 +329,10 @@ class Reader:
     def _write(self, slot: _Slot, value: Call) -> None:
         """Changes a tensor in place, and with it whatever it is a view of."""
         view = self._current(slot)
+        if slot.fixed:
+            what = "a buffer or parameter" if slot.fixed == _LASTING else "a tensor in place"
+            raise self._here.like(f"a change of {what}").refusal(slot.fixed)
         if slot.parent is None:
-            if reason := slot.fixed or (self._hides(view) and _HIDDEN):
-                what = "a buffer or parameter" if reason == _LASTING else "a tensor in place"
-                raise self._here.like(f"a change of {what}").refusal(reason)
             slot.call = value
             return
         old = replace(view["x"], number=self._here.number, line=self._here.line)
@@ -331,8 +361,29 @@ def _by_name(node: Any) -> dict[str, Any]:
     return {each.name: given.get(each.name, each.default_value) for each in declared}
 
 
+def _given(node: Any, args: dict[str, Any]) -> frozenset[str]:
+    """The arguments that can change the result: all that don't have their default."""
+    defaults = {each.name: each.default_value for each in node.target._schema.arguments}
+    changed = frozenset(name for name, value in args.items() if value != defaults[name])
+    return changed.difference(_IMPLIED.split())
+
+
+def _converted(x: Call, out: Call) -> Call:
+    """`x`, with the dtype of `out`."""
+    return replace(out.like("cast", x=x), shape=x.shape, batch=x.batch)
+
+
+def _is_narrow(result: Any) -> bool:
+    return str(getattr(result, "dtype", "")) in ("torch.uint8", "torch.int8", "torch.int16")
+
+
+def _root(slot: _Slot) -> _Slot:
+    return slot if slot.parent is None else _root(slot.parent)
+
+
 def _shares_memory(a: Any, b: Any) -> bool:
-    return bool(a.untyped_storage()._cdata == b.untyped_storage()._cdata)
+    tensors = all(hasattr(x, "untyped_storage") for x in (a, b))
+    return tensors and a.untyped_storage()._cdata == b.untyped_storage()._cdata
 
 
 def _permutation(name: str, args: dict[str, Any], rank: int) -> list[int]:

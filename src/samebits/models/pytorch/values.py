@@ -15,6 +15,7 @@ from samebits import nn
 from samebits.graph.nodes import Shape
 from samebits.graph.ops.base import require
 from samebits.models.pytorch.calls import MIXES_ROWS, ROWS, Call
+from samebits.models.pytorch.diagonals import diagonals, is_large
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,8 @@ class Value:
     def of(tensor: nn.Tensor, order: Sequence[int], call: Call, outer: int = 1) -> "Value":
         shape = call.row_shape
         require(tensor.numel() == (tensor.type.batch or 1) * math.prod(shape), MIXES_ROWS)
+        tensor = tensor.float() if call.dtype == "float32" != tensor.dtype else tensor
+        require(tensor.dtype == call.dtype, "It is not supported for operands of this type.")
         return Value(tensor, shape, tuple(a for a in order if shape[a] > 1), call.batch, outer)
 
     @property
@@ -127,14 +130,12 @@ def constant(call: Call) -> Value:
 
 def _stored(array: Any) -> nn.Tensor:
     """A large mask is kept as its diagonals, since the spec has little room for constants."""
-    large = array.ndim > 2 and min(array.shape[-2:]) > 256
-    if not large or (array[..., 1:, 1:] != array[..., :-1, :-1]).any():
+    if not is_large(array.shape[1:]) or (array[..., 1:, 1:] != array[..., :-1, :-1]).any():
         return nn.constant(array)
     rows, columns = array.shape[-2:]
-    diagonals = np.concatenate([array[..., :0:-1, 0], array[..., 0, :]], -1)
     index = nn.constant(np.arange(columns)) + np.arange(rows)[::-1, None]
     index = index.reshape(*[1] * (array.ndim - 2), -1)
-    return nn.take_along_dim(nn.constant(diagonals), index, -1).reshape(array.shape)
+    return nn.take_along_dim(nn.constant(diagonals(array)), index, -1).reshape(array.shape)
 
 
 def common(call: Call, values: Sequence[Value]) -> tuple[list[Value], list[int], int]:
