@@ -45,6 +45,15 @@ def test_the_host_is_left_out_until_it_is_readmitted_and_the_run_equals_the_refe
     assert not wrong_steps(samebits.committed_steps(run.url)) and samebits.verify(run.url).ok
 
 
+def test_sweeps_add_up_over_generations_that_are_each_too_short_for_three(run):
+    """Seven steps check 1 to 40 pieces, and three sweeps take 57."""
+    for until in range(7, 7 * 70, 7):
+        samebits.train(CONFIG, run.url, ranks=1, until=until, overrides={"cluster.spot_checks": 1})
+        if cleared := run.state.checks.cleared:
+            break
+    assert cleared and samebits.status(run.url).unchecked == ((cleared + 1, until),)
+
+
 def test_two_hosts_stop_and_keep_no_doubtful_step(run):
     hosts = run.join(1, OFTEN, "--min-hosts=2"), bad_host(run, 12, "--min-hosts=2")
     assert all("too few hosts to tell which is wrong" in each.ends_with(4) for each in hosts)

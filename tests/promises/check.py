@@ -390,7 +390,8 @@ def the_store_holds_what_the_log_says(history):
     }
     retired |= voided & {each["folder"] for each in history.of["deleted"]}  # by the user
     for _, fault in voids.faults(history):
-        retired |= {folder({"step": s, "generation": g}) for s, g in fault["checkpoints"]}
+        gone = [each for each in fault["checkpoints"] if each not in fault["set_aside"]]
+        retired |= {folder({"step": s, "generation": g}) for s, g in gone}
     planted = {fault["file"].partition("/")[2] for fault in history.damaged.values()}
     for left in history.of["left"]:
         kept = saved - retired
