@@ -159,7 +159,7 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
     apart = isinstance(table.get("held_out"), list)
     if seq is not None and not apart:
         raise Refused("--seq needs files: the run's own rows have the length that it trained on.")
-    train, kept = datasets.from_table(table, Path(), trained.vocab)
+    train, kept = datasets.from_record(table, trained.vocab)
     name = "training data" if kept is None else "held-out data"
     if apart and kept is not None:  # The memo knows only the training files.
         found, recorded = kept.seal(), trained.sources.get("held_out")
@@ -173,7 +173,7 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
             f"{found[:16]}, not {recorded[:16]}. Restore it, or name the files to score."
         )
     if seq is not None:
-        train, kept = datasets.from_table(table | {"seq": seq}, Path(), trained.vocab)
+        train, kept = datasets.from_record(table | {"seq": seq}, trained.vocab)
     return train if kept is None else kept, name
 
 
@@ -183,11 +183,11 @@ def _own_sets(trained: Trained, seq: int | None) -> dict[str, tuple[datasets.Dat
     for key, table in sorted(trained.sources.get("held_out_tables", {}).items()):
         name = f"held-out set {key}"
         try:
-            dataset = datasets.from_table(table, Path(), trained.vocab)[0]
+            dataset = datasets.from_record(table, trained.vocab)[0]
             if dataset.seal() != trained.sources.get("held_out_sets", {}).get(key):
                 name += ", which has changed since the run began"
             if seq is not None:
-                dataset = datasets.from_table(table | {"seq": seq}, Path(), trained.vocab)[0]
+                dataset = datasets.from_record(table | {"seq": seq}, trained.vocab)[0]
             sets[key] = dataset, name
         except Refused as problem:
             warnings.warn(f"The held-out set {key} is left out. {problem}", stacklevel=3)
