@@ -51,7 +51,8 @@ def run_tests_on(module, folder, selection, **environment):
         "import sys, pytest; from samebits.arithmetic import _native\n"
         f"sys.exit(_native.__file__ != {str(copied)!r} or pytest.main(sys.argv[1:]))"
     )
-    files = [HERE / f"test_{name}.py" for name in ("kernels", "refusals", "selftest", "wait")]
+    names = "kernels", "non_finite", "refusals", "selftest", "wait"
+    files = [HERE / f"test_{name}.py" for name in names]
     options = ["-xqs", "-pno:cacheprovider", f"--basetemp={folder / 'tmp'}", "-k", selection]
     environment = os.environ | environment | {"PYTHONPATH": str(package.parent)}
     subprocess.run([sys.executable, "-c", script, *files, *options], check=True, env=environment)
@@ -59,7 +60,9 @@ def run_tests_on(module, folder, selection, **environment):
 
 def test_clang_gives_the_same_bits(tmp_path):
     build(tmp_path / "build", "_native.abi3.so", CC=needs.program("clang"))
-    run_tests_on(tmp_path / "build" / "_native.abi3.so", tmp_path, "not flushes")
+    run_tests_on(
+        tmp_path / "build" / "_native.abi3.so", tmp_path, "not flushes and not random_models"
+    )
 
 
 def test_the_sanitizers_find_nothing(tmp_path):
@@ -68,7 +71,8 @@ def test_the_sanitizers_find_nothing(tmp_path):
     flags = "-Dc_args=-fno-sanitize-recover=all"
     options = "-Db_sanitize=address,undefined", "-Db_lundef=false", "-Doptimization=0", flags
     build(tmp_path / "build", "_native.abi3.so", *options, CC=gcc)
-    module, selection = tmp_path / "build" / "_native.abi3.so", "not flushes and not large"
+    module = tmp_path / "build" / "_native.abi3.so"
+    selection = "not flushes and not large and not random_models and not overflowing"
     run_tests_on(module, tmp_path, selection, LD_PRELOAD=runtime, ASAN_OPTIONS="detect_leaks=0")
 
 
@@ -133,7 +137,7 @@ def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):
         selftest.check()
         for name in CASES if isa == "neon" else ["int8_matmul"]:  # nothing else differs
             for seed in range(30):
-                options = {"special": NON_FINITE} if seed > 20 and "attention" not in name else {}
+                options = {"special": NON_FINITE} if seed > 20 else {}
                 same = run(kernels, name, seed, **options) == run(oracle, name, seed, **options)
                 assert same, f"{name} differs with seed {seed}"
         if isa == "neon":
