@@ -60,7 +60,7 @@ def test_tokens_and_mask_are_transformers_with_or_without_tags(tmp_path, form, l
 
 def test_a_parquet_column_of_messages_gives_the_same(tmp_path):
     done = prepared(tmp_path, CHATS, TAGGED)
-    table = needs.module("pyarrow").table({"messages": CHATS})
+    table = needs.module("pyarrow.json").read_json(tmp_path / "a.jsonl")
     needs.module("pyarrow.parquet").write_table(table, tmp_path / "a.parquet")
     other = prepare(
         tmp_path / "a.parquet", tmp_path / "p.npy", field="messages", tokenizer=tmp_path

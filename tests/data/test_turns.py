@@ -186,6 +186,7 @@ def test_parquet_adds_no_nulls_to_calls(tmp_path):
     calls = [{"name": "f", "arguments": {key: 1}} for key in "ab"]
     records = [{"messages": chat("q", "", tool_calls=[call])} for call in calls]
     path = tmp_path / "a.parquet"
-    table = needs.module("pyarrow").Table.from_pylist(records)
+    (tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, records)))
+    table = needs.module("pyarrow.json").read_json(tmp_path / "a.jsonl")
     needs.module("pyarrow.parquet").write_table(table, path)
     assert prepared(tmp_path, path=path)[1] == [json.dumps(call) + "<done>\n" for call in calls]
