@@ -37,7 +37,8 @@ _LOSS, _EVAL_LOSS, _OUTPUT = "the loss", "the loss after eval()", "the output af
 _TOLERANCES, _GRADIENT_TOLERANCE = {_LOSS: 1e-4, _EVAL_LOSS: 1e-4, _OUTPUT: 1e-3}, 3e-3
 _TIMES_ROUNDING = 20  # and so does this multiple of what rounding alone changes in PyTorch
 _VECTORS = 4
-_MORE_ROWS, _CHEAP_FLOPS = 16, 1e10  # a second batch for gradients, if it costs less than this
+_CHEAP_FLOPS = 1e9  # for a row. A dearer model's gradients are compared on only one batch.
+_MORE_ROWS = 16
 _ROWS_SEARCHED = 256  # for one with a target
 
 
@@ -47,14 +48,19 @@ def require_as_in_pytorch(job: Job) -> None:
         return
     _require_masks_read(job)
     batch = job.graph.batch
-    sizes = {min(batch, 2): min(batch, 3)}  # the rows for training, and those for eval
-    if job.graph.flops * _MORE_ROWS < _CHEAP_FLOPS:
-        sizes[min(batch, _MORE_ROWS)] = min(batch, _MORE_ROWS)
-    with model.eager.as_captured() as weights, using_threads(len(machine.cores())):
+    with model.eager.as_captured(), using_threads(len(machine.cores())):
         model.capture.require_any_batch(batch)
-        for rows, eval_rows in sizes.items():
-            _check(job, model, weights, rows, training=True)
-            _check(job, model, weights, eval_rows, training=False)
+        check = partial(_check, job, model, model.eager.set_weights())
+        if job.graph.flops < _CHEAP_FLOPS:
+            for rows in sorted({min(batch, 2), min(batch, _MORE_ROWS)}):
+                check(rows, training=True)
+                check(rows, training=False)
+        else:
+            try:
+                check(1, training=True)
+            except Refused:  # Code with squeeze(), say, may need more than one row.
+                check(min(batch, 2), training=True)
+            check(min(batch, 2), training=False)
     job.unchecked.model = None
 
 

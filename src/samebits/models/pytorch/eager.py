@@ -88,9 +88,9 @@ def _spilling(parameters: list[Any]) -> Any:
     return torch.autograd.graph.saved_tensors_hooks(pack, lambda x: x)
 
 
-def _attributes(part: Any) -> dict[str, Any]:
+def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
     """With copies of the containers, which hold the parameters, the buffers and the hooks."""
-    return {k: copy.copy(v) if isinstance(v, dict | list) else v for k, v in vars(part).items()}
+    return {k: copy.copy(v) if isinstance(v, dict | list) else v for k, v in attributes.items()}
 
 
 class Eager:
@@ -98,36 +98,21 @@ class Eager:
 
     def __init__(self, wrapped: WithLoss) -> None:
         self._wrapped = wrapped
-        self._parts = {part: _attributes(part) for part in wrapped.module.modules()}
+        self._parts = {part: _copied(vars(part)) for part in wrapped.module.modules()}
         self._trains = {p: p.requires_grad for p in wrapped.parameters()}
 
-    @property
-    def has_eval_mode(self) -> bool:
-        return any(attributes["training"] for attributes in self._parts.values())
-
     @contextmanager
-    def as_captured(self) -> Iterator[dict[str, Array]]:
-        """Gives the weights for the check. Afterwards the module is as the user left it."""
-        module = self._wrapped.module
+    def as_captured(self) -> Iterator[None]:
+        """The other methods work inside this. Afterwards the module is as the user left it."""
         parts = {part: vars(part) for part in self._parts}
         tensors = [(p, p.data, p.grad, p.requires_grad) for p in self._trains]
         try:
             for part, attributes in self._parts.items():
-                part.__dict__ = dict(attributes)
-                part.__dict__ = _attributes(part)
-                for name, buffer in part.named_buffers(recurse=False, remove_duplicate=False):
-                    part._buffers[name] = (
-                        buffer.float() if buffer.dtype in _SHORT_FLOATS else buffer
-                    )
-            draws = torch.Generator().manual_seed(0)
+                part.__dict__ = _copied(attributes)
             for p, trains in self._trains.items():
                 p.grad, p.requires_grad = None, trains
-                if p.dtype in _SHORT_FLOATS:
-                    p.data = p.data.float()
-                if trains and not p.any():  # Zeros would hide the gradients of earlier layers.
-                    p.data = torch.empty_like(p).normal_(0, 0.02, generator=draws)
-            with without_caches(module), warnings.catch_warnings(action="ignore"):
-                yield {name: p.detach().numpy() for name, p in module.named_parameters()}
+            with without_caches(self._wrapped.module), warnings.catch_warnings(action="ignore"):
+                yield
         finally:
             for part, attributes in parts.items():
                 part.__dict__ = attributes
@@ -135,6 +120,20 @@ class Eager:
                 p.grad = None
                 p.data = data
                 p.grad, p.requires_grad = gradient, trains
+
+    def set_weights(self) -> dict[str, Array]:
+        """Gives the module the weights for the comparison, and returns them."""
+        draws = torch.Generator().manual_seed(0)
+        for part in self._parts:
+            for name, buffer in part._buffers.items():
+                if buffer is not None and buffer.dtype in _SHORT_FLOATS:
+                    part._buffers[name] = buffer.float()
+        for p, trains in self._trains.items():
+            if p.dtype in _SHORT_FLOATS:
+                p.data = p.data.float()
+            if trains and not p.any():  # Zeros would hide the gradients of earlier layers.
+                p.data = torch.empty_like(p).normal_(0, 0.02, generator=draws)
+        return {name: p.detach().numpy() for name, p in self._wrapped.module.named_parameters()}
 
     def train(
         self, batch: Mapping[str, Array], take: Callable[[str, Array], None], jitter: bool
