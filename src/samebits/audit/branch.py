@@ -19,6 +19,7 @@ from samebits.errors import Damaged, Refused
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import schedules
 from samebits.optim.optimizer import Floats, peak_rate, slots
+from samebits.reference.imports import require_as_in_pytorch
 from samebits.spec import Spec, differences
 from samebits.store import (
     Checkpoint,
@@ -140,6 +141,7 @@ def fork(
     if target.state.entries:
         raise taken
     _require_no_orphans(target.store)
+    require_as_in_pytorch(job)
     probe(target.store)
     keep_weights(target.store, job.weights)
 

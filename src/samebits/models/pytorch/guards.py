@@ -54,7 +54,8 @@ def _summary(value: object, depth: int) -> object:
     if isinstance(value, torch.nn.Parameter):
         return value._version
     if isinstance(value, torch.Tensor) and value.layout is torch.strided and value.is_cpu:
-        value = value.detach().reshape(-1).contiguous().view(torch.uint8).numpy()
+        value = value.detach().clone(memory_format=torch.contiguous_format).view(-1)
+        value = value.view(torch.uint8).numpy()
     if isinstance(value, np.ndarray):
         return zlib.crc32(value.tobytes()) if value.nbytes < 1 << 26 else None
     if isinstance(value, int | float | str | np.generic):
