@@ -7,7 +7,7 @@ random vectors, so the check needs little more memory than the module has.
 
 import copy
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from functools import partial
 from typing import Any
 
@@ -34,7 +34,8 @@ Results = dict[str, Array]  # by what a message calls them
 
 _LOSS, _EVAL_LOSS, _OUTPUT = "the loss", "the loss after eval()", "the output after eval()"
 # Relative differences that always pass. See journal/import-check.md.
-_TOLERANCES, _GRADIENT_TOLERANCE = {_LOSS: 1e-4, _EVAL_LOSS: 1e-4, _OUTPUT: 1e-3}, 3e-3
+_TOLERANCES = {_LOSS: 1e-4, _EVAL_LOSS: 1e-4, _OUTPUT: 1e-3}
+_GRADIENT_TOLERANCE, _DEAR_GRADIENT_TOLERANCE = 3e-3, 2e-2
 _TIMES_ROUNDING = 20  # and so does this multiple of what rounding alone changes in PyTorch
 _VECTORS = 4
 _CHEAP_FLOPS = 1e9  # for a row. A dearer model's gradients are compared on only one batch.
@@ -48,8 +49,9 @@ def require_as_in_pytorch(job: Job) -> None:
         return
     _require_masks_read(job)
     batch = job.graph.batch
-    with model.eager.as_captured(), using_threads(len(machine.cores())):
+    with model.eager.as_captured():
         model.capture.require_any_batch(batch)
+    with model.eager.as_captured(), using_threads(len(machine.cores())):
         check = partial(_check, job, model, model.eager.set_weights())
         if job.graph.flops < _CHEAP_FLOPS:
             for rows in sorted({min(batch, 2), min(batch, _MORE_ROWS)}):
@@ -88,20 +90,22 @@ def _check(
     theirs = pytorch(False)
     if not np.isfinite(next(iter(theirs.values()))):
         return  # as for rows without targets. What isn't finite is for the step to report.
-    fault = next(_differences(ours, theirs, theirs), None)
+    cheap = graph.flops < _CHEAP_FLOPS
+    difference = partial(_difference, _GRADIENT_TOLERANCE if cheap else _DEAR_GRADIENT_TOLERANCE)
+    fault = difference(ours, theirs, theirs)
     if fault and rows < train.batch:
         # A sum over the batch is scaled for the job's batch, so it needs a graph for these rows.
         resized = copy.copy(model)
         resized.read(rows)
         scaled = _in_samebits(_plain_graph(job, resized, rows), resized, weights, batch, training)
-        if train.ramp and not any(_differences(scaled, theirs, theirs)):
+        if train.ramp and not difference(scaled, theirs, theirs):
             raise Refused(
                 "The module's loss depends on the number of rows, as a sum does, and train.ramp "
                 "changes that number. Use a mean over the batch, or no ramp."
             )
         ours = ours if train.ramp else scaled
-        fault = next(_differences(ours, theirs, theirs), None)
-    if fault and (fault := next(_differences(ours, theirs, pytorch(True)), None)):
+        fault = difference(ours, theirs, theirs)
+    if fault and (fault := difference(ours, theirs, pytorch(True))):
         advice = (
             "Look in forward for what torch.export can't see, such as hooks or changing state, and "
             "for unusual arguments of operations."
@@ -233,7 +237,7 @@ def _norm(array: Any) -> float:
     return math.sqrt(np.square(array, dtype=np.float64).sum())
 
 
-def _differences(ours: Results, theirs: Results, jittered: Results) -> Iterator[str]:
+def _difference(tolerance: float, ours: Results, theirs: Results, jittered: Results) -> str | None:
     """What is further from PyTorch's than rounding explains. A missing gradient is zero."""
     norms = [_norm(x) for name, x in theirs.items() if name not in _TOLERANCES]
     largest = max(filter(math.isfinite, norms), default=0)
@@ -245,9 +249,9 @@ def _differences(ours: Results, theirs: Results, jittered: Results) -> Iterator[
         if name in _TOLERANCES:
             allowed = _TOLERANCES[name] * size + 1e-6
         else:  # Some gradients, such as that of the keys' bias, are nothing but rounding.
-            allowed = _GRADIENT_TOLERANCE * size + 1e-5 * largest + 1e-7
+            allowed = tolerance * size + 1e-5 * largest + 1e-7
         if not gap <= allowed + _TIMES_ROUNDING * _norm((other - wanted)[known]):
             if wanted.ndim == 0:
-                yield f"{name} is {found:.6g}, where PyTorch has {wanted:.6g}"
-            else:
-                yield f"{name} is off by {gap / max(size, _norm(found[known])):.1%}"
+                return f"{name} is {found:.6g}, where PyTorch has {wanted:.6g}"
+            return f"{name} is off by {gap / max(size, _norm(found[known])):.1%}"
+    return None

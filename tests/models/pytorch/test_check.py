@@ -107,6 +107,7 @@ REFUSED = {
     "asks is_compiling": {"between": lambda m, h: h * (1 if torch.compiler.is_compiling() else 2)},
     "the loss after eval": {"between": lambda m, h: h * 2 if m.training else h},
     "depends on the size of the batch": {"loss": lambda x, y: summed(x, y) / max(len(x), 32)},
+    r"size of the batch, at .*:32": {"loss": lambda x, y: F.mse_loss(x[:32], y[:32])},
     "a tensor from the size": {"loss": lambda x, y: summed(x, y) / torch.tensor(len(x))},
 }
 ACCEPTED = {
@@ -116,6 +117,7 @@ ACCEPTED = {
     "a sum over the rows' count": {"loss": lambda x, y: summed(x, y) / len(x)},
     "a sum and a mean": {"loss": lambda x, y: summed(x, y) + F.l1_loss(x, y)},
     "nothing but rounding": {"loss": lambda x, y: F.mse_loss(1e3 * x, (x / 1e-3).detach())},
+    "an unused loss": {"loss": lambda x, y: (F.mse_loss(x[:, 0], y[:, 0]), F.mse_loss(x, y))[1]},
     "bfloat16": {"setup": lambda m: m.bfloat16()},
     "float64": {"setup": lambda m: m.double()},
 }

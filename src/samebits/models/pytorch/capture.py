@@ -1,5 +1,6 @@
 """Runs torch.export on a module, for two sizes of batch, which shows what grows with the batch."""
 
+import gc
 import inspect
 import linecache
 import math
@@ -35,11 +36,14 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
     """The module, as a function from the batch to its loss and then its metrics."""
 
     def __init__(
-        self, module: Any, arguments: Mapping[str, str] | None, note: Callable[[list[str]], None]
+        self, module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
     ) -> None:
         super().__init__()
-        self.module, self.arguments = module, arguments
-        self.note = note  # is told the metrics' names, since export undoes changes to attributes
+        self.module, self.arguments = module, _arguments(module, fields, renamed)
+        # The metrics' names stay in a closure, since export undoes changes to attributes.
+        noted: list[list[str]] = [[]]
+        self.note = noted.append
+        self.metrics: Callable[[], list[str]] = lambda: noted[-1]
 
     def forward(self, batch: dict[str, Any]) -> Any:
         with _Watch(), gradients.without_checkpoints():
@@ -204,6 +208,8 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     floats = next((p.dtype for p in wrapped.parameters() if p.is_floating_point()), torch.float32)
     dtypes = {"float32": floats, "int32": torch.int64, "bool": torch.bool}
     batch = {k: torch.zeros(rows, *f.shape, dtype=dtypes[f.dtype]) for k, f in fields.items()}
+    collecting = gc.isenabled()
+    gc.disable()  # Export makes many objects that all stay alive, so collecting only costs time.
     try:
         with torch.enable_grad(), torch.fx.traceback.preserve_node_meta():
             return torch.export.export(wrapped, (batch,), strict=False)
@@ -217,6 +223,9 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
         raise Refused(
             f"torch.export can't capture the module{line and ' at '}{line}. {reason}."
         ) from error
+    finally:
+        if collecting:
+            gc.enable()
 
 
 def _follows(small: Any, large: Any, real: Any, rows: int) -> bool:
@@ -239,9 +248,12 @@ def _require_alike(small: Any, large: Any, real: Any, rows: int) -> None:
         parts = program.graph_module.modules()
         return [node for part in parts for node in part.graph.nodes]
 
+    def described(node: Any) -> list[Any]:
+        return [node.target, node.args, node.kwargs, getattr(node.meta.get("val"), "shape", ())]
+
     advice = "Only a product or a quotient with the size, as a Python number, can be captured."
     for three in zip(*map(nodes, (small, large, real)), strict=False):
-        first, second, third = ([node.target, node.args, node.kwargs] for node in three)
+        first, second, third = map(described, three)
         if not _follows(first, second, third, rows):
             line = three[0].meta.get("custom", {}).get("line", "its end")
             raise Refused(f"The module depends on the size of the batch, at {line}. {advice}")
@@ -254,15 +266,11 @@ def _require_alike(small: Any, large: Any, real: Any, rows: int) -> None:
 class Capture:
     """A module's exported graphs, which can be read for a batch of any size."""
 
-    def __init__(
-        self, module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
-    ) -> None:
+    def __init__(self, wrapped: WithLoss, fields: Mapping[str, Field]) -> None:
+        module = wrapped.module
         require_capturable(module)
-        noted: list[list[str]] = [[]]
-        self.wrapped = wrapped = WithLoss(module, _arguments(module, fields, renamed), noted.append)
-        with without_caches(module):
-            small, large = (_export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
-        self._programs, self._fields, self._metrics = (small, large), fields, noted[-1]
+        small, large = (_export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
+        self._wrapped, self._programs, self._fields = wrapped, (small, large), fields
         first_names = {id(value): name for name, value in module.named_parameters()}
         held = dict(wrapped.named_buffers(remove_duplicate=False)) | small.constants
         parameters = dict(wrapped.named_parameters(remove_duplicate=False))
@@ -282,12 +290,12 @@ class Capture:
         small, large = self._programs
         reader = Reader(batch, known, _simpler)
         loss, *metrics = reader.read(small.graph_module, large.graph_module, self._sources)
-        return loss, dict(zip(self._metrics, metrics, strict=False))
+        return loss, dict(zip(self._wrapped.metrics(), metrics, strict=False))
 
     def require_any_batch(self, batch: int) -> None:
         """Refuses a module that treats this batch otherwise than the two small ones suggest."""
         small, large = self._programs
         if batch > ROWS + 1:
-            _require_alike(small, large, _export(self.wrapped, self._fields, batch), batch)
+            _require_alike(small, large, _export(self._wrapped, self._fields, batch), batch)
         else:
             _require_alike(small, large, large, ROWS + 1)

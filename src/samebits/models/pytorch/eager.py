@@ -50,19 +50,19 @@ class _Output(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __init__(self, loss: Call | None, operand: int) -> None:
         super().__init__()
         self._loss, self._operand = loss, operand
-        self.found: Array | None = None
+        self.found: list[Array] = []
 
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         run, loss = partial(function, **(kwargs or {})), self._loss
         named = loss and getattr(function, "__name__", "") in (loss.op, loss.op[: -len("_loss")])
-        if loss and named and self.found is None and len(args) > 1 and current_line() == loss.line:
+        if loss and named and len(args) > 1 and current_line() == loss.line:
             operands = list(args)
             x = operands[self._operand] = args[self._operand].detach().requires_grad_()
             with torch.enable_grad():
                 (gradient,) = torch.autograd.grad(run(*operands).sum(), x)
-            self.found = x.detach().masked_fill(gradient == 0, torch.nan).numpy()
+            self.found.append(x.detach().masked_fill(gradient == 0, torch.nan).numpy())
         return run(*args)
 
 
@@ -94,7 +94,7 @@ def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
 
 
 class Eager:
-    """Remembers the module as it was captured, since a script may change it for its next job."""
+    """Remembers the module as it is, since exports and a script's next job may change it."""
 
     def __init__(self, wrapped: WithLoss) -> None:
         self._wrapped = wrapped
@@ -103,7 +103,7 @@ class Eager:
 
     @contextmanager
     def as_captured(self) -> Iterator[None]:
-        """The other methods work inside this. Afterwards the module is as the user left it."""
+        """Whatever runs the module does so inside this, which undoes its changes."""
         parts = {part: vars(part) for part in self._parts}
         tensors = [(p, p.data, p.grad, p.requires_grad) for p in self._trains]
         try:
@@ -168,7 +168,9 @@ class Eager:
             part.training = False
         try:
             with torch.no_grad(), _Plain(jitter), _Output(function, operand) as output:
-                return float(self._loss(batch)), output.found
+                loss = float(self._loss(batch))
+            # Calls from one line can't be told apart.
+            return loss, output.found[0] if len(output.found) == 1 else None
         finally:
             for part, attributes in self._parts.items():
                 part.training = attributes["training"]

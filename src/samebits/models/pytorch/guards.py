@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Callable, Mapping
-from itertools import islice, pairwise
+from itertools import count, islice, pairwise
 from types import ModuleType
 from typing import Any
 
@@ -54,11 +54,11 @@ def _summary(value: object, depth: int) -> object:
     if isinstance(value, torch.nn.Parameter):
         return value._version
     if isinstance(value, torch.Tensor) and value.layout is torch.strided and value.is_cpu:
-        value = value.detach().clone(memory_format=torch.contiguous_format).view(-1)
-        value = value.view(torch.uint8).numpy()
+        dense = value.detach().clone(memory_format=torch.contiguous_format).view(-1)
+        value = dense.view(torch.uint8).numpy()
     if isinstance(value, np.ndarray):
         return zlib.crc32(value.tobytes()) if value.nbytes < 1 << 26 else None
-    if isinstance(value, int | float | str | np.generic):
+    if isinstance(value, int | float | str | np.generic | count):
         return repr(value)
     if not depth or isinstance(value, torch.nn.Module | ModuleType | type):
         return None

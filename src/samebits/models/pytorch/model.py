@@ -74,11 +74,13 @@ class Imported(Placed):
         return "\n".join([title, *(f"  {k:{width}}  {split}" for k, split in self.splits.items())])
 
     def prepare(self, fields: Mapping[str, Field], batch: int) -> dict[str, Any]:
-        from samebits.models.pytorch.capture import Capture
+        from samebits.models.pytorch.capture import Capture, WithLoss
         from samebits.models.pytorch.eager import Eager
 
-        self.capture = Capture(self._module, fields, self._arguments)
-        self.eager = Eager(self.capture.wrapped)
+        wrapped = WithLoss(self._module, fields, self._arguments)
+        self.eager = Eager(wrapped)
+        with self.eager.as_captured():
+            self.capture = Capture(wrapped, fields)
         self.read(batch)
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
