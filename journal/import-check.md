@@ -1,0 +1,37 @@
+# Checking every import against PyTorch
+
+**The problem.** In a sweep of 596 PyTorch idioms, `from_torch` trained something else for 58, with no word. Many can't be seen in the
+exported graph at all: a hook on a gradient, a counter in an attribute, a branch on the batch's size. Mending cases would never end.
+
+**The choice.** Before a new run's first step, both sides compute on the run's first rows, and a difference is a refusal
+([reference/imports.py](../src/samebits/reference/imports.py)). Guards refuse what one step can't show, such as a counter that acts at step 100
+([guards.py](../src/samebits/models/pytorch/guards.py)).
+
+| Question | Chosen | Why not the other way |
+|---|---|---|
+| When | when a run starts or forks | In `Job`, every host would repeat it at every restart. The price is a snapshot of the module's attributes, since a script may change them. |
+| The job's batch size | one more export at that size, compared node by node with the two small ones | PyTorch can't run a real batch of a large model on one host. |
+| Gradients | each is multiplied by 4 random vectors, and freed | Two whole sets are 16 GB at 2B parameters, beside 16 GB of weights and their copy. |
+| Activations | past 2 GiB they go to temporary files | Checkpointing would need to know the module's blocks, and runs its code twice. |
+| Dropout and 16-bit casts | turned off below autograd, in a dispatch mode | Patching `F.dropout` misses `MultiheadAttention` and `LSTM`. |
+| `self.training` | a branch is refused | The right value needs a second graph in every stored run. |
+| Weights that are all zero | random for the check | A zero head makes every earlier gradient zero, right or wrong. |
+
+**Tolerances.** The first guess, 0.3% of each gradient's norm, holds for small models. SmolLM2-135M's worst gradient is off by 0.11% on a row of
+128 tokens, 0.20% on 512 and 0.54% on 2,048, while its loss is within 2e-6. So large models get 2%. Past the tolerance, PyTorch runs again with
+every product disturbed by 1e-6, and 20 times that change is allowed too. This is for gradients that are nothing but rounding, as when a
+student starts equal to its teacher.
+
+**Cost,** with 4 threads on a machine whose 32 cores were all busy, one run each:
+
+| Model | Tokens in a row | The check | Peak memory of the process |
+|---|---|---|---|
+| SmolLM2-135M | 128 | 9.8 s | under 3 GiB |
+| SmolLM2-135M | 512 | 18.5 s | under 4 GiB |
+| a 2.03B Llama with random weights | 1,024 | 284 s | 24.1 GiB, of which 15 were there before |
+
+The first form compared gradients on 2 rows and evaluated 3, and took 25 s at 512 tokens. About 4 s is the extra export.
+
+**False alarms on the way.** Refusing `is_compiling()` in every frame refused Llama, whose kernel wrappers ask it: installed packages are now
+exempt, and the comparison covers them. Exporting a bfloat16 module after its weights were widened gave other nodes. Export leaves fake tensors
+in attributes that `forward` sets, so the snapshot must come before it.
