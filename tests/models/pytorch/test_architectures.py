@@ -56,6 +56,40 @@ def test_a_language_model_of_transformers(kind, keys, norms, limit):
     assert 2 in job.graph.degrees
 
 
+class Preference(torch.nn.Module):
+    """DPO, with a reference model that runs under no_grad."""
+
+    def __init__(self, policy, reference):
+        super().__init__()
+        self.policy, self.reference = policy, reference
+
+    def forward(self, chosen, rejected):
+        def likelihood(model, ids):
+            logs = model(input_ids=ids).logits[:, :-1].log_softmax(-1)
+            return logs.gather(2, ids[:, 1:, None]).sum((1, 2))
+
+        with torch.no_grad():
+            before = likelihood(self.reference, chosen) - likelihood(self.reference, rejected)
+        margin = likelihood(self.policy, chosen) - likelihood(self.policy, rejected)
+        return -torch.nn.functional.logsigmoid(0.1 * (margin - before)).mean()
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_reference_under_no_grad_stays_fixed_and_reaches_the_kernel(shared):
+    policy, ids = small("llama", **SHARED), modules.tokens()
+    module = Preference(policy, policy if shared else small("llama", **SHARED))
+    _, job = agrees(module, {"chosen": ids, "rejected": ids.flip(1)})
+    assert operations(job)["attention"] == 8
+
+
+def test_eager_attention_on_rows_that_are_padded_on_the_left():
+    module, ids = small("llama", **SHARED), modules.tokens()
+    module.set_attn_implementation("eager")
+    kept = torch.arange(ids.shape[1]) >= torch.arange(len(ids))[:, None]
+    labels = ids.masked_fill(~kept, -100)
+    agrees(module, {"input_ids": ids, "attention_mask": kept.long(), "labels": labels})
+
+
 def test_a_llama_gets_the_operations_of_ours():
     module = small("llama", **SHARED, pad_token_id=None)
     model, weights = samebits.from_torch(module)

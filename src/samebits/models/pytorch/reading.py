@@ -1,6 +1,7 @@
 """Reads two exported graphs side by side into calls, with three kinds of view and no mutation."""
 
 import math
+import re
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, replace
 from itertools import accumulate, pairwise
@@ -119,6 +120,7 @@ class Reader:
     def _visit(self, node: Any) -> None:
         paths = [path for path, _ in node.meta.get("nn_module_stack", {}).values()]
         layer = paths[-1].removeprefix("module").lstrip(".") if paths else self._here.layer
+        layer = re.sub(r"\.slice\(None, \w+, None\)(\._modules)?", "", layer)  # of a shared list
         line = node.meta.get("custom", {}).get("line") or self._here.line
         self._here = Call("", {}, (), "float32", None, self._here.number + 1, layer, line)
 
