@@ -45,6 +45,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Published weights, and running a trained model](published-weights.md)
 - [Adapters, changed losses, and where an export came from](weights-in-and-out.md)
 - [Importing PyTorch modules](importing-pytorch.md)
+- [Reading PyTorch's operations whole](reading-operations.md)
 - [Checking every import against PyTorch](import-check.md)
 
 ## Tensor parallelism and ZeRO
