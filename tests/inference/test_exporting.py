@@ -40,6 +40,7 @@ def test_transformers_loads_an_export_and_its_bytes_come_from_any_layout(tmp_pat
     assert result.exit_code == 0, result.output
     assert contents(tmp_path / "a") == contents(tmp_path / "b")
 
+    needs.module("torch")
     tokenizer = needs.module("transformers").AutoTokenizer.from_pretrained(tmp_path / "a")
     tokens = tokenizer(text := "a caf\u00e9\n", return_tensors="pt").input_ids
     assert tokens[0].tolist() == list(text.encode()) and tokenizer.decode(tokens[0]) == text

@@ -83,6 +83,7 @@ def test_missing_and_unused_names_are_reported_and_bad_files_refused(tmp_path):
 def test_new_tokens_start_from_the_mean_of_the_others(tmp_path, family):
     base, run = tmp_path / "base", tmp_path / "run"
     if family == "imported":
+        needs.module("torch")
         transformers = needs.module("transformers")
         sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
         keys = transformers.Olmo2Config(vocab_size=409, num_hidden_layers=1, **sizes)
