@@ -9,7 +9,7 @@ import numpy as np
 from blake3 import blake3
 from xxhash import xxh3_128
 
-from samebits.store import Entry, RunLog, open_store
+from samebits.store import Amended, Entry, RunLog, open_store
 from tests.store.writer import Writer, arrays_of, load, record_of
 
 FROZEN = Path(__file__).parent / "format1"
@@ -19,7 +19,7 @@ HEAD = "e6737d4366a930e930cf4a978fe73a74f3745431d241bca36f9a673cb2996664"
 def test_the_frozen_store_opens_and_goes_on(tmp_path):
     log = RunLog.open(shutil.copytree(FROZEN, tmp_path / "run"))
     assert log.head == HEAD and log.sources() == {"data": {"kind": "zipf"}}
-    assert {type(record.entry) for record in log.history()} == set(Entry.__args__)
+    assert {type(record.entry) for record in log.history()} == set(Entry.__args__) - {Amended}
     assert log.steps() == [record_of(step) for step in (3, 4, 6, 7)]  # 5 was in the lost entry
     assert [c.step for c in log.state.checkpoints + log.state.voided] == [2, 6, 8]
     for checkpoint in log.state.checkpoints + log.state.voided:

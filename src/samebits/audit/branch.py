@@ -5,6 +5,7 @@ import operator
 import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from os import PathLike
 from typing import cast
 
@@ -15,7 +16,7 @@ from samebits import job as jobs
 from samebits.audit.interject import interject
 from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import schedules
 from samebits.optim.optimizer import Floats, peak_rate, slots
@@ -28,6 +29,7 @@ from samebits.store import (
     Retired,
     Rewound,
     RunLog,
+    RunState,
     Saved,
     Shard,
     Store,
@@ -78,6 +80,8 @@ def prune(run: Run, steps: Iterable[int]) -> int:
             if (checkpoint := run_log.checkpoint(step)) in (state.latest, state.origin):
                 role = "resumes from" if checkpoint == state.latest else "was forked from"
                 raise Refused(f"Can't prune step {step}: the run {role} that checkpoint.")
+            if checkpoint in state.boundaries:
+                raise Refused(f"Can't prune step {step}: an amendment begins at that checkpoint.")
         return Retired(tuple(c for c in state.checkpoints if c.step in wanted))
 
     if not wanted:
@@ -128,14 +132,16 @@ def fork(
     fields of the spec that changed. `reshuffle` accepts data that repeats rows of the parent's.
     """
     source = RunLog.open(parent)
-    voided, old = _voided(source, step), Spec.decode(source.spec())
+    voided = _voided(source, step)
     checkpoint = voided[0] if voided else source.checkpoint(step)
-    job, settings = jobs.resolve(job, overrides, source.sources)
+    amendments = (voided[2] if voided else source.state).amendments_before(checkpoint.step)
+    old = source.spec_after(amendments)
+    job, settings = jobs.resolve(job, overrides, partial(source.sources, amendments))
     new = job.spec
-    if misfit := next(_misfits(old, new), None):
+    if misfit := next(misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
     _require_steps_after(checkpoint, new)
-    sources = checked_sources(old, source.sources(), checkpoint.step, job, reshuffle)
+    sources = checked_sources(old, source.sources(amendments), checkpoint.step, job, reshuffle)
     target = RunLog(open_store(run))
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:
@@ -145,7 +151,9 @@ def fork(
     probe(target.store)
     keep_weights(target.store, job.weights)
 
-    def copy(checkpoint: Checkpoint, head: str) -> tuple[Manifest, str]:
+    def copy(checkpoint: Checkpoint, head: str, state: RunState) -> tuple[Manifest, str]:
+        if state.amendments_before(checkpoint.step) != amendments:
+            raise Unavailable(f"{source.store.url} was amended meanwhile. Fork it again.")
         _require_steps_after(checkpoint, new)
         placed = new.after(old, checkpoint.step)
         job.with_spec(placed).require_targets(checkpoint.step, settings.eval)
@@ -155,7 +163,9 @@ def fork(
     if voided:
         manifest, head = copy(*voided)
     else:
-        manifest, head = read_whole(source, step, lambda now, found: copy(found, now.head))
+        manifest, head = read_whole(
+            source, step, lambda now, found: copy(found, now.head, now.state)
+        )
     parentage = Parent(source.store.url, head, old.hash, manifest.step)
     spec = new.after(old, manifest.step).encode()
 
@@ -166,12 +176,12 @@ def fork(
 
     with _remains(target.store):
         commit_checkpoint(target, manifest, start)
-    if jump := next(_rate_jumps(old, new, manifest.step), None):
+    if jump := next(rate_jumps(old, new, manifest.step), None):
         warnings.warn(jump, stacklevel=2)
     return parentage, differences(old, replace(new, start=old.start))
 
 
-def _rate_jumps(old: Spec, new: Spec, step: int) -> Iterator[str]:
+def rate_jumps(old: Spec, new: Spec, step: int) -> Iterator[str]:
     """A longer cosine schedule, say, puts a rate that had fallen back near its peak."""
 
     def rate(spec: Spec, info: ParameterInfo, at: int) -> float:
@@ -185,7 +195,7 @@ def _rate_jumps(old: Spec, new: Spec, step: int) -> Iterator[str]:
             whose = "" if peak_rate(new, info) == new.optimizer.lr else f" of {info.name}"
             yield (
                 f"The learning rate{whose} jumps from {before:.3g} at step {step} to {after:.3g} "
-                f"at step {step + 1}. If that isn't meant, fork with another [schedule], such as "
+                f"at step {step + 1}. If that isn't meant, give another [schedule], such as "
                 "a piecewise one that begins at the old rate."
             )
 
@@ -208,19 +218,21 @@ def _require_steps_after(checkpoint: Checkpoint, new: Spec) -> None:
         )
 
 
-def _voided(source: RunLog, step: int | None) -> tuple[Checkpoint, str] | None:
-    """A checkpoint of `step` that a user's rewind left, and a head under which it was valid."""
+def _voided(source: RunLog, step: int | None) -> tuple[Checkpoint, str, RunState] | None:
+    """A checkpoint of `step` that a user's rewind left, and a head and state that kept it."""
     voided = [checkpoint for checkpoint in source.state.voided if checkpoint.step == step]
     voided = [checkpoint for checkpoint in voided if checkpoint in source.state.stored]
     if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
         return None
     if source.store.size(manifest_name(voided[-1])) is None:  # The user may delete a voided one.
         return None
-    heads = (r.hash for r in source.history() if r.state and voided[-1] in r.state.checkpoints)
-    return voided[-1], next(heads, source.head)
+    for record in source.history():
+        if record.state and voided[-1] in record.state.checkpoints:
+            return voided[-1], record.hash, record.state
+    return voided[-1], source.head, source.state
 
 
-def _misfits(old: Spec, new: Spec) -> Iterator[str]:
+def misfits(old: Spec, new: Spec) -> Iterator[str]:
     if old.optimizer.kind != new.optimizer.kind:
         yield f"it has the moments of {old.optimizer.kind}, not of {new.optimizer.kind}"
     before, after = ([info.name for info in spec.graph.parameters] for spec in (old, new))

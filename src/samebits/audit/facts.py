@@ -17,6 +17,7 @@ from samebits.errors import Damaged
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import (
+    Amended,
     Ended,
     Generation,
     Parent,
@@ -32,7 +33,7 @@ from samebits.store.description import read_sources, read_spec
 from samebits.store.hashed import FORMAT
 from samebits.store.log import committed, last_good_state, survey
 
-EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "end"]
+EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "amendment", "end"]
 
 
 class LoggedEvent(Struct, frozen=True):
@@ -46,7 +47,7 @@ class LoggedEvent(Struct, frozen=True):
 
 
 class Report(Struct, frozen=True):
-    """`spec` leaves out the graph, and is empty if it is damaged. Times are Unix times."""
+    """`spec` is the first, without its graph, or empty if it is damaged. Times are Unix times."""
 
     url: str
     written: float
@@ -62,6 +63,7 @@ class Report(Struct, frozen=True):
     steps: tuple[StepRecord, ...]
     audits: Audits
     spot_checks: SpotCheckSummary
+    amendments: tuple[Amended, ...] = ()
 
 
 def gather(
@@ -96,6 +98,7 @@ def gather(
         steps=tuple(committed(records)),
         audits=check(receipts, records, start.spec, state.first_step),
         spot_checks=summarize(records, state),
+        amendments=state.amendments,
     )
 
 
@@ -144,6 +147,8 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
             return "generation", f"Readmitted {', '.join(hosts)}."
         case Rewound(fault=fault) if fault:
             return "rewind", fault.text
+        case Amended():
+            return "amendment", entry.describe()
         case Rewound():
             return "rewind", f"Rewound to step {entry.step}{_because(entry.reason)}"
     return None

@@ -2,7 +2,7 @@
 
 import runpy
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -17,7 +17,7 @@ from samebits import data as datasets
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
 from samebits.spec import Place, Spec, differences
-from samebits.store import RunLog
+from samebits.store import Amended, RunLog
 from samebits.store.starting import stored_weights
 
 Kind = Literal["data", "model code", "spec", "state"]
@@ -41,7 +41,8 @@ class Inputs:
     data: datasets.Dataset | None = None
     weights: models.Weights | None = None
     overrides: config.Overrides = ()
-    _data: dict[str, datasets.Dataset] = field(default_factory=dict, init=False)  # by run
+    memo: datasets.Memo | None = None  # An audit has none, and hashes every byte anew.
+    _data: dict[str, datasets.Dataset] = field(default_factory=dict, init=False)  # by fingerprint
 
     def __post_init__(self) -> None:
         for section, table in config.override({}, self.overrides).items():
@@ -53,20 +54,28 @@ class Inputs:
                     f"model.pretrained, not {section}.{', '.join(table)}."
                 )
 
-    def job(self, log: RunLog, spec: Spec, from_start: bool, ancestor: bool) -> Job:
+    def job(
+        self,
+        log: RunLog,
+        spec: Spec,
+        from_start: bool,
+        ancestor: bool,
+        amendments: Sequence[Amended] = (),
+    ) -> Job:
         """A job that computes `spec`. Every byte of its data is hashed anew, once a run."""
         build = partial(_training_set, vocab_of(spec))
-        if (data := self._data.get(log.store.url)) is None:
-            data = self._find(log, "data", self.data, build, spec.data if ancestor else None)
-            self._data[log.store.url] = data
-        if (found := data.seal()) != spec.data:
+        if (data := self._data.get(spec.data)) is None:
+            wanted = spec.data if ancestor or log.state.amendments else None
+            data = self._find(log, "data", self.data, build, wanted, amendments)
+            self._data[spec.data] = data
+        if (found := data.seal(self.memo)) != spec.data:
             raise Mismatch("data", f"Its fingerprint is {found}, and the run's is {spec.data}.")
         if not from_start or spec.weights is None:
             return Job.stored(spec, data)
         weights = stored_weights(log.store, spec.weights) or self._find(
             log, "model", self.weights, _weights, spec.weights if ancestor else None
         )
-        if (found := weights.seal()) != spec.weights:
+        if (found := weights.seal(self.memo)) != spec.weights:
             detail = f"The starting weights have fingerprint {found}, not {spec.weights}."
             raise Mismatch("state", detail)
         return Job.stored(spec, data, weights)
@@ -78,15 +87,18 @@ class Inputs:
         given: Input | None,
         build: Callable[[config.Table], Input],
         inherited: str | None,
+        amendments: Sequence[Amended] = (),
     ) -> Input:
-        """The input of a section. `inherited` is the fingerprint that a fork's parent needs.
+        """The input of a section. `inherited` is the fingerprint that these steps need.
 
-        A fork may have changed its data, so what was brought for it need not suit its parent.
+        A fork or an amendment may have changed the data, so what was brought may not suit a step.
         """
         if given is not None and inherited in (None, given.seal()):
             return given
-        sources = log.sources()
+        sources = log.sources(amendments)
         if not isinstance(sources.get(section), dict):
+            if given is not None:
+                return given
             raise Refused(
                 f"The {section} of {log.store.url} came from a script, so it must be brought: "
                 "pass --script FILE, which sets `job`, or call replay(job=...)."
@@ -115,6 +127,7 @@ def stored_job(
     weights: models.Weights | None = None,
     held_out: Any = None,
     held_out_sets: Mapping[str, Any] | None = None,
+    memo: datasets.Memo | None = None,
 ) -> Job:
     """A run's own job, from its stored graph, which `train` resumes without the model's code.
 
@@ -124,8 +137,8 @@ def stored_job(
     log = RunLog.open(run)
     if data is None and "data" not in log.sources():
         raise Refused(f"The data of {log.store.url} came from a script, so pass it as `data`.")
-    spec = replace(Spec.decode(log.spec()), start=Place())  # Resuming takes that from the run.
-    inputs = Inputs(None if data is None else datasets.as_dataset(data), weights)
+    spec = replace(log.spec_after(()), start=Place())  # Resuming takes that from the run.
+    inputs = Inputs(None if data is None else datasets.as_dataset(data), weights, memo=memo)
     try:
         job = inputs.job(log, spec, from_start=True, ancestor=False)
     except Mismatch as found:

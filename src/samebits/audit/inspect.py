@@ -27,7 +27,6 @@ from samebits.data import tokenizer_of
 from samebits.data.tokenizer import Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.reference.plain.interpreter import Leaf
-from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import RunLog
 from samebits.store.log import committed
@@ -236,7 +235,7 @@ def inspect(
 
     try:
         inputs = replay.brought_inputs(log, job, data, overrides)
-        stretch = Stretch(log, logged, step, step - 1)
+        stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))
         replay.recompute(stretch, inputs, False, compute, on_step)
         selftest.check()
         cores = ranks * (wishes.threads or max(1, machine.core_count() // ranks))
@@ -253,7 +252,7 @@ def inspect(
 
 def _checked_step(log: RunLog, step: int | None) -> int:
     state = log.state
-    last = min(state.step + 1, Spec.decode(log.spec()).train.steps)
+    last = min(state.step + 1, log.spec_after(state.all_amendments).train.steps)
     step = last if step is None else operator.index(step)
     if state.start and state.start.parent and 1 <= step <= state.first_step:
         raise Refused(

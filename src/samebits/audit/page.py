@@ -18,7 +18,7 @@ from samebits.state.record import tokens_a_second
 from samebits.store.faults import Fault
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"
-_KINDS = ("generation", "checkpoint", "fault", "rewind", "end")
+_KINDS = ("generation", "checkpoint", "fault", "rewind", "amendment", "end")
 _TITLES = {"grad_norm": "Gradient norm", "weight_norm": "Weight norm", "lr": "Learning rate"}
 _MOST_IN_A_LEGEND = 8
 
@@ -186,6 +186,7 @@ def _figures(facts: Report) -> _Html:
     tokens, rate = sum(r.tokens for r in steps), tokens_a_second(steps)
     loss = next((r.loss for r in reversed(steps) if r.loss is not None), None)
     total = facts.spec.get("train", {}).get("steps")
+    total = facts.amendments[-1].steps if facts.amendments else total
     figures = {
         f"of {total:,} steps" if total else "steps": f"{facts.verification.step:,}",
         "last loss": "-" if loss is None else f"{loss:.4f}",
@@ -274,7 +275,8 @@ def _spec(facts: Report) -> _Html:
     sections = {key: facts.spec.get(key) for key in ("model", "train", "optimizer", "schedule")}
     if facts.spec and not sections["model"]:
         sections["model"] = "the user's own, stored as its traced operations"
-    return _section("Spec", _table(_flatten(sections)))
+    amended = (_tag("p", amendment.describe()) for amendment in facts.amendments)
+    return _section("Spec", _table(_flatten(sections)), *amended)
 
 
 def _fingerprints(facts: Report) -> _Html:

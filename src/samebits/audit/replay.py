@@ -27,6 +27,7 @@ from samebits.audit.stretches import (
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts, spread
 from samebits.errors import Damaged, Refused
+from samebits.job.amended import spec_once_had
 from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
 from samebits.optim.optimizer import Floats
@@ -213,7 +214,8 @@ def brought_inputs(
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
     given, stored = jobs.resolve(job, overrides, log.sources)[0], Spec.decode(log.spec())
-    compare_specs(stored, given.resuming(stored, log.sources).spec)
+    if not spec_once_had(given, log):
+        compare_specs(stored, given.resuming(stored, log.sources).spec)
     return Inputs(given.data, given.weights)
 
 
@@ -246,7 +248,7 @@ def recompute(
     matched: Callable[[StepRecord], None],
 ) -> None:
     """Computes from the last checkpoint before the stretch to its end. Raises `Mismatch`."""
-    log, steps, first, last = stretch
+    log, steps, first, last, amendments = stretch
     state = log.state
     usable = [checkpoint for checkpoint in stretch.checkpoints() if checkpoint.step < first]
     checkpoint = max(reversed(usable), key=lambda c: c.step, default=None)
@@ -255,8 +257,12 @@ def recompute(
             f"The fork in {log.store.url} has no checkpoint left before step {first}. "
             "Replay from a later step, with --from."
         )
-    spec = Spec.decode(log.spec())
-    job = inputs.job(log, spec, checkpoint is None, ancestor)
+    if amendments and (checkpoint.step if checkpoint else 0) < (amendments[-1].after or 0):
+        raise Damaged(
+            f"{log.store.url} has no checkpoint between its amendment after step "
+            f"{amendments[-1].after} and step {first}. Replay from a later step, with --from."
+        )
+    job = inputs.job(log, log.spec_after(amendments), checkpoint is None, ancestor, amendments)
 
     def compare(found: StepRecord) -> None:
         # A step whose entry was lost has nothing to be compared with, but the next one covers it.

@@ -11,7 +11,6 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.layout.layout import Layout
-from samebits.spec import Spec
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import Generation, Host, Parent, Record, RunLog, Steps
 from samebits.store.entries import Quarantined
@@ -87,7 +86,7 @@ def status(run: Run) -> Status:
         condition="open" if state.under_way else ending.outcome if ending else idle,
         cause=ending.cause if ending else "",
         step=state.step,
-        steps=Spec.decode(log.spec()).train.steps,
+        steps=log.spec_after(log.state.all_amendments).train.steps,
         saved=state.latest.step if state.latest else None,
         checkpoints=tuple(sorted({checkpoint.step for checkpoint in state.checkpoints})),
         last=recent[-1] if recent else None,

@@ -10,19 +10,20 @@ from msgspec.structs import replace
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.state.record import StepRecord
-from samebits.store import Checkpoint, Parent, Record, RunLog
+from samebits.store import Amended, Checkpoint, Parent, Record, RunLog
 from samebits.store.checkpoints import manifest_name
 from samebits.store.log import committed, last_good_state
 from samebits.store.retention import kept_for_good
 
 
 class Stretch(NamedTuple):
-    """Consecutive steps of a replay, which lie in one run of a line of forks."""
+    """Consecutive steps of a replay, which lie in one run of a line of forks, and have one spec."""
 
     log: RunLog
     steps: dict[int, StepRecord]
     first: int
     last: int
+    amendments: tuple[Amended, ...] = ()
 
     def checkpoints(self) -> list[Checkpoint]:
         """Those of the run's checkpoints that hold a state of this history."""
@@ -79,7 +80,11 @@ def stretches_of(
         yield from stretches_of(parent, history, first, min(last, origin.step), parents[1:])
     if last > log.state.first_step:
         steps = {record.step: record for record in committed(records)}
-        yield Stretch(log, steps, max(first, log.state.first_step + 1), last)
+        state, first = last_good_state(records), max(first, log.state.first_step + 1)
+        while first <= last:
+            end = min(last, state.boundary(first - 1) or last)
+            yield Stretch(log, steps, first, end, state.amendments_before(first))
+            first = end + 1
 
 
 def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:

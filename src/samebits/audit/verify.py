@@ -31,7 +31,7 @@ from samebits.store.starting import StoredWeights
 
 
 class Verification(Struct, frozen=True):
-    """`problems` is empty for a sound run. `notes` tell of past faults that the run went round."""
+    """`problems` is empty for a sound run. `notes` tell of amendments, and of past faults."""
 
     problems: tuple[str, ...]
     notes: tuple[str, ...]
@@ -82,6 +82,10 @@ def check_run(
             sources = read_sources(store, state.start)
             if spec and spec.weights and kept_in_the_run(sources):
                 StoredWeights(store, spec.weights).check()
+        for amendment in state.amendments:
+            with _noted(problems):
+                Spec.decode(read_spec(store, amendment))
+                read_sources(store, amendment)
     sound = []
     for step in _sound_steps(store, spec, state, problems) if spec else ():
         sound.append(step)
@@ -179,4 +183,5 @@ def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
         if isinstance(record.entry, Retired) and record.entry.damage
         for checkpoint in record.entry.checkpoints
     ]
-    return (*lost, *dropped, *(fault.text for fault in state.checks.faults))
+    amended = (amendment.describe() for amendment in state.amendments)
+    return (*amended, *lost, *dropped, *(fault.text for fault in state.checks.faults))

@@ -22,7 +22,10 @@ def command(run: str, as_json: bool, entries: bool) -> None:
     else:
         steps = log.steps()
         print(f"{'step':>8} {'loss':>10} {'grad norm':>10} {'tokens':>9} {'seconds':>9}  digest")
+        amendments = list(log.state.amendments)
         for r in steps:
+            while amendments and amendments[0].after is not None and amendments[0].after < r.step:
+                print(printable(amendments.pop(0).describe()))
             loss, norm = ("-" if x is None else f"{x:.4f}" for x in (r.loss, r.grad_norm))
             note = "" if r.eval_loss is None else f"  held-out loss {r.eval_loss:.4f}"
             named = (item for item in r.metrics.items() if item[0].startswith(("train/", "eval/")))
@@ -33,4 +36,6 @@ def command(run: str, as_json: bool, entries: bool) -> None:
                 f"{r.step:8} {loss:>10} {norm:>10} {r.tokens:9} {r.seconds:9.3f}  "
                 f"{printable(r.digest[:16])}{'  skipped' * r.skipped}{note}"
             )
+        for amendment in amendments:
+            print(printable(amendment.describe()))
     sys.stdout.flush()  # Here, where click turns a closed pipe into a quiet exit.

@@ -103,11 +103,11 @@ class Mixture(Joined):
             if isinstance(pair[0], Mixture):
                 raise Refused(f"The source {name} is a mixture. List its sources with the others.")
         super().__init__({name: as_dataset(source) for name, (source, _) in sources.items()})
-        self._weights = {name: _weights(name, weight) for name, (_, weight) in sources.items()}
+        self._weights = {
+            name: checked_weights(name, weight) for name, (_, weight) in sources.items()
+        }
         self._sealed: dict[str, str] = {}
-        for step in sorted({1} | {step for own in self._weights.values() for step, _ in own}):
-            if not any(share.weight(step) for share in self.shares):
-                raise Refused(f"Every source has the weight 0 at step {step}. Give one a weight.")
+        require_a_weight(self.shares)
 
     @property
     def shares(self) -> tuple[Share, ...]:
@@ -125,7 +125,13 @@ class Mixture(Joined):
         return found
 
 
-def _weights(name: str, given: Any) -> Weights:
+def require_a_weight(shares: tuple[Share, ...]) -> None:
+    for step in sorted({1} | {step for share in shares for step, _ in share.weights}):
+        if not any(share.weight(step) for share in shares):
+            raise Refused(f"Every source has the weight 0 at step {step}. Give one a weight.")
+
+
+def checked_weights(name: str, given: Any) -> Weights:
     weight = convert({"weight": given}, _Weighted, f"data.sources.{name}").weight
     weights = weight if isinstance(weight, tuple) else ((1, weight),)
     if not weights or any(a[0] >= b[0] for a, b in pairwise(weights)):

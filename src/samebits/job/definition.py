@@ -338,16 +338,21 @@ class Job:
                     f"PyTorch's takes the layer as one: {first_few(fused, 3)}",
                     stacklevel=3,
                 )
-        steps, schedule = self._spec.train.steps, self._spec.schedule
-        if schedule.decay and schedule.warmup + schedule.decay > steps:
+        check_recipe(self._spec)
+
+
+def check_recipe(spec: Spec) -> None:
+    names = [info.name for info in spec.graph.parameters]
+    steps, schedule = spec.train.steps, spec.schedule
+    if schedule.decay and schedule.warmup + schedule.decay > steps:
+        raise Refused(
+            f"schedule.warmup and schedule.decay take {schedule.warmup + schedule.decay} "
+            f"steps together, but train.steps is {steps}. "
+            "Shorten one of them."
+        )
+    for group in spec.optimizer.groups:
+        if not any(fnmatchcase(name, group.match) for name in names):
             raise Refused(
-                f"schedule.warmup and schedule.decay take {schedule.warmup + schedule.decay} "
-                f"steps together, but train.steps is {steps}. "
-                "Shorten one of them."
+                f"optimizer.groups: {group.match!r} matches no parameter. "
+                f"Their names look like {', '.join(names[:4])}."
             )
-        for group in self._spec.optimizer.groups:
-            if not any(fnmatchcase(name, group.match) for name in names):
-                raise Refused(
-                    f"optimizer.groups: {group.match!r} matches no parameter. "
-                    f"Their names look like {', '.join(names[:4])}."
-                )

@@ -6,6 +6,7 @@ from samebits.store.checkpoints import read_manifest as read_manifest
 from samebits.store.commit import collect_garbage as collect_garbage
 from samebits.store.commit import commit_checkpoint as commit_checkpoint
 from samebits.store.commit import write_manifest as write_manifest
+from samebits.store.entries import Amended as Amended
 from samebits.store.entries import Checkpoint as Checkpoint
 from samebits.store.entries import Ended as Ended
 from samebits.store.entries import Entry as Entry

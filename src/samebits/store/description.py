@@ -1,5 +1,6 @@
 """The two files that describe a run, its spec and its sources. Each is named by its hash."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -8,7 +9,8 @@ from blake3 import blake3
 from samebits.data.tokenizer import BYTES
 from samebits.errors import Damaged, Refused
 from samebits.models.arrays import kept_in_the_run
-from samebits.store.entries import Start
+from samebits.spec import Spec
+from samebits.store.entries import Amended, Start
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 
 
@@ -20,11 +22,20 @@ def write_by_hash(store: Store, folder: str, data: bytes) -> str:
     return hash
 
 
-def read_spec(store: Store, start: Start) -> bytes:
+def read_spec(store: Store, start: Start | Amended) -> bytes:
     return _read_by_hash(store, "specs", start.spec)
 
 
-def read_sources(store: Store, start: Start) -> dict[str, Any]:
+def spec_after(store: Store, start: Start, amendments: Sequence[Amended]) -> Spec:
+    """The spec of the steps after these amendments: each is placed in the data as a fork is."""
+    spec = Spec.decode(read_spec(store, start))
+    for amendment in amendments:
+        new = Spec.decode(read_spec(store, amendment))
+        spec = new.after(spec, amendment.after or 0)
+    return spec
+
+
+def read_sources(store: Store, start: Start | Amended) -> dict[str, Any]:
     if start.sources is None:
         return {}
     try:
@@ -37,7 +48,7 @@ def read_sources(store: Store, start: Start) -> dict[str, Any]:
     model = sources.get("model")
     if not isinstance(model, dict) or "pretrained" not in model or kept_in_the_run(sources):
         return sources
-    if "edition" not in sources or start.parent:
+    if "edition" not in sources or (isinstance(start, Start) and start.parent):
         # In release 0.1.0 a replaced layer took the published values, and a fork inherits them.
         model.setdefault("fresh", [])
     if "edition" not in sources:

@@ -173,7 +173,28 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     fault: Fault | None = None
 
 
-Entry = Start | Generation | Steps | Saved | Retired | Ended | Rewound
+class Amended(Struct, frozen=True, tag="amended"):
+    """Gives the steps `after` one another spec, of `steps` in all, and other `sources`.
+
+    With None, `after` becomes the step at which the live generation ends. `settings` has all that
+    any amendment has set, by dotted key. Amendments that were to begin later are dropped.
+    """
+
+    after: Number | None
+    spec: Hash
+    sources: Hash
+    steps: Number
+    settings: dict[str, Any] = {}
+    changes: tuple[str, ...] = ()
+    reason: str = ""
+
+    def describe(self) -> str:
+        step = "the next step to compute" if self.after is None else f"step {self.after + 1}"
+        reason = f" ({self.reason})" if self.reason else ""
+        return f"Amended from {step}{reason}: {'; '.join(self.changes) or 'no later changes'}."
+
+
+Entry = Start | Generation | Steps | Saved | Retired | Ended | Rewound | Amended
 
 
 class RunState(Struct, frozen=True):
@@ -198,6 +219,46 @@ class RunState(Struct, frozen=True):
     elections: tuple[Number, ...] = ()
     damaged: tuple[Checkpoint, ...] = ()
     checks: Checks = Checks()
+    amendments: tuple[Amended, ...] = ()
+    followed: Number = 0  # how many of them the last generation began with
+
+    @property
+    def all_amendments(self) -> tuple[Amended, ...]:
+        """Each with the step that it has, or would have if the live generation ended now."""
+        return _settled(self).amendments
+
+    def amendments_through(self, step: int) -> tuple[Amended, ...]:
+        """Those that hold once the run has reached `step`, and so for the step after it."""
+        return tuple(each for each in self.all_amendments if (each.after or 0) <= step)
+
+    def amendments_before(self, step: int) -> tuple[Amended, ...]:
+        """Those that `step` itself was computed with, or will be."""
+        return self.amendments_through(step - 1)
+
+    def boundary(self, step: int) -> int | None:
+        """The last step of a generation that starts after `step`, if an amendment follows it."""
+        later = self.all_amendments[len(self.amendments_through(step)) :]
+        return later[0].after if later else None
+
+    @property
+    def unfollowed(self) -> tuple[Amended, ...]:
+        return self.amendments[self.followed :]
+
+    def may_commit(self, step: int) -> bool:
+        """Whether the live generation's spec is that of `step`."""
+        return all(each.after is None or step <= each.after for each in self.unfollowed)
+
+    @property
+    def settings(self) -> dict[str, Any]:
+        """Those that amendments have set by now."""
+        due = self.amendments_through(self.step)
+        return due[-1].settings if due else {}
+
+    @property
+    def boundaries(self) -> tuple[Checkpoint, ...]:
+        """The checkpoints at which amendments begin. A replay starts again at each."""
+        steps = {each.after for each in self.amendments}
+        return tuple(checkpoint for checkpoint in self.checkpoints if checkpoint.step in steps)
 
     @property
     def retention(self) -> Retention | None:
@@ -252,7 +313,8 @@ def fold(state: RunState, entry: Entry) -> RunState:
         case Start(origin=Checkpoint(step=step) as origin):
             return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
         case Generation():
-            return replace(_begin(state, entry), elections=(*state.elections, state.entries - 1))
+            state = _begin(_settled(state), entry)
+            return replace(state, elections=(*state.elections, state.entries - 1))
         case Steps():
             return _advance(state, entry)
         case Saved():
@@ -263,10 +325,13 @@ def fold(state: RunState, entry: Entry) -> RunState:
             return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
         case Ended():
             _require_live(state, entry.generation)
-            return replace(state, live=False, ended=entry)
+            return replace(_settled(state), live=False, ended=entry)
         case Rewound():
             checks = state.checks.after_rewind(entry.step, entry.fault)
-            return replace(_rewind(state, entry), lost=state.lost + entry.lost, checks=checks)
+            state = _settled(_rewind(state, entry))
+            return replace(state, lost=state.lost + entry.lost, checks=checks)
+        case Amended():
+            return _amend(state, entry)
     raise Illegal(f"{entry!r} is not an entry")
 
 
@@ -299,6 +364,7 @@ def _begin(state: RunState, entry: Generation) -> RunState:
     )
     position = entry.checkpoint.step if entry.checkpoint else 0
     state = replace(state, checks=state.checks.after_start(entry.hostnames, position, state.step))
+    state = replace(state, followed=len(state.amendments_through(position)))
     return replace(
         state, generation=entry.number, current=entry, live=True, ended=None, position=position
     )
@@ -312,6 +378,7 @@ def _advance(state: RunState, entry: Steps) -> RunState:
         bool(steps) and steps == list(range(state.position + 1, position + 1)),
         f"steps {steps[:8]} don't go on from step {state.position}",
     )
+    _require(state.may_commit(position), f"step {position} has been amended")
     if (passed := entry.passed) and state.current:
         _require((passed.cleared or 0) < position, f"step {passed.cleared} can't be cleared yet")
         state = replace(state, checks=state.checks.after_pass(passed, state.current.hostnames))
@@ -355,6 +422,23 @@ def _rewind(state: RunState, entry: Rewound) -> RunState:
     return replace(
         state, live=False, ended=None, step=step, position=step, checkpoints=kept, voided=voided
     )
+
+
+def _amend(state: RunState, entry: Amended) -> RunState:
+    after = state.step if entry.after is None else entry.after
+    _require(after >= state.step, f"step {after + 1} is committed, and can't be amended")
+    _require(state.live or entry.after is not None, "no generation is live")
+    kept = state.amendments[: len(state.amendments_through(after))]
+    return replace(state, amendments=(*kept, entry))
+
+
+def _settled(state: RunState) -> RunState:
+    """The state if the live generation ends now: amendments that wait for that get their step."""
+    settled, step = [], state.step
+    for each in state.amendments:
+        settled.append(replace(each, after=step) if each.after is None else each)
+        step = max(step, each.after or 0)  # A rewind may have gone back before an earlier one.
+    return replace(state, amendments=tuple(settled))
 
 
 def _require_live(state: RunState, generation: int) -> None:

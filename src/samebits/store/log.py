@@ -3,7 +3,7 @@
 import os
 import shlex
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -11,10 +11,12 @@ import msgspec
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused
+from samebits.spec import Spec
 from samebits.state.record import StepRecord
-from samebits.store.description import read_sources, read_spec, write_by_hash
+from samebits.store.description import read_sources, read_spec, spec_after, write_by_hash
 from samebits.store.entries import (
     FOLDER_NAME,
+    Amended,
     Checkpoint,
     Entry,
     Lost,
@@ -92,16 +94,17 @@ class RunLog:
         return record is not None
 
     def pass_harmless(self, head: str) -> bool:
-        """Folds the entry after `head`, if a generation can go on past it: a prune or a readmit.
+        """Folds the entry after `head`, if it is no fence: a prune, a readmit or an amendment.
 
-        False means that it is a fence, or that this view of the log no longer ends at `head`.
+        False means that it is one, or that this view of the log no longer ends at `head`.
         """
         index = self.state.entries
         if self.head != head or (data := self.store.settled(entry_name(index))) is None:
             return False
         with _way_past(self.store):
             record = parse(self.store, index, data)
-            if harmless := isinstance(record.entry, Retired) and not record.entry.damage:
+            pruned = isinstance(record.entry, Retired) and not record.entry.damage
+            if harmless := pruned or isinstance(record.entry, Amended):
                 self._accept(record)
         return harmless
 
@@ -136,12 +139,20 @@ class RunLog:
         return any(self.store.files(f"checkpoints/{name}") for name in folders)
 
     def spec(self) -> bytes:
+        """The spec that the run began with, which names it."""
         if self.state.start is None:
             raise no_run(self.store)
         return read_spec(self.store, self.state.start)
 
-    def sources(self) -> dict[str, Any]:
-        """Where the data and starting weights were when the run began: a hint, not a fact."""
+    def spec_after(self, amendments: Sequence[Amended]) -> Spec:
+        if self.state.start is None:
+            raise no_run(self.store)
+        return spec_after(self.store, self.state.start, amendments)
+
+    def sources(self, amendments: Sequence[Amended] = ()) -> dict[str, Any]:
+        """Where the data and starting weights were at the start, or after `amendments`: a hint."""
+        if amendments:
+            return read_sources(self.store, amendments[-1])
         return read_sources(self.store, self.state.start) if self.state.start else {}
 
     def checkpoint(self, step: int | None = None) -> Checkpoint:

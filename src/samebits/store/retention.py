@@ -72,9 +72,9 @@ def streaks_after(state: RunState) -> tuple[int, ...]:
 def kept_for_good(state: RunState) -> set[Checkpoint]:
     """The checkpoints that no later save retires.
 
-    They are a fork's origin, the pinned ones, and the earliest of each later period of `keep_every`
-    steps. The first period needs none, as it replays from the start. If the log records no
-    retention, any checkpoint may have been kept on purpose.
+    They are a fork's origin, those at amendments, the pinned ones, and the earliest of each later
+    period of `keep_every` steps. The first period needs none, as it replays from the start. If the
+    log records no retention, any checkpoint may have been kept on purpose.
     """
     if (retention := state.retention) is None:
         return set(state.checkpoints)
@@ -85,7 +85,8 @@ def kept_for_good(state: RunState) -> set[Checkpoint]:
         earliest = {step // every: by_step[step] for step in sorted(by_step, reverse=True)}
         earliest.pop(state.first_step // every, None)
     pinned = (by_step[step] for step in retention.pinned if step in by_step)
-    return {*earliest.values(), *pinned, *(c for c in state.checkpoints if c == state.origin)}
+    origin = (c for c in state.checkpoints if c == state.origin)
+    return {*earliest.values(), *pinned, *origin, *state.boundaries}
 
 
 def fallbacks(state: RunState) -> set[Checkpoint]:

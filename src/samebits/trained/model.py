@@ -69,6 +69,8 @@ class Trained:
         checkpoint, masters = read_whole(
             log, step, lambda log, found: (found, open_masters(log, spec, found))
         )
+        if amendments := log.state.amendments_before(checkpoint.step):
+            spec, sources = log.spec_after(amendments), log.sources(amendments)
         return dataclasses.replace(
             Trained.at_start(run, spec, sources, starting),
             step=checkpoint.step,

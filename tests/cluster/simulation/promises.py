@@ -5,7 +5,17 @@ from blake3 import blake3
 
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused
-from samebits.store import Generation, Record, Retired, Rewound, Saved, Steps, read_manifest
+from samebits.store import (
+    Amended,
+    Ended,
+    Generation,
+    Record,
+    Retired,
+    Rewound,
+    Saved,
+    Steps,
+    read_manifest,
+)
 from samebits.store.shards import read_shard
 from tests.cluster.simulation.ranks import BLOCKS, partial_digest, reference
 
@@ -33,6 +43,31 @@ class Promises:
         self.faults = []
         self.rewound = 0  # the last generation that a rewind has ended
         self.barred = set()  # hostnames
+        self.amendments = []  # (the last step before it, its number, the run's length)
+        self.lengths = [world.steps]  # that the run has had
+        self.waiting = []  # the amendments that begin when the live generation ends
+
+    def reference(self, step):
+        return reference(step, tuple(each[:2] for each in sorted(self.amendments)))
+
+    def _settle(self):
+        reached = max(self.digests, default=0)
+        for number, steps in self.waiting:
+            earlier = (after for after, other, _ in self.amendments if other < number)
+            self.amendments.append((max([reached, *earlier]), number, steps))
+        self.waiting = []
+
+    def _on_amended(self, entry):
+        reached, number = max(self.digests, default=0), int(entry.spec, 16)
+        after = reached if entry.after is None else entry.after
+        require(after >= reached, "a committed step was amended")
+        self.amendments = [each for each in self.amendments if each[0] <= after]
+        if entry.after is None:
+            self.waiting.append((number, entry.steps))
+        else:
+            self.amendments.append((after, number, entry.steps))
+        self.world.steps = entry.steps
+        self.lengths.append(entry.steps)
 
     @property
     def step(self):
@@ -44,7 +79,7 @@ class Promises:
 
     @property
     def wrong_steps(self):
-        return [step for step, digest in self.digests.items() if digest != reference(step)[1]]
+        return [step for step, digest in self.digests.items() if digest != self.reference(step)[1]]
 
     def on_create(self, name):
         if not name.startswith("log/"):
@@ -53,7 +88,12 @@ class Promises:
         require(record.index == len(self.entries), "the log has a gap")
         self.entries.append(entry := record.entry)
         match entry:
+            case Amended():
+                self._on_amended(entry)
+            case Ended():
+                self._settle()
             case Generation():
+                self._settle()
                 self._on_generation(entry)
             case Steps():
                 self._on_steps(entry)
@@ -68,6 +108,7 @@ class Promises:
                 self.kept = [c for c in self.kept if c.step <= kept]
                 self.digests = {s: digest for s, digest in self.digests.items() if s <= kept}
                 self.rewound = len(self.generations)
+                self._settle()
                 if entry.fault:
                     self._on_void(entry.fault)
 
@@ -96,14 +137,14 @@ class Promises:
         require(entry.generation > self.rewound, "steps were committed past a rewind")
         ranks = list(self.world.generations[entry.generation].values())
         loaded = self.generations[-1].checkpoint
-        inherited = loaded and loaded.digest != reference(loaded.step)[1]
+        inherited = loaded and loaded.digest != self.reference(loaded.step)[1]
         for record in entry.records:
             applied = sum(host.step >= record.step for host in ranks)
             require(applied == ranks[0].workers, "a step was committed before all had applied it")
             first = self.digests.setdefault(record.step, record.digest)
             require(first == record.digest, f"step {record.step} has two digests")
             erred = any(step <= record.step for host in ranks for step in host.erred)
-            right = record.digest == reference(record.step)[1]
+            right = record.digest == self.reference(record.step)[1]
             require(right or erred or inherited, f"step {record.step} differs from the reference")
             self.logged_digests[entry.generation, record.step] = record.digest
             self.logged[entry.generation, record.step] = self.world.now
@@ -156,7 +197,10 @@ class Promises:
             if result.reason == "stopped":
                 require(host.told_to_leave, "a host stopped unasked")
             else:
-                done = any(step == result.saved >= host.last_step for _, step in self.saved)
+                done = any(
+                    step == result.saved >= min(host.last_step, *self.lengths)
+                    for _, step in self.saved
+                )
                 require(done, "a host said that it was done before it was")
             return
         kind = type(result.error())

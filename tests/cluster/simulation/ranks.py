@@ -15,8 +15,8 @@ BLOCKS = 8
 SAVE, STOP = 1, 2
 
 
-def update(value, total, step):
-    return hash((value, total, step)) % 2**64
+def update(value, total, step, recipe=0):
+    return hash((value, total, step + (recipe << 32))) % 2**64
 
 
 def partial_digest(blocks):
@@ -25,12 +25,18 @@ def partial_digest(blocks):
 
 
 @cache
-def reference(step):
-    """The blocks after `step` in one process, and their digest."""
+def reference(step, amendments=()):
+    """The blocks after `step` in one process, and their digest.
+
+    An amendment is the last step before it, and a number that goes into every later update.
+    """
     blocks = {id: id + 1 for id in range(BLOCKS)}
     if step:  # Steps are asked for in order, so the one before is in the cache.
-        before = reference(step - 1)[0]
-        blocks = {id: update(value, sum(before.values()), step) for id, value in before.items()}
+        before = reference(step - 1, amendments)[0]
+        recipe = [0, *(recipe for after, recipe in amendments if after < step)][-1]
+        blocks = {
+            id: update(value, sum(before.values()), step, recipe) for id, value in before.items()
+        }
     return blocks, blake3(partial_digest(blocks)).hexdigest()
 
 
@@ -133,7 +139,10 @@ class Ranks:
         for peer in self.peers.values():
             total += peer.votes[self.step][0]
             flags |= peer.votes[self.step][1]
-        self.blocks = {id: update(value, total, self.step) for id, value in self.blocks.items()}
+        recipe = int(self.plan.amendments[-1].spec, 16) if self.plan.amendments else 0
+        self.blocks = {
+            id: update(value, total, self.step, recipe) for id, value in self.blocks.items()
+        }
         if (kind := world.wrong.get(self.host.address)) is not None:
             self.blocks[self.index] ^= 1
             self.erred[self.step] = kind

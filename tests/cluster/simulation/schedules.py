@@ -200,7 +200,7 @@ def see_it_through(world):
             return  # `Promises` has checked that no whole checkpoint was left.
         if not any(isinstance(r, m.Outcome) and r.reason == "finished" for r in results):
             staying = sum(
-                host.spec == world.spec and host.last_step == world.steps and not host.told_to_leave
+                host.spec == world.spec and host.last_step >= world.steps and not host.told_to_leave
                 for host in world.listening.values()
             )
             world.launch(world.settings.cluster.min_hosts - staying)

@@ -122,7 +122,15 @@ class Host:
         me = m.Peer(self.name, self.address, (1,), hostname=self.address)
         hash = blake3(spec).hexdigest()
         setup = Setup(
-            me, spec, hash, world.steps, until, world.settings, expected, world.place, differences
+            me,
+            spec,
+            hash,
+            world.promises.lengths[0],
+            until,
+            world.settings,
+            expected,
+            world.place,
+            differences,
         )
         self.last_step = setup.last_step
         self.agent = Agent(replace(setup, **setup_fields))

@@ -30,6 +30,7 @@ from samebits.cluster.protocol.messages import (
 from samebits.config import Cluster
 from samebits.errors import Unavailable
 from samebits.job import Job
+from samebits.job.amended import Change
 from samebits.layout.layout import Layout
 from samebits.state import digest
 from samebits.store import Store
@@ -47,6 +48,13 @@ Report = Ready | Stepped | Stopping | Written
 
 class Secret(Struct, frozen=True):
     value: bytes
+
+
+class Recipe(Struct, frozen=True):
+    """What the next ranks compute, and the settings that they need."""
+
+    change: Change
+    cluster: Cluster
 
 
 class Wake(Struct, frozen=True):
@@ -83,7 +91,7 @@ class ForkServer:
     ) -> None:
         self.closed = False
         self._loop, self._job, self._store, self._cluster = loop, job, store, cluster
-        self._listeners = listeners
+        self._first_job, self._listeners = job, listeners
         self._agent = Pipe(loop, sock, self._obey, self._close)
         self._secret = b""
         self._orders = SharedOrders()
@@ -103,10 +111,12 @@ class ForkServer:
         for child_monitor in self._child_monitors:
             child_monitor.check()
 
-    def _obey(self, message: Secret | StartRanks | Orders | KillRanks | Wake) -> None:
+    def _obey(self, message: Secret | Recipe | StartRanks | Orders | KillRanks | Wake) -> None:
         match message:
             case Secret():
                 self._secret = message.value
+            case Recipe():
+                self._job, self._cluster = message.change.applied(self._first_job), message.cluster
             case StartRanks():
                 try:
                     self._start(message)

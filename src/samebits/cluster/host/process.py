@@ -29,10 +29,11 @@ from samebits.cluster.protocol.colocation import host_shapes
 from samebits.config import Settings
 from samebits.errors import SamebitsError
 from samebits.job import Job
+from samebits.job.amended import Change, change_for
 from samebits.layout.choose import choose_layout
 from samebits.spec import Spec, differences
 from samebits.state.blocks import blocks_of
-from samebits.store import Store, probe
+from samebits.store import Amended, RunLog, Store, probe
 from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor, Pipe
@@ -89,6 +90,8 @@ class Host:
         self._committed = self._saved = self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
+        self._starting: m.StartRanks | None = None  # while the amended job is being opened
+        self._changes: dict[bytes, Change] = {}  # the last one, by its amendments
 
         ip, first = launch.address
         slots = range(1, launch.ranks_per_host[index] + 1)
@@ -171,6 +174,8 @@ class Host:
         self, hosts: Sequence[m.Peer], resizing: bool
     ) -> tuple[dict[str, Any], tuple[int, ...]]:
         spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
+        if self._agent and (amendments := self._agent.amendments):
+            spec = RunLog(self._launch.store).spec_after(amendments)
         layout = choose_layout(spec, host_shapes(hosts), wishes, resizing=resizing)
         return msgspec.to_builtins(layout), layout.ranks
 
@@ -192,10 +197,17 @@ class Host:
                 self._channel.send(action.address, action.envelope)
             case m.StartRanks():
                 self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
-                self._pipe.send(action)
+                self._starting = action
+                if amendments := action.plan.amendments:
+                    opening = partial(self._open_amended, amendments)
+                    self._in_background(opening, partial(self._start_ranks, action.plan))
+                else:
+                    self._start_ranks(action.plan, Change(self._launch.job.spec))
             case m.KillRanks():
-                self._stepping = False
+                self._stepping, self._starting = False, None
                 self._pipe.send(action)
+            case m.Orders() if self._starting:
+                self._starting = msgspec.structs.replace(self._starting, orders=action)
             case m.Orders():
                 self._pipe.send(action)
             case m.Show(news):
@@ -211,6 +223,28 @@ class Host:
                 self._in_background(
                     partial(self._store_client.perform, request), self._events.append
                 )
+
+    def _open_amended(self, amendments: tuple[Amended, ...]) -> Change | m.Failure:
+        key, launch = msgspec.json.encode(amendments), self._launch
+        try:
+            change = self._changes.get(key) or change_for(
+                launch.job, RunLog(launch.store), amendments
+            )
+        except SamebitsError as error:
+            return m.Failure.of(error)
+        self._changes = {key: change}
+        return change
+
+    def _start_ranks(self, plan: m.GenerationPlan, change: Change | m.Failure) -> None:
+        start = self._starting
+        if start is None or start.plan is not plan:  # The generation is over already.
+            return
+        self._starting = None
+        if isinstance(change, m.Failure):
+            self._events.append(m.Trouble(plan.generation, "error", change, plan.step))
+            return
+        self._pipe.send(forkserver.Recipe(change, (self._agent or self._launch).settings.cluster))
+        self._pipe.send(start)
 
     def _in_background(self, work: Callable[[], Any], then: processes.Tell) -> None:
         processes.in_background(lambda: self._loop.soon(partial(then, work())), self._loop.throw)

@@ -1,5 +1,6 @@
 """Who may join: who has proved that it uses this store, and whose terms fit the job's."""
 
+from collections.abc import Collection
 from typing import Any
 
 from msgspec.structs import replace
@@ -81,7 +82,7 @@ class Admission:
         waiting = self._doubted & self._membership.members.keys()
         return bool(waiting) and self._context.now < self._doubt_ends
 
-    def review(self) -> None:
+    def review(self, amended: Collection[str]) -> None:
         """Refuse each member whose terms don't fit those of a job that is under way."""
         context, members = self._context, self._membership.members
         # A host with another spec is refused for that, which says more.
@@ -93,7 +94,7 @@ class Admission:
         job = replace(job, given=recorded | job.given)
         for name in names:
             self._unreviewed.remove(name)
-            if name != incumbent and (lines := [*conflicts(job, self._terms[name], True)]):
+            if name != incumbent and (lines := [*conflicts(job, self._terms[name], True, amended)]):
                 failure = _refused(refusal(incumbent, name, lines))
                 if name == context.name:
                     self.own_refusal = failure
@@ -121,22 +122,36 @@ class Admission:
         text = f"The hosts have different specs. {found} Give all the same config, code and data."
         return m.Failure(text, Refused.exit_code)
 
-    def disagreement(self) -> m.Failure | None:
-        """Why hosts that start together are all refused, if they are."""
-        if self._incumbent():
-            return None
+    def _sides(self) -> list[tuple[m.Terms, list[str]]]:
+        """The hosts by their terms, the largest side first."""
         sides: list[tuple[m.Terms, list[str]]] = []
         for name in sorted({*self._membership.members, *self._strangers}):
             if same := [names for terms, names in sides if terms == self._terms[name]]:
                 same[0].append(name)
             else:
                 sides.append((self._terms[name], [name]))
-        sides.sort(key=lambda side: -len(side[1]))
+        return sorted(sides, key=lambda side: -len(side[1]))
+
+    def outvoted(self, amended: Collection[str]) -> list[str]:
+        """The hosts whose terms conflict with those of a larger side."""
+        sides = self._sides()
+        outvoted = []
+        for terms, names in sides:
+            larger = [theirs for theirs, more in sides if len(more) > len(names)]
+            if any(any(conflicts(theirs, terms, False, amended)) for theirs in larger):
+                outvoted += names
+        return outvoted
+
+    def disagreement(self, amended: Collection[str]) -> m.Failure | None:
+        """How the hosts that start together differ, if they do."""
+        if self._incumbent():
+            return None
+        sides = self._sides()
         found = [
             f"Between {some(these)} and {some(those)}: {'; '.join(lines)}."
             for index, (first, these) in enumerate(sides)
             for second, those in sides[index + 1 :]
-            if (lines := [*conflicts(first, second, False)])
+            if (lines := [*conflicts(first, second, False, amended)])
         ]
         advice = "Give all the same samebits release, settings and data."
         return _refused(f"The hosts differ. {' '.join(found[:3])} {advice}") if found else None

@@ -8,6 +8,7 @@ from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.requests import Reply
 from samebits.config import Settings
+from samebits.store.entries import Amended
 
 __all__ = ["Action", "Agent", "Event", "Setup"]
 
@@ -25,6 +26,11 @@ class Agent:
     def settings(self) -> Settings:
         """This host's, together with those that the job's other hosts gave."""
         return self._context.setup.settings
+
+    @property
+    def amendments(self) -> tuple[Amended, ...]:
+        """Those of the spec that `Setup.place` is to find a layout for."""
+        return self._context.amendments
 
     def handle(self, clock: float, events: Iterable[Event] = ()) -> list[Action]:
         context = self._context

@@ -12,12 +12,13 @@ from samebits.cluster.protocol.requests import Reply, Request
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
-from samebits.store.entries import RunState
+from samebits.store.entries import Amended, RunState
 
 Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Ready | m.Stepped | m.Written | m.Trouble
 Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
 Then = Callable[[Any], None]
 
+NO_LAST_STEP = 2**31
 STORE_PATIENCE = 3  # time-outs
 
 
@@ -46,13 +47,17 @@ class Setup(Struct, frozen=True):
 
     @property
     def last_step(self) -> int:
-        return self.steps if self.until is None else min(self.until, self.steps)
+        """The last that this host is to train, however long the run is made."""
+        return NO_LAST_STEP if self.until is None else self.until
+
+    def steps_in(self, state: RunState) -> int:
+        return state.amendments[-1].steps if state.amendments else self.steps
 
     def release(self, state: RunState, until: int, leaving: bool = False) -> m.Outcome | None:
         """The outcome for a host that is to train up to `until`, unless it should carry on."""
         saved = state.latest.step if state.latest else 0
-        if saved >= until:
-            return m.Outcome(state.step, saved, "finished" if saved >= self.steps else "until")
+        if saved >= min(until, steps := self.steps_in(state)):
+            return m.Outcome(state.step, saved, "finished" if saved >= steps else "until")
         return m.Outcome(state.step, saved, "stopped") if leaving else None
 
     def refusal(self, run_spec: bytes, host_spec: bytes) -> m.Failure:
@@ -84,6 +89,7 @@ class Context:
         self.setup = self._own_setup = setup
         self.terms = setup.terms  # with the job's settings, once this host has been in it
         self._adopted = setup.terms.given
+        self.amendments: tuple[Amended, ...] = ()  # for which the leader is choosing a layout
         self.entries = 0  # how long the log is known to have been
         self.name = setup.me.name
         self.timeout = setup.settings.cluster.timeout
@@ -111,7 +117,7 @@ class Context:
             self.actions.append(m.Send(address, envelope))
 
     def adopt(self, given: dict[str, Any]) -> None:
-        """Work with the settings that the job's hosts gave, whichever of them gave each."""
+        """Work with the settings that the job's hosts or its amendments gave."""
         if given != self._adopted:
             self._adopted = given
             self.setup = replace(self.setup, settings=with_given(self._own_setup.settings, given))
@@ -167,7 +173,7 @@ class Context:
     def retry_store_requests(self) -> float:
         """Retry what is due. Returns how long the store has been failing the lease or the log."""
         longest = 0.0
-        for queue in (self._queues["lease"], self._queues["log"]):
+        for queue in (self._queues["lease"], self._queues["log"], self._queues["layout"]):
             if not queue.waiting:
                 continue
             longest = max(longest, self.now - queue.failing_from)

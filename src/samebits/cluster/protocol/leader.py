@@ -87,7 +87,7 @@ class Leader:
             self._give_way(len(membership.members))
         if self.resignation:
             return
-        self._admission.review()
+        self._admission.review(self._log.state.settings)
         pongs = (member.pong for member in membership.members.values())
         if not (self._log.busy or self.result) and (
             finding := wrong_hosts.unrecorded(pongs, self._log.state)
@@ -176,7 +176,7 @@ class Leader:
             or self._admission.in_doubt
         ):
             return
-        context.adopt(self._admission.given())
+        context.adopt(self._admission.given() | self._log.state.settings)
         pongs = [member.pong for _, member in sorted(membership.members.items())]
         # Hosts come back one by one after all were lost, and the first must not refuse the job.
         returning = self._setup.joining and self._log.state.generation > 0
@@ -204,15 +204,33 @@ class Leader:
         if any(pong.spec for pong in pongs):
             if self._log.state.start is None:  # Otherwise each is refused alone, at its next pong.
                 self._end(self._admission.spec_mismatch(pongs))
-        elif failure := self._admission.disagreement():
-            self._end(failure)
+        elif failure := self._admission.disagreement(self._log.state.settings):
+            self._on_disagreement(failure, needed)
         elif len(pongs) < needed or (outnumbered and not self._yielded):
             self._give_way(len(pongs))
         else:
             lineups = self._policy.lineups([pong.host for pong in pongs])
             membership.losses.clear()
+            state = self._log.state
+            checkpoint = self._policy.checkpoint(state)
+            context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
             request = requests.ChooseLayout(partial(choose, self._setup, lineups, resizing))
             self._log.ask(request, partial(self._start, pongs, resizing))
+
+    def _on_disagreement(self, failure: m.Failure, needed: int) -> None:
+        """A new run's hosts are all refused. A stale host must not end those of an existing run."""
+        members, state = self.membership.members, self._log.state
+        outvoted = self._admission.outvoted(state.settings)
+        if state.start is None or not self._setup.joining:
+            self._end(failure)
+        elif not outvoted or len(members) - len(outvoted) < needed:
+            self._wait_for(failure.text)
+            self._give_way(len(members))
+        elif self._context.name in outvoted:
+            self._leave(dict.fromkeys(outvoted, failure))
+        else:
+            for name in outvoted:
+                self.membership.dismiss(name, failure)
 
     def _give_way(self, hosts: int) -> None:
         """Let go of the lease. Of several sides that do, the largest tries again first."""
@@ -234,9 +252,8 @@ class Leader:
             else:
                 self._end(placed)
             return
-        again = partial(self._start, pongs, resizing, placed)
         if state.start is None:
-            self._log.start_run(again)
+            self._log.start_run(partial(self._start, pongs, resizing, placed))
             return
         checkpoint = self._policy.checkpoint(state)
         if state.checkpoints and not checkpoint:  # The last whole one has been pruned.
@@ -248,10 +265,12 @@ class Leader:
         plan, entry = next_generation(
             self._setup, state, placed, checkpoint, until, self._cause, out
         )
-        begin = m.Begin(plan, self._admission.given())
+        begin = m.Begin(plan, self._admission.given(), state.settings)
         self._log.ask(
             requests.ReadDigests(plan.step),
-            lambda logged: self._log.propose(entry, partial(self._begin, begin, logged), again),
+            lambda logged: self._log.propose(
+                entry, partial(self._begin, begin, logged), afresh=self._gather
+            ),
         )
 
     def _begin(self, begin: m.Begin, logged: dict[int, str]) -> None:
@@ -358,7 +377,9 @@ class Leader:
         """End the job on every host. The log goes first, so a replaced leader ends nothing."""
         state = self._log.state
         ours = state.current is not None and state.current.leader == self._context.name
-        if state.live and (ours or entry.outcome == "finished"):
+        if state.live and entry.outcome == "finished":  # An amendment may yet lengthen the run.
+            self._log.propose(entry, lambda: self._leave(going), afresh=self._gather)
+        elif state.live and ours:
             self._log.append(entry, lambda: self._leave(going))
         else:
             self._leave(going)

@@ -13,8 +13,8 @@ from samebits.store.entries import Ended, Entry, RunState, Saved, Steps
 class LogWriter:
     """Every entry goes into the slot after the last one that this leader has seen.
 
-    If a prune or a readmit has taken that slot, it goes on in the next. Any other entry there is a
-    fence, and it calls `fenced`. Once `closed`, it passes on no more answers.
+    If a prune, a readmit or an amendment has taken that slot, it goes on in the next. Any other
+    entry there is a fence, and it calls `fenced`. Once `closed`, it passes on no more answers.
     """
 
     def __init__(self, context: Context, fenced: Callable[[], None], failed: Then) -> None:
@@ -25,7 +25,10 @@ class LogWriter:
 
     def append(self, entry: Steps | Saved | Ended, then: Callable[[], None]) -> None:
         """For entries that hold whichever older checkpoints are kept, and whoever is barred."""
-        self.propose(entry, then, afresh=lambda: self.append(entry, then))
+        if isinstance(entry, Steps) and not self.state.may_commit(entry.records[-1].step):
+            self._fenced()  # The ranks have run past an amendment's first step with the old spec.
+        else:
+            self.propose(entry, then, afresh=lambda: self.append(entry, then))
 
     def propose(self, entry: Entry, then: Callable[[], None], afresh: Callable[[], object]) -> None:
         """For an entry made from `state`. If that changes first, `afresh` is called instead."""
@@ -36,7 +39,8 @@ class LogWriter:
 
     def commit(self, manifest: Manifest, saved: Callable[[], None], lost: Then) -> None:
         """Run the commit protocol. `saved` is called at its commit point, or else `lost`."""
-        protocol = commit_protocol(manifest, manifest.step == self._context.setup.steps)
+        final = manifest.step == self._context.setup.steps_in(self.state)
+        protocol = commit_protocol(manifest, final)
 
         def committed() -> None:
             saved()

@@ -10,7 +10,7 @@ from samebits import errors
 from samebits.config import Checkpoints, Evaluation, Trace
 from samebits.state.record import StepRecord
 from samebits.state.spot_checks import Round, Turns
-from samebits.store.entries import Checkpoint
+from samebits.store.entries import Amended, Checkpoint
 from samebits.store.faults import Suspect
 from samebits.store.loading import Loading
 from samebits.store.retention import save_due
@@ -77,6 +77,7 @@ class GenerationPlan(Struct, frozen=True):
     cause: str
     trace: Trace = Trace()
     turns: Turns = {}  # of the spot checks so far
+    amendments: tuple[Amended, ...] = ()  # those that its steps have
 
     @property
     def step(self) -> int:
@@ -250,10 +251,11 @@ class Pong(Struct, frozen=True, tag=True):
 
 
 class Begin(Struct, frozen=True, tag=True):
-    """`given` has the job's settings, which a host keeps for when it leads."""
+    """`given` has the job's settings, which a host keeps for when it leads. `amended` go first."""
 
     plan: GenerationPlan
     given: dict[str, Any] = {}
+    amended: dict[str, Any] = {}
 
 
 class Committed(Struct, frozen=True, tag=True):

@@ -9,6 +9,8 @@ from samebits.cluster.protocol.stalls import Stalls
 from samebits.errors import Unavailable
 from samebits.store.entries import RunState
 
+AMENDED = "the run was amended"
+
 
 class GenerationMonitor:
     """A stop ends the generation at a step's end, with a checkpoint. A halt ends it at once."""
@@ -81,6 +83,8 @@ class GenerationMonitor:
     def finding(self, state: RunState) -> Verdict:
         """Once all have halted and said what they saw: what is to happen next."""
         tracker, lost = self.tracker, self._membership.losses
+        if tracker.stopped and tracker.saved == state.boundary(tracker.plan.step):
+            self._cause = AMENDED
         if tracker.failure or tracker.stopped:
             return Verdict(self._cause, tracker.failure)
         losses = [lost[name] for name in tracker.workers if name in lost]
@@ -174,9 +178,9 @@ class GenerationMonitor:
         return True
 
     def _change(self, state: RunState) -> str:
-        """Who wants to leave or to join. Hosts that arrive close together join together."""
-        context, membership = self._context, self._membership
-        planned = {host.name for host in self.tracker.plan.hosts}
+        """Why to stop, if at all. Hosts that arrive close together join together."""
+        context, membership, plan = self._context, self._membership, self.tracker.plan
+        planned = {host.name for host in plan.hosts}
         leaving, joining = [], []
         for name, member in list(membership.members.items()):
             if name in self.tracker.workers or name == context.name:
@@ -188,6 +192,8 @@ class GenerationMonitor:
                 joining.append(name)
         if leaving:
             return f"{some(leaving)} left"
+        if any(each.after is None or each.after < plan.until for each in state.unfollowed):
+            return AMENDED
         if joining and context.now >= min(
             membership.last_arrival + 2 * context.beat,
             min(membership.members[name].arrived for name in joining) + context.timeout,

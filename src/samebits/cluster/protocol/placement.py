@@ -40,6 +40,8 @@ def next_generation(
 ) -> tuple[m.GenerationPlan, Generation]:
     """The plan for its hosts, and the entry that must be in the log before they hear of it."""
     (hosts, layout, ranks), settings, number = placed, setup.settings, state.generation + 1
+    step = checkpoint.step if checkpoint else 0
+    until = min(until, state.boundary(step) or until, setup.steps_in(state))
     retention = retention_for(state, settings.checkpoint, until)
     saving = in_force(settings.checkpoint, retention)
     plan = m.GenerationPlan(
@@ -54,6 +56,7 @@ def next_generation(
         cause,
         settings.trace,
         state.checks.turns,
+        amendments=state.amendments_through(step),
     )
     checked = plan.workers if settings.cluster.spot_checks else []
     named = tuple(

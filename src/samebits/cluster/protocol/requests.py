@@ -67,7 +67,7 @@ class Append(Request, frozen=True):
 
 
 class Overtaken(Struct, frozen=True):
-    """Nothing was appended, since a prune or a readmit took the slot. `state` includes it."""
+    """Nothing was appended, since an entry that is no fence took the slot. `state` includes it."""
 
     state: RunState
 

@@ -1,6 +1,6 @@
 """What the hosts of one job must have in common besides the spec, and how two of them differ."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -46,11 +46,14 @@ def with_given(settings: Settings, given: Mapping[str, Any]) -> Settings:
     return config.convert(config.override(msgspec.to_builtins(settings), given), Settings)
 
 
-def conflicts(job: Terms, host: Terms, running: bool) -> Iterator[str]:
+def conflicts(
+    job: Terms, host: Terms, running: bool, amended: Collection[str] = ()
+) -> Iterator[str]:
     """A line such as `layout.tp: 2 against 4` for each reason why `host` can't be part of `job`.
 
     A setting that only one side gave is no conflict at the start, where it becomes the job's. A
-    `running` job has a value for every setting, and no joiner may change it.
+    `running` job has a value for every setting, and no joiner may change it. What hosts give for
+    an `amended` setting counts for nothing.
     """
     if job.protocol != host.protocol:
         yield f"samebits protocol: {job.protocol} against {host.protocol}"
@@ -60,7 +63,7 @@ def conflicts(job: Terms, host: Terms, running: bool) -> Iterator[str]:
             yield f"{key}: {_show(job.facts.get(key))} against {_show(host.facts.get(key))}"
     fixed = (flatten(Settings()) if running else {}) | job.given
     for key, value in sorted(host.given.items()):
-        if fixed.get(key, value) != value:
+        if key not in amended and fixed.get(key, value) != value:
             yield f"{key}: {_show(fixed[key])} against {_show(value)}"
 
 
@@ -69,7 +72,8 @@ def refusal(job: str, host: str, lines: list[str]) -> str:
     return (
         f"Host {host} can't join the job of host {job} (the job's values come first):"
         f" {'; '.join(lines)}. Give it the same samebits release, settings and data as the others."
-        " To change these, stop every host, and then start them all again."
+        " To change a setting, use samebits amend. For the rest, stop every host, and then start"
+        " them all again."
     )
 
 

@@ -1,0 +1,73 @@
+"""Random schedules in which a user amends and rewinds a live job, among other faults.
+
+To see one: python -m tests.cluster.simulation.amendments SEED
+"""
+
+import sys
+from contextlib import suppress
+from unittest.mock import patch
+
+from samebits.audit import branch
+from samebits.audit.interject import interject
+from samebits.errors import Refused
+from samebits.store import Amended, RunLog, log
+from tests.cluster.simulation import commands, schedules, wrong
+from tests.cluster.simulation.promises import require
+from tests.cluster.simulation.schedules import strike
+
+
+def amend(world, ahead=None, steps=None, settings=None, distance=0.0):
+    """From the next step to compute, or after `ahead` more. The toy model has no real spec."""
+
+    def entry(run_log):
+        state = run_log.state
+        after = state.step + (ahead or 0)
+        if after > min(world.promises.lengths) or after >= (steps or world.steps):
+            raise Refused("The run ends before that.")
+        number = f"{len(world.promises.lengths):064x}"
+        open_ended = ahead is None and state.live
+        length = steps or world.steps
+        return Amended(None if open_ended else after, number, number, length, settings or {})
+
+    store = commands.Distant(world, distance).store
+    with patch.object(log, "open_store", lambda url: store):
+        return interject(store, entry)[1]
+
+
+def run(world):
+    """A third are gentle, so no step may be redone. A third have a machine that errs."""
+    rng, gentle = world.rng, world.seed % 3 == 0
+    world.launch(rng.randint(4, 5) if world.sweep else rng.randint(1, 4), joining=bool(world.sweep))
+    if world.sweep:
+        world.at(1 + 4 * rng.random(), strike, world, wrong.go_wrong)
+    faults = schedules.GENTLE if gentle else wrong.FAULTS if world.sweep else schedules.FAULTS
+    for _ in range(rng.randint(1, 5)):
+        world.at(10 * rng.random(), strike, world, rng.choice(faults))
+    while world.now < 9:
+        slot, hurried = len(world.promises.entries), rng.random() < 0.5
+        world.run(3 * rng.random(), lambda: hurried and len(world.promises.entries) > slot)  # noqa: B023
+        distance = rng.choice([0, 0, 0.01, 0.1])
+        with suppress(Refused):  # There is no run yet, or it has moved on.
+            if not gentle and rng.random() < 0.15:
+                step = rng.randint(0, world.promises.step)
+                commands.command(world, branch.rewind, step, distance)
+            ahead = rng.choice([None, None, 8] if gentle else [None, None, 0, 1, 2, 8])
+            if gentle and ahead:  # While a distant command holds the log, ranks may run past it.
+                distance = 0
+            amend(world, ahead, rng.choice([None, 40, 45, 50]), distance=distance)
+    (wrong if world.sweep else schedules).see_it_through(world)
+    require(not (gentle and world.promises.redone), "an amendment lost a step")
+    state = RunLog(world.store).state
+    if state.ended and state.ended.outcome == "finished":
+        require(state.step == world.steps, "the run didn't take its amended length")
+        kept = {0, *(checkpoint.step for checkpoint in state.checkpoints)}
+        lost = {each.after for each in state.amendments} - kept
+        require(not lost or world.promises.damaged, "no checkpoint is kept at an amendment")
+
+
+if __name__ == "__main__":
+    world = commands.make_world(int(sys.argv[1]))
+    try:
+        run(world)
+    finally:
+        print(*world.promises.entries, *((h.name, h.result) for h in world.hosts), sep="\n")
