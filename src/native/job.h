@@ -38,6 +38,7 @@ typedef struct {
     X(convert, "!x:RC x:RC", 0, 0, "RC")                                                           \
     X(row_sums, "!~f:R x:RC ?x:RC", 0, 0, "R")                                                     \
     X(scatter_add, "!f:VC ~i:R x:RC", 0, 0, "C")                                                   \
+    X(add_rounded, "!i:RC !~i:R f:RC ~f:R f:E", 2, 0, "R")                                         \
     X(activation, "!x:RC f:RC ?f:RC", 1, 0, "RC")                                                  \
     X(activation_backward, "!x:RC f:RC f:RC ?f:RC !?x:RC !?x:RC", 1, 0, "RC")                      \
     X(norm, "!x:RC f:RC f:C ?f:C", 1, 1, "R")                                                      \
@@ -60,6 +61,7 @@ enum { KERNELS(X) KERNEL_COUNT };
 enum { RELU, SILU, GELU, GELU_TANH, SIGMOID, TANH, EXP, ACTIVATION_COUNT };
 enum { FORMAT_FP32, FORMAT_BF16, FORMAT_INT8 };              // as in precision.py
 enum { FIRST_ADDEND = 3, FIRST_A };                          // among a product's arrays
+enum { SATURATED = 1, NOT_FINITE = 2 };                      // as in quanta.py
 enum { PACK_FORMAT, PACK_RIGHT, PACK_LEAVES };
 enum { GROUP, FIRST_HEAD, ATTEND_BF16, CAUSAL, DROP_UNDER }; // attention's integers
 

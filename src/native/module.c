@@ -1,6 +1,7 @@
 // The Python module: binding a kernel to its arrays, the choice of instruction set, and waiting.
 #include "check.h"
 #include "differences.h"
+#include "integers.h"
 #include "thread_pool.h"
 
 #include <sys/auxv.h>
@@ -294,6 +295,9 @@ static PyMethodDef functions[] = {
      "pack_differences(old, new, codes, low, high): the number of escapes."},
     {"add_differences", differences_add, METH_VARARGS,
      "add_differences(words, codes, low, high): the number of escapes used."},
+    {"pack_integers", integers_pack, METH_VARARGS,
+     "pack_integers(values, codes, escapes): the number of escapes."},
+    {"add_integers", integers_add, METH_VARARGS, "add_integers(sums, codes, escapes)"},
     {NULL},
 };
 

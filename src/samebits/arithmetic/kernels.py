@@ -162,6 +162,18 @@ def scatter_add(out: Array, index: Array, x: Array) -> Call:
 
 
 @Kernel
+def add_rounded(
+    sums: Array, flags: Array, x: Array, quanta: Array, offset: Array, cap: int, first: bool
+) -> Call:
+    """Adds x[R, C] to the int32 `sums`, in whole `quanta`[R]. If `first`, they begin at zero.
+
+    Each term gets `offset`[1] before it is rounded, and is then held within `cap`. flags[R] gain 1
+    where a term was beyond that, and 2 where a value was not finite.
+    """
+    return _bind("add_rounded", (sums, flags, x, quanta, offset), (cap, first))
+
+
+@Kernel
 def activation(out: Array, x: Array, kind: str, up: Array | None = None) -> Call:
     """out = f(x), or f(x) * up, for one of ACTIVATIONS."""
     return _bind("activation", (out, x, up), (ACTIVATIONS.index(kind),))

@@ -370,6 +370,17 @@ def cross_entropy_backward(
     _put(dlogits, scaled - np.where(hit, weights[:, None], _ZERO))
 
 
+@_quiet
+def add_rounded(
+    sums: Array, flags: Array, x: Array, quanta: Array, offset: Array, cap: int, first: bool
+) -> None:
+    terms = fma(x, (F32(1) / quanta)[:, None], offset)
+    flags |= np.where((np.abs(terms) <= cap).all(1), 0, 1)
+    flags |= np.where(np.isfinite(x).all(1), 0, 2)
+    whole = np.rint(np.fmin(np.fmax(terms, F32(-cap)), F32(cap))).astype(np.int32)
+    sums[...] = whole if first else sums + whole
+
+
 def _flushed(x: Array) -> Array:
     return np.where(np.abs(x) < _TINY_MOMENT, _ZERO, x)
 
