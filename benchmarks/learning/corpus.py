@@ -22,6 +22,7 @@ from tempfile import TemporaryDirectory
 import click
 import numpy as np
 from huggingface_hub import snapshot_download
+from tokenizers import ByteLevelBPETokenizer
 
 import samebits
 
@@ -46,6 +47,8 @@ SOURCES = {
 PROSE = {"anarchism", "debian-handbook", "postgresql-doc-15", "sqlite3-doc", "r-doc-html"}
 DOCUMENT = 8_000  # characters; longer files are cut between paragraphs
 TOKENS = 120_000_000  # kept for training from scratch
+SMALL_VOCABULARY = 4096  # of a tokenizer that is trained here, for the task of many steps
+SMALL_DOCUMENTS = 40_000  # for that task
 HELD_OUT = 2_000_000  # characters, of all the text and of the prose
 
 
@@ -118,6 +121,14 @@ def tokenize(documents: list[str], tokenizer: Path, out: Path) -> None:
         samebits.prepare([lines], out, tokenizer=str(tokenizer), overwrite=True)
 
 
+def train_tokenizer(documents: list[str], folder: Path) -> None:
+    tokenizer, end = ByteLevelBPETokenizer(), "<|endoftext|>"
+    tokenizer.train_from_iterator(documents[::50], SMALL_VOCABULARY, special_tokens=[end])
+    folder.mkdir(parents=True, exist_ok=True)
+    tokenizer.save(str(folder / "tokenizer.json"))
+    (folder / "tokenizer_config.json").write_text(json.dumps({"eos_token": end}))
+
+
 @click.command(help=__doc__)
 @click.argument("data", type=click.Path(file_okay=False, path_type=Path))
 @click.option("--packages", type=Path, help="Where the .deb files go. [default: DATA/packages]")
@@ -142,7 +153,11 @@ def main(data: Path, packages: Path | None) -> None:
     for part, documents in split(prose).items():
         for name in MODELS:
             tokenize(documents, models / name, corpus / f"{name}-{part}.npy")
-    for part, documents in split(everything).items():
+    parts = split(everything)
+    train_tokenizer(parts["train"], models / "small")
+    for part, documents in parts.items():
+        tokenize(documents[:SMALL_DOCUMENTS], models / "small", corpus / f"small-{part}.npy")
+    for part, documents in parts.items():
         tokenize(documents, models / "SmolLM2-135M", corpus / f"scratch-{part}.npy")
     np.save(corpus / "scratch-train.npy", np.load(corpus / "scratch-train.npy")[:TOKENS])
 

@@ -11,7 +11,7 @@ import msgspec
 
 import samebits
 
-TASKS = ("scratch", "SmolLM2-135M", "distilgpt2")
+TASKS = ("scratch", "small", "SmolLM2-135M", "distilgpt2")
 HELD_OUT_TOKENS = 131_072
 
 
@@ -39,6 +39,8 @@ def local_files(data: Path, task: str) -> dict[str, object]:
     }
     if task == "scratch":
         model = {"data.tokenizer": data / "models" / "SmolLM2-135M"}
+    elif task == "small":
+        model = {"data.tokenizer": data / "models" / task}
     else:
         model = {"model.pretrained": data / "models" / task}
     return {key: str(path.resolve()) for key, path in (tokens | model).items()}
@@ -57,6 +59,7 @@ def show(step: samebits.StepRecord) -> None:
 @click.option("--seed", "seeds", multiple=True, default=(0, 1, 2), show_default=True)
 @click.option("--precision", default="bf16", show_default=True)
 @click.option("--gradients", help="train.gradients, if not its default.")
+@click.option("--label", default="", help="Ends each run's name, to tell its --set keys apart.")
 @click.option("--store", help="A folder or s3://bucket/prefix for the runs. [default: OUT/runs]")
 @click.option("--exports", type=Path, help="Another folder than OUT for the weights.")
 @click.option("--hosts", default=1, help="So many hosts run this command, with one --store.")
@@ -70,6 +73,7 @@ def main(
     seeds: tuple[int, ...],
     precision: str,
     gradients: str | None,
+    label: str,
     store: str | None,
     exports: Path | None,
     hosts: int,
@@ -80,6 +84,7 @@ def main(
     config = Path(__file__).with_name(f"{task}.toml")
     seq = msgspec.toml.decode(config.read_bytes())["data"]["seq"]
     arithmetic = f"{precision}+{gradients}-gradients" if gradients else precision
+    arithmetic += f"+{label}" if label else ""
 
     def score(model: Path) -> float:
         tokens, rows = held_out_file(data, task), HELD_OUT_TOKENS // seq
@@ -103,7 +108,7 @@ def main(
             continue
         weights = (exports or out) / name
         samebits.export(run, weights, overwrite=True)
-        before = None if task == "scratch" else score(data / "models" / task)
+        before = None if task in ("scratch", "small") else score(data / "models" / task)
         steps = samebits.committed_steps(run)
         result = Result(task, arithmetic, seed, seq, before, score(weights), steps)
         out.mkdir(parents=True, exist_ok=True)
