@@ -41,9 +41,8 @@ def costs(folder: str, worker: Worker) -> list[tuple[float, float]]:
     """A rank's time for a step's hashing, and for one checkpoint, each straight after a step."""
 
     def hash_all() -> None:
-        worker.optimizer.check_all()  # stands for the checksums that an update renews
-        for bucket in range(len(worker.optimizer._buckets)):
-            worker.optimizer.update(bucket, None)
+        worker.optimizer.check_all()
+        worker.optimizer.finish_loading()  # renews the checksums, and takes the digest
 
     def save(step: int) -> None:
         worker.snapshot().write(open_store(folder), step, 1)

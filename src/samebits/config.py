@@ -28,7 +28,7 @@ Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Decay = Annotated[float, Meta(ge=0, lt=1)]
 PrecisionName = Literal["fp32", "bf16", "int8"]  # the keys of arithmetic.precision.PRECISIONS
-GradientsName = Literal["fp32", "bf16"]  # what every node of the batch's tree is rounded to
+GradientsName = Literal["fp32", "bf16", "integer"]  # how the leaves' gradients are added
 
 MAX_CONFIG_MIB = 1
 NAME_RULE = "1 to 64 letters, digits, underscores, dots or hyphens, and start with a letter"
@@ -56,11 +56,21 @@ class Train(Section, frozen=True):
     non_finite: Literal["stop", "skip"] = "stop"
     # "bf16" halves the gradients' memory and traffic. It is off because it rounds every sum of the
     # batch's tree. Use it when links or memory are the limit. See journal/sharded-gradients.md.
+    # "integer" sends under a byte a value, and lets hosts claim rows while a step runs. It is off
+    # because it rounds each leaf. Use it on many hosts. See journal/integer-sums.md.
     gradients: GradientsName = "fp32"
     skip: tuple[Count, ...] = ()  # steps that are computed and logged, but change no state
     ramp: tuple[tuple[Count, Count], ...] = ()  # through a step, fewer rows than `batch`
+    # With 1, no host waits for a step's end. It is off because gradients then come from weights a
+    # step old. Use it for long runs with Muon on many hosts. See journal/one-step-late.md.
+    delay: Literal[0, 1] = 0
 
     def __post_init__(self) -> None:
+        if self.delay and self.gradients != "integer":
+            raise Refused(
+                'train.delay = 1 needs train.gradients = "integer". Other sums assign rows before '
+                "the step, so a fast host could not go on to the next one."
+            )
         if any(a[0] >= b[0] for a, b in pairwise(self.ramp)):
             raise Refused(f"The steps of train.ramp must rise, unlike {self.ramp}.")
         for last, rows in self.ramp:

@@ -76,6 +76,13 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     mixture: tuple[Share, ...] = ()
     lora: LoRA | None = None  # what added the adapters that the graph has
 
+    def __post_init__(self) -> None:
+        if self.train.delay and self.optimizer.kind != "muon":
+            raise Refused(
+                f'train.delay = 1 needs optimizer.kind = "muon". With {self.optimizer.kind}, late '
+                "gradients may learn much worse. Use Muon, or leave the delay out."
+            )
+
     def rows(self, step: int) -> Span:
         """The positions in the sample order that make up a step's batch. Steps count from 1."""
         through = self.train.rows_through

@@ -32,7 +32,7 @@ from samebits.layout.timing import Speeds
 from samebits.zero import buckets
 from tests.combinations.cases import STEPS, Case
 from tests.models import folders
-from tests.training.test_pipelines import random_stages
+from tests.training.test_balancing import random_stages
 
 PROMPTS = [[5, 6, 7, 8, 9, 10, 11], [3], [9, 1, 4]]
 CANNOT_EXPORT = ("No model of transformers has", "an adapter can't hold it")

@@ -2,12 +2,12 @@ import random
 from itertools import pairwise
 
 import pytest
+from tests.layout.test_search import workload
 
 from samebits.layout.balancing import LAST_FEW, RETRY, SAMPLES, LoadBalancer
 from samebits.layout.search import Room
 from samebits.layout.stages import by_replica
 from samebits.layout.timing import Speeds, predict
-from tests.layout.test_search import workload
 from tests.training.harness import layout_of
 
 WORK = workload(layout_of([1, 1, 1, 1], replica_bytes=100), 32)

@@ -25,8 +25,10 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout, mo
     job = job_of(*llama(**SHAPE), batch=16, precision=precision)
 
     def work(worker):
-        worker._all_gather._encoder.encode = lambda olds, news: b""  # so weights go whole
-        worker._reduce_scatter._backlog.link_is_the_limit = lambda: False  # or it may send less
+        worker._all_gathers[0]._encoder.encode = lambda olds, news: b""  # so weights go whole
+        worker.compute._reduce_scatter._backlog.link_is_the_limit = lambda: (
+            False
+        )  # or it may send less
         before = worker.mesh.sent_bytes
         worker.step(1)
         return worker.mesh.sent_bytes - before, worker.mesh.connections
@@ -44,8 +46,8 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
     layout, sent, estimated = layout_of([2, 2, 2], tp=2), {}, {}
 
     def work(worker):
-        worker._all_gather._encoder.encode = lambda olds, news: b""
-        worker._reduce_scatter._backlog.link_is_the_limit = lambda: False
+        worker._all_gathers[0]._encoder.encode = lambda olds, news: b""
+        worker.compute._reduce_scatter._backlog.link_is_the_limit = lambda: False
         worker.step(1)
         return worker.mesh.sent_bytes, worker.mesh.connections
 

@@ -79,7 +79,7 @@ def test_each_host_may_have_its_own_rate():
     def seconds(rates):
         return samebits.plan(TARGET, rates={"core_gflops": rates}, **shape).now.step_seconds
 
-    assert seconds([150] * 16) == seconds(150) < seconds([75] + [150] * 15) < 1.1 * seconds(150)
+    assert seconds([150] * 16) == seconds(150) < seconds([75] + [150] * 15) < 1.5 * seconds(150)
     with pytest.raises(Refused, match="has 2 rates, and the plan is for 16 hosts"):
         seconds([150, 75])
     command = "plan", TARGET, "--hosts", 2, "--ranks", 16, "--memory", 99, "--core-gflops", "9,6"

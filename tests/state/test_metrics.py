@@ -11,7 +11,7 @@ from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from samebits.state.metrics import layer_of
 from tests.training.harness import job_of, layout_of, on_workers, tokens
-from tests.training.test_pipelines import reshuffle
+from tests.training.test_balancing import reshuffle
 
 DATA = tokens(40, 4, 33)
 

@@ -63,8 +63,11 @@ def test_a_late_owner_holds_the_next_wave_back():
 
     def slow(worker, step):
         if worker.rank == 1 and step == 1:
-            ship = worker._reduce_scatter._ship_dense
-            worker._reduce_scatter._ship_dense = lambda *args: (time.sleep(0.003), ship(*args))
+            ship = worker.compute._reduce_scatter._ship_dense
+            worker.compute._reduce_scatter._ship_dense = lambda *args: (
+                time.sleep(0.003),
+                ship(*args),
+            )
 
     assert sharded(job, waves(3), range(1, 3), slow) == reference(job, 2)
 
@@ -75,7 +78,7 @@ def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch, most):
     job, layout = job_of(*llama(), batch=batch), waves(ranks)
 
     def work(worker):
-        sums, held = worker._reduce_scatter._sums, [0]
+        sums, held = worker.compute._reduce_scatter._sums, [0]
         add = sums.add
 
         def noting(bucket, node, value):
@@ -96,8 +99,8 @@ def test_the_loss_borrows_the_ring_and_takes_less_of_the_arena():
 
     def work(worker):
         result = take_steps(worker, [1, 2])
-        (program,) = worker._lanes._programs.values()
-        return result, program.bound.arena_bytes
+        (program,) = worker._replica._programs.values()
+        return result, program.arena_bytes
 
     results, sizes = zip(*on_workers(job, waves(2), work), strict=True)
     assert gather(results) == reference(job, 2)
@@ -108,7 +111,7 @@ def test_two_waves_need_one_summed_gradient_and_none_for_an_untied_embedding():
     job = job_of(*llama(dim=64, layers=6, tied=False), batch=4)
 
     def work(worker):
-        result, sums = take_steps(worker, [1, 2]), worker._reduce_scatter._sums
+        result, sums = take_steps(worker, [1, 2]), worker.compute._reduce_scatter._sums
         pool = sum(array.nbytes for arrays in sums.pool._free.values() for array in arrays)
         assert "embed.weight" not in sums.gradients.dense
         return result, pool / sum(array.nbytes for array in sums.gradients.dense.values())

@@ -145,7 +145,7 @@ def test_frozen_parameters_keep_their_bytes(layout):
 def test_an_exception_in_the_gradient_thread_ends_a_backward_pass_that_waits_for_it():
     def break_the_exchange(worker, step):
         if worker.rank == 1:
-            worker._reduce_scatter.run = lambda *_: 1 // 0
+            worker.compute._reduce_scatter.run = lambda *_: 1 // 0
 
     with pytest.raises(SamebitsError, match=r"(?s)^Rank 1 raised.*ZeroDivisionError"):
         sharded(job_of(*llama(layers=3), batch=2), layout_of([2]), [1], break_the_exchange)

@@ -61,7 +61,7 @@ def test_weights_that_share_messages_change_no_bit(precision):
     job = job_of(*llama(layers=12, dim=48), precision=precision, batch=4)
 
     def work(worker):
-        messages = [message for each in worker._all_gather._receives for _, message in each]
+        messages = [message for each in worker._all_gathers[0]._receives for _, message in each]
         return take_steps(worker, [1, 2, 3]), {len(each.buckets) for each in messages}
 
     results, lengths = zip(*on_workers(job, layout_of([1, 3, 2], tp=2), work), strict=True)

@@ -79,7 +79,7 @@ def weight_bytes(job, layout, encode=None):
 
         worker.mesh.send = noting
         if encode:
-            worker._all_gather._encoder.encode = encode
+            worker._all_gathers[0]._encoder.encode = encode
         return take_steps(worker, range(1, 5)), sizes
 
     results, sizes = zip(*on_workers(job, layout, work), strict=True)
@@ -113,7 +113,7 @@ def test_weights_never_pile_up_behind_a_decoder_that_gets_no_core():
     def work(worker):
         worker.weights()  # the initial ones have all come
         all_gather.MOST_UNDECODED_BYTES = 1  # here, since ranks may not be forks of this process
-        decoding, stuck = worker._all_gather._decoding, threading.Event()
+        decoding, stuck = worker._all_gathers[0]._decoding, threading.Event()
         decoding._thread.submit(stuck.wait)
         submit, arrived, queued = decoding._thread.submit, decoding._arrived, []
         decoding._thread.submit = lambda *call: (queued.append(stuck.is_set()), submit(*call))
@@ -139,7 +139,7 @@ def test_weights_travel_whole_where_no_frame_leaves_the_machine():
     def work(host, rank, memory, mesh):
         mesh.loopback = True
         worker = Worker(job, layout, rank, memory, mesh)
-        worker._all_gather._encoder = None  # so that coding anything fails
+        worker._all_gathers[0]._encoder = None  # so that coding anything fails
         worker.initialize()
         result = take_steps(worker, [1, 2, 3])
         worker.close()

@@ -67,7 +67,7 @@ def test_hosts_that_pack_and_hosts_that_do_not_train_equally(gradients):
         send, kinds = worker.mesh.send, set()
         worker.mesh.send = lambda *each, **more: (kinds.add(each[2]), send(*each, **more))[1]
         worker.mesh.spin, exponents.LEAST_ELEMENTS = True, 1
-        worker._reduce_scatter._backlog.link_is_the_limit = lambda: worker.rank != 2
+        worker.compute._reduce_scatter._backlog.link_is_the_limit = lambda: worker.rank != 2
         return take_steps(worker, range(1, 4)), "packed gradients" in kinds
 
     results, packs = zip(*on_workers(job, layout_of([2, 2]), work), strict=True)

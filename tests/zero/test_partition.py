@@ -6,7 +6,6 @@ import pytest
 from hypothesis import given
 
 from samebits.errors import Refused
-from samebits.graph import cuts
 from samebits.state.blocks import blocks_of
 from samebits.zero import buckets as bucketing
 from samebits.zero.buckets import RING_BUCKETS, Buckets
@@ -79,19 +78,7 @@ def test_between_hosts_a_longer_pass_pays_for_more_buckets():
     assert counts == sorted(set(counts)) and counts[-1] < 1.25 * bucketing.MOST_BUCKETS
 
 
-def test_between_hosts_buckets_end_at_cuts():
-    graph = graph_of(dim=512, layers=6, head_dim=32, ffn=1536)
-    for hosts in (2, 8, 32):
-        buckets = Buckets(graph, layout_of([1] * hosts))
-        assert buckets.segments >= min(len(buckets.buckets), 2 * 6 + 1) > 2
-    assert Buckets(graph, layout_of([8])).segments == 1
-
-
-def test_buckets_follow_a_ranks_compute_within_limits(monkeypatch):
-    """Before they are rounded to whole layers."""
-    monkeypatch.setattr(
-        cuts, "find", lambda graph, find=cuts.find: [find(graph)[i] for i in (0, -1)]
-    )
+def test_buckets_follow_a_ranks_compute_within_limits():
     hosts, many = [1] * 32, [1] * 256
     assert count(hosts, seq=4) == count([32], seq=4) > 3
     assert count(hosts, leaf_rows=2) == count(hosts, micro_batch=2) > count(hosts)

@@ -93,7 +93,7 @@ def test_hosts_finish_backward_before_others_begin_and_owners_hold_no_more_than_
     late = {rank for rank, (leaf,) in enumerate(subtrees) if leaf.lo in (1, 3)}
 
     def work(worker):
-        passes, sums, held = worker._forward_and_backward, worker._reduce_scatter._sums, []
+        passes, sums, held = worker.compute.passes, worker.compute._reduce_scatter._sums, []
         add = sums.add
 
         def in_turn(step):
@@ -108,7 +108,7 @@ def test_hosts_finish_backward_before_others_begin_and_owners_hold_no_more_than_
             add(bucket, node, value)
             held.append(sum(each == bucket for each, _ in list(sums._waiting)))
 
-        worker._forward_and_backward, sums.add = in_turn, counted
+        worker.compute.passes, sums.add = in_turn, counted
         worker._totals.all_reduce(Totals("all are counting", worker.rank))
         return take_steps(worker, [1]), max(held)
 
@@ -142,22 +142,23 @@ def test_each_bucket_of_a_leaf_may_come_from_another_host_in_every_step():
     def work(worker):
         buckets, accumulator, totals = (
             worker._memory.buckets,
-            worker._accumulator.for_micro_batch,
-            worker._loss_totals,
+            worker.compute._accumulator.for_micro_batch,
+            worker._replica.finish,
         )
-        order = leaves[worker.rank :] + leaves[: worker.rank]
-        worker.adopt([Stage(x, tree.Span(0, buckets.segments), worker.rank, 1) for x in leaves])
-        own = [each._replace(level=0, streams=True) for each in worker._micro_batches]
-        worker._micro_batches = own = own[worker.rank :] + own[: worker.rank]
-        worker.assignment.micro_batches = lambda _: own
-        worker._loss_totals = lambda subject, all: totals(subject, {order[0]: all[order[0]]})
+        worker.compute.adopt(
+            [Stage(x, tree.Span(0, buckets.segments), worker.rank, 1) for x in leaves]
+        )
+        own = [each._replace(level=0, streams=True) for each in worker.compute._micro_batches]
+        worker.compute._micro_batches = own = own[worker.rank :] + own[: worker.rank]
+        worker.compute.assignment.micro_batches = lambda _: own
+        worker._replica.finish = lambda step, results: totals(step, results[:1])
 
         def draw(worker, step):
             hosts = np.random.default_rng(step).integers(3, size=(len(buckets.buckets), 3))
             ours = hosts == worker.rank
             parts = [[Part(x, worker.rank, x) for x in leaves if row[x.lo]] for row in ours]
-            worker._shipments = Shipments(parts, worker.rank)
-            worker._accumulator.for_micro_batch = lambda each: Some(
+            worker.compute._shipments = Shipments(parts, worker.rank)
+            worker.compute._accumulator.for_micro_batch = lambda each: Some(
                 accumulator(each), lambda use: ours[buckets.bucket_of[use], each.leaves.lo]
             )
 

@@ -235,6 +235,10 @@ def _voided(source: RunLog, step: int | None) -> tuple[Checkpoint, str, RunState
 def misfits(old: Spec, new: Spec) -> Iterator[str]:
     if old.optimizer.kind != new.optimizer.kind:
         yield f"it has the moments of {old.optimizer.kind}, not of {new.optimizer.kind}"
+    if old.graph.integer_sums != new.graph.integer_sums:
+        yield 'only one has the quanta of train.gradients = "integer"'
+    if old.train.delay != new.train.delay:
+        yield "only one has the weights that train.delay keeps for the next steps"
     before, after = ([info.name for info in spec.graph.parameters] for spec in (old, new))
     yield from (f"it has no parameter {name}" for name in after if name not in before)
     yield from (f"the new model has no parameter {name}" for name in before if name not in after)

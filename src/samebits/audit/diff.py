@@ -94,17 +94,18 @@ def _tensors(
     return found
 
 
-def _read(reader: CheckpointReader, info: ParameterInfo) -> Floats:
+def _read(reader: CheckpointReader, info: ParameterInfo) -> list[Floats]:
     blocks = [block for block in reader.blocks if block.parameter == info.name]
-    return np.concatenate(reader.read(blocks), axis=1)[:, : info.rows]
+    return [np.concatenate(parts)[: info.rows] for parts in zip(*reader.read(blocks), strict=True)]
 
 
-def _compare(name: str, a: Floats, b: Floats) -> TensorDifference | None:
-    if a.shape[1:] != b.shape[1:]:
-        return TensorDifference(name, problem=f"shape {a.shape[1:]} against {b.shape[1:]}")
+def _compare(name: str, a: list[Floats], b: list[Floats]) -> TensorDifference | None:
+    if a[0].shape != b[0].shape:
+        return TensorDifference(name, problem=f"shape {a[0].shape} against {b[0].shape}")
     weights, *moments = (
         int(np.count_nonzero(x.view(np.uint32) != y.view(np.uint32)))
         for x, y in zip(a, b, strict=False)
+        if x.shape == y.shape
     )
     if not weights and not any(moments):
         return None

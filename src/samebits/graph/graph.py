@@ -73,6 +73,11 @@ class Graph(Data, frozen=True, dict=True):
         """What every node of a gradient's tree over the batch is rounded to."""
         return Format.BF16 if self.gradients == "bf16" else Format.FP32
 
+    @property
+    def integer_sums(self) -> bool:
+        """Whether leaves' gradients are added as integers, and not by the tree."""
+        return self.gradients == "integer"
+
     def linear_format(self, source: int) -> Format:
         """That of the linear layers that read node `source`, which share a product in backward."""
         precision = PRECISIONS[self.precision]

@@ -124,8 +124,9 @@ def run_on_ranks(
 
 def load_weights(graph: Graph, source: WeightReader, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
-    shared.require_memory(copy_bytes(graph), "Loading the model")
-    weights, parts = lay_out(graph, Arena.private(copy_bytes(graph)).memory), []
+    nbytes = copy_bytes(graph.parameters)
+    shared.require_memory(nbytes, "Loading the model")
+    weights, parts = lay_out(graph.parameters, Arena.private(nbytes).memory), []
     for info in graph.parameters:
         most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
         parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]

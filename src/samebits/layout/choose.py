@@ -140,7 +140,8 @@ def _candidates(
         for ranks in _placements(hosts, tp, wished=wishes.tp is not None):
             shape = Layout(ranks, tp, (1,) * len(hosts), 1, isa=wishes.isa)
             busiest = max(evenly(shape, graph.leaves), key=leaves_in)
-            for micro_batch in _micro_batches(busiest, wishes):
+            # Integer sums round each leaf by itself, and replicas claim one at a time.
+            for micro_batch in [1] if graph.integer_sums else _micro_batches(busiest, wishes):
                 threads = tuple(
                     wishes.threads or _threads(graph, tp, micro_batch, used and host.cores // used)
                     for host, used in zip(hosts, ranks, strict=True)
@@ -157,7 +158,7 @@ def _candidates(
 
 def _can_wave(spec: Spec, layout: Layout) -> bool:
     """Between hosts, each wave would cost the link a whole gradient."""
-    if not layout.on_one_host or layout.replicas == 1:
+    if not layout.on_one_host or layout.replicas == 1 or spec.graph.integer_sums:
         return False
     if not 1 < spec.graph.leaves / layout.replicas / layout.micro_batch <= MOST_SUBTREES:
         return False

@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.errors import NonFinite
-from samebits.graph.nodes import ParameterInfo
-from samebits.optim import clipping, muon, schedules
+from samebits.graph.nodes import ParameterInfo, Shape
+from samebits.optim import clipping, muon, quanta, schedules
 from samebits.optim.adamw import AdamW
 from samebits.optim.rule import Rates, Rule
 from samebits.optim.sgd import SGD
@@ -36,6 +36,7 @@ class Decision(NamedTuple):
     applies: bool
     scale: float = 0.0
     lr_fraction: float = 0.0
+    floors: Mapping[str, float] = {}  # for integer sums, unless the quanta stay as they are
 
 
 def is_muon(spec: Spec, info: ParameterInfo) -> bool:
@@ -49,8 +50,37 @@ def rule_for(spec: Spec, info: ParameterInfo) -> Rule:
 
 
 def slots(spec: Spec, info: ParameterInfo) -> int:
-    """How many arrays a block's owner holds: the master weights, then the moments."""
-    return 1 + rule_for(spec, info).moments if info.trainable else 1
+    """How many arrays of a block's shape its owner holds: the master weights, the moments, and with
+    a delay the weights that each of the next two steps reads."""
+    return 1 + rule_for(spec, info).moments + 2 * spec.train.delay if info.trainable else 1
+
+
+def has_quanta(spec: Spec, info: ParameterInfo) -> bool:
+    return spec.graph.integer_sums and info.trainable
+
+
+def state_shapes(spec: Spec, info: ParameterInfo, rows: int) -> list[Shape]:
+    """Of the state of some rows: the `slots`, and then each row's quanta for the coming steps."""
+    shapes = [(rows, *info.shape[1:])] * slots(spec, info)
+    return [*shapes, (rows, 1 + spec.train.delay)] if has_quanta(spec, info) else shapes
+
+
+def begin(spec: Spec, info: ParameterInfo, arrays: Sequence[Floats]) -> None:
+    """Complete a state that has only its initial weights."""
+    for weights in _ahead(spec, info, arrays):
+        weights[...] = arrays[0]
+
+
+def weights_read(
+    spec: Spec, info: ParameterInfo, arrays: Sequence[Floats], later: int | None = 0
+) -> Floats:
+    """The weights of the next step's passes, or of a `later` step's. None gives the masters."""
+    ahead = _ahead(spec, info, arrays)
+    return ahead[later] if ahead and later is not None else arrays[0]
+
+
+def _ahead(spec: Spec, info: ParameterInfo, arrays: Sequence[Floats]) -> Sequence[Floats]:
+    return arrays[-3:-1] if spec.train.delay and info.trainable else ()
 
 
 def weight_decay(spec: Spec, info: ParameterInfo) -> float:
@@ -70,7 +100,12 @@ def peak_rate(spec: Spec, info: ParameterInfo) -> float:
 
 
 def decide(
-    spec: Spec, step: int, loss_sum: float | np.float32, count: float, squares: int | None
+    spec: Spec,
+    step: int,
+    loss_sum: float | np.float32,
+    count: float,
+    squares: int | None,
+    peaks: quanta.Peaks | None = None,
 ) -> Decision:
     """Settle a step from its batch's totals. Raises NonFinite if the spec says to stop on it.
 
@@ -91,7 +126,9 @@ def decide(
     scale = clipping.factor(norm, spec.optimizer.clip) / targets
     mean = loss if count else None  # A mean of nothing is not a perfect 0.
     fraction = schedules.fraction(spec.schedule, spec.train.steps, step)
-    return Decision(step, mean, _single(norm), step not in spec.train.skip, scale, fraction)
+    applies = step not in spec.train.skip
+    floors = quanta.floors(spec.graph, peaks) if peaks and applies else {}
+    return Decision(step, mean, _single(norm), applies, scale, fraction, floors)
 
 
 def direction(
@@ -107,12 +144,33 @@ def update(
     decision: Decision,
     arrays: Sequence[Floats],
     gradient: Floats,
-    copy: NDArray[Any] | None,
+    orthogonalized: NDArray[Any] | None = None,
+    copy: NDArray[Any] | None = None,
 ) -> None:
-    """Update some rows of a parameter in place, and write their working `copy` if given."""
-    lr = peak_rate(spec, info) * decision.lr_fraction
-    rates = Rates(decision.step, decision.scale, lr, weight_decay(spec, info))
-    rule_for(spec, info).update(spec.optimizer, rates, arrays, gradient, copy)
+    """Take some rows of a parameter's state through a step, even a skipped one.
+
+    Muon's matrices need their `orthogonalized` direction. `copy` gets any new master weights.
+    """
+    master, ahead = arrays[0], _ahead(spec, info, arrays)
+    if ahead:
+        ahead[0][...] = ahead[1]
+        ahead[1][...] = master
+    if decision.applies:
+        rule, lr = rule_for(spec, info), peak_rate(spec, info) * decision.lr_fraction
+        rates = Rates(decision.step, decision.scale, lr, weight_decay(spec, info))
+        direction = gradient if orthogonalized is None else orthogonalized
+        rule.update(spec.optimizer, rates, arrays[: 1 + rule.moments], direction, copy)
+    if ahead:  # The step after next reads the weights moved on by this step's change.
+        with np.errstate(all="ignore"):
+            np.subtract(master, ahead[1], out=ahead[1])
+            np.add(master, ahead[1], out=ahead[1])
+    if has_quanta(spec, info):
+        coming, step = arrays[-1], decision.step
+        coming[:, 0] = coming[:, -1]
+        if floor := decision.floors.get(info.name):
+            coming[:, -1] = quanta.following(
+                coming[:, -1], gradient, floor, spec.leaves(step), step
+            )
 
 
 def _single(value: float) -> float:

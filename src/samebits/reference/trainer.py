@@ -2,16 +2,18 @@
 
 import time
 from functools import cache
+from operator import add
 
 import numpy as np
 
 from samebits import store
-from samebits.arithmetic import kernels
+from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.errors import Damaged, Diverged
+from samebits.graph.nodes import ParameterInfo
 from samebits.job import Job
-from samebits.optim import clipping, muon, optimizer
+from samebits.optim import clipping, muon, optimizer, quanta
 from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
 from samebits.reference.plain.interpreter import Interpreter
@@ -37,16 +39,20 @@ class Reference:
         self._last: StepRecord | None = None
         self._sums: list[tuple[str, metrics.Total]] = []  # of the last `gradients`
         for info in self.graph.parameters:
-            state = [
-                np.zeros(info.shape, np.float32) for _ in range(optimizer.slots(job.spec, info))
-            ]
+            shapes = optimizer.state_shapes(job.spec, info, info.shape[0])
+            state = self.arrays[info.name] = [np.zeros(shape, np.float32) for shape in shapes]
             state[0][:] = job.initial_rows(info, 0, info.shape[0])
-            self.arrays[info.name] = state
-        masters, seed = {name: state[0] for name, state in self.arrays.items()}, job.spec.train.seed
-        self._passes = (
-            Interpreter(self.graph, masters, seed)
-            if plain
-            else Compiled(self.graph, masters, seed, _ACTIVATION_BYTES)
+            optimizer.begin(job.spec, info, state)
+        self.saturated: set[str] = set()  # the parameters whose last integer sums were
+        self._masters = {name: state[0] for name, state in self.arrays.items()}
+        self._read = {
+            info.name: optimizer.weights_read(job.spec, info, self.arrays[info.name])
+            for info in self.graph.parameters
+        }
+        self._passes = self._passes_on(self._read, plain)
+        # Held-out losses are of the master weights.
+        self._scoring = (
+            self._passes_on(self._masters, plain) if job.spec.train.delay else self._passes
         )
 
     def load(self, place: store.Store, manifest: store.Manifest) -> None:
@@ -73,18 +79,15 @@ class Reference:
                 rows = slice(block.start, block.stop)
                 self._sums += metrics.of_block(name, gradient[rows], self.arrays[name][0][rows])
         self.check()
+        integer = gradients.items() if self.graph.integer_sums else ()
+        peaks = {name: quanta.peak(gradient) for name, gradient in integer}
         sums = metrics.add_by_name(self._sums)
         with naming_bad_data(self.spec, self.job.data, step):
             divisor = metrics.divisor(self.graph, sums, count)
-            decision = optimizer.decide(self.spec, step, loss, divisor, squares)
+            decision = optimizer.decide(self.spec, step, loss, divisor, squares, peaks)
         for info in self.graph.parameters:
-            if decision.applies and info.trainable:
-                state, gradient = self.arrays[info.name], gradients[info.name]
-                if optimizer.is_muon(self.spec, info):
-                    summed, gradient = gradient, np.empty(info.shape, kernels.BF16)
-                    optimizer.direction(self.spec, decision, gradient, state, summed)
-                    muon.orthogonalize(gradient)
-                optimizer.update(self.spec, info, decision, state, gradient, None)
+            if info.trainable:
+                self._update(info, decision, gradients[info.name])
         self.steps, digest, seconds = step, self.digest(), time.perf_counter() - started
         self._last = StepRecord(
             step,
@@ -94,7 +97,8 @@ class Reference:
             seconds,
             digest,
             not decision.applies,
-            metrics=metrics.of_step(self.graph, sums, count),
+            metrics=metrics.of_step(self.graph, sums, count)
+            | metrics.of_saturation(self.saturated, decision.grad_norm),
         )
         return self._last
 
@@ -111,6 +115,8 @@ class Reference:
         self._passes.read_weights()
         gradients: dict[str, Floats] = {}
         self._sums = []
+        if self.graph.integer_sums:
+            return self._integer_sums(step)
         with np.errstate(all="ignore"):
             loss, count, by_use = self._tree(step, Span(0, self.spec.leaves(step)))
             for use, value in zip(self.graph.uses, by_use, strict=True):
@@ -119,7 +125,7 @@ class Reference:
 
     def evaluate(self, dataset: Dataset, batches: int) -> metrics.Metrics:
         """The loss and metrics, without dropout, over the rows of the first `batches` batches."""
-        self._passes.read_weights()
+        self._scoring.read_weights()
         graph = self.graph
         parts: list[tuple[str, metrics.Total]] = []
         end = held_out.rows_used(graph, dataset, batches)
@@ -142,8 +148,58 @@ class Reference:
     def digest(self) -> str:
         return digest.finish(digest.add(digest.of_block(*block) for block in self.state()))
 
+    def _update(self, info: ParameterInfo, decision: optimizer.Decision, gradient: Floats) -> None:
+        state, direction = self.arrays[info.name], None
+        if decision.applies and optimizer.is_muon(self.spec, info):
+            direction = np.empty(info.shape, kernels.BF16)
+            optimizer.direction(self.spec, decision, direction, state, gradient)
+            muon.orthogonalize(direction)
+        optimizer.update(self.spec, info, decision, state, gradient, direction)
+
     def _scorer(self, rows: int) -> held_out.RowScorer:
-        return self._passes.scorer(rows)
+        return self._scoring.scorer(rows)
+
+    def _passes_on(self, weights: dict[str, Floats], plain: bool) -> Interpreter | Compiled:
+        if plain:
+            return Interpreter(self.graph, weights, self.spec.train.seed)
+        return Compiled(self.graph, weights, self.spec.train.seed, _ACTIVATION_BYTES)
+
+    def _leaf(self, step: int, leaf: int) -> tuple[np.float32, int, list[tuple[str, Floats]]]:
+        batch = self.job.batch(step, Span(leaf, leaf + 1))
+        loss, count, by_use = self._passes.gradients(batch, step, leaf * self.graph.leaf_rows)
+        return loss, count, list(zip((x.parameter for x in self.graph.uses), by_use, strict=True))
+
+    def _first_quanta(self) -> None:
+        peaks: dict[str, float] = {}
+        for name, gradient in self._leaf(1, 0)[2]:
+            peaks[name] = max(peaks.get(name, 0.0), quanta.peak(gradient))
+        for name, quantum in quanta.first(self.graph, peaks).items():
+            self.arrays[name][-1].fill(quantum)
+
+    @np.errstate(all="ignore")
+    def _integer_sums(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
+        """A parameter's gradient is NaN if some leaf's was not finite."""
+        if step == 1:
+            self._first_quanta()
+        caps, leaves = quanta.caps(self.graph), self.spec.leaves(step)
+        sizes = {name: self.arrays[name][-1][:, 0] for name in caps}
+        sums = {name: np.zeros(self._masters[name].shape, np.int32) for name in caps}
+        flags = {name: np.zeros(len(sums[name]), np.int32) for name in caps}
+        losses, targets = {}, 0
+        for leaf in range(leaves):
+            losses[Span(leaf, leaf + 1)], count, gradients = self._leaf(step, leaf)
+            targets += count
+            self._sums += metrics.of_pass(self._passes.metrics)
+            offset = np.array([quanta.offset(leaf, leaves)], np.float32)
+            for name, gradient in gradients:
+                total, x = (each.reshape(len(each), -1) for each in (sums[name], gradient))
+                kernels.add_rounded(total, flags[name], x, sizes[name], offset, caps[name], False)
+        self.saturated = {name for name in caps if (flags[name] & quanta.SATURATED).any()}
+        found = {name: np.empty(sums[name].shape, np.float32) for name in caps}
+        for name, gradient in found.items():
+            quanta.gradient(gradient, sums[name], sizes[name])
+            gradient[flags[name] & quanta.NOT_FINITE != 0] = np.nan
+        return tree.fold(Span(0, leaves), losses, add), targets, found
 
     def _tree(self, step: int, span: Span) -> tuple[np.float32, int, list[Floats]]:
         if span.size > self._passes.most_leaves:

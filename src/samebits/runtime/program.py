@@ -1,6 +1,6 @@
 """Programs: a graph's calls, bound to memory and ready to run many times."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from operator import indexOf
 from typing import NamedTuple
@@ -69,11 +69,10 @@ class Bound:
             borrows = (any(x.buffer.root in borrowed for x in call.views()) for call in calls)
             self.calls.insert(indexOf(borrows, True), loan.take)
 
-    def __call__(self) -> list[Array]:
+    def __call__(self, calls: Iterable[Callable[[], object]] | None = None) -> list[Array]:
+        """Make all the calls, or else the first of them."""
         self.run.results, self.run.metrics = [], []
-        with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
-            for call in self.calls:
-                call()
+        _make(self.calls if calls is None else calls)
         return self.run.results
 
     def _array(self, view: View) -> Array:
@@ -86,6 +85,16 @@ class Bound:
         if isinstance(buffer.outside, str):
             return view.on(self._outside(buffer.outside, view))
         return view.on(buffer.outside)
+
+
+def _make(calls: Iterable[Callable[[], object]]) -> None:
+    with np.errstate(all="ignore"):  # a step that isn't finite is the optimizer's to decide
+        for call in calls:
+            call()
+
+
+def _turn() -> None:
+    """Marks the place between a program's forward and backward calls."""
 
 
 def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
@@ -104,6 +113,7 @@ def _for_loss(
 ) -> Builder:
     lowering = Lowering(graph, rows, rank, training, passes=passes)
     lowering.loss()
+    lowering.b.call(_turn)
     if training:
         lowering.backward(recompute)
     return lowering.b
@@ -140,6 +150,9 @@ class Program:
         b = _for_loss(graph, rows, GroupRank.of(group), training, recompute, passes)
         b.run.seed = seed
         self._bound = Bound(b, group, partial(working_copy, weights), arena)
+        self.arena_bytes, calls = self._bound.arena_bytes, self._bound.calls
+        turn = indexOf((getattr(call, "func", None) for call in calls), _turn)
+        self._forward, self._backward = calls[:turn], calls[turn:]
 
     def run(
         self,
@@ -150,10 +163,25 @@ class Program:
         before_use: Callable[[str], None] | None = None,
     ) -> tuple[np.float32, int]:
         """The summed loss and the number of targets, of rows that are one subtree of the batch."""
+        self.forward(batch, step, first_row, before_use)
+        return self.backward(accumulator)
+
+    def forward(
+        self,
+        batch: Mapping[str, Array],
+        step: int,
+        first_row: int,
+        before_use: Callable[[str], None] | None,
+    ) -> None:
+        """The first half of `run`."""
         run = self._bound.run
-        run.batch, run.step, run.first_row = batch, step, first_row
-        run.accumulator, run.before_use = accumulator, before_use
-        loss, mask = self._bound()
+        run.batch, run.step, run.first_row, run.before_use = batch, step, first_row, before_use
+        self._bound(self._forward)
+
+    def backward(self, accumulator: Accumulator | None) -> tuple[np.float32, int]:
+        self._bound.run.accumulator = accumulator
+        _make(self._backward)
+        loss, mask = self._bound.run.results
         return loss[0], int(np.count_nonzero(mask))
 
     def metrics(self) -> list[tuple[str, Array]]:

@@ -104,5 +104,10 @@ def of_step(graph: Graph, sums: Mapping[str, Total], targets: int) -> Metrics:
     return found
 
 
+def of_saturation(parameters: Iterable[str], grad_norm: float | None) -> Metrics:
+    """The parameters whose integer sums were held at their cap, in a step that was finite."""
+    return {} if grad_norm is None else {f"saturated/{name}": 1.0 for name in sorted(parameters)}
+
+
 def if_finite(value: float) -> float | None:
     return value if math.isfinite(value) else None

@@ -6,7 +6,8 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from samebits.errors import Damaged
-from samebits.optim.optimizer import Floats, slots
+from samebits.graph.nodes import Shape
+from samebits.optim.optimizer import Floats, state_shapes
 from samebits.spec import Spec
 from samebits.state import digest
 from samebits.state.blocks import Block, blocks_of
@@ -24,7 +25,7 @@ from samebits.store.shards import (
 
 
 class CheckpointReader:
-    """Reads a checkpoint's blocks. A block's array stacks its master weights and its moments."""
+    """Reads a checkpoint's blocks. A block's arrays are its master weights, and then the rest."""
 
     def __init__(self, store: Store, spec: Spec, checkpoint: Checkpoint) -> None:
         self.store = store
@@ -32,7 +33,8 @@ class CheckpointReader:
         self._where = f"The checkpoint {store.path(checkpoint.folder)}"
         if self.manifest.spec != spec.hash:
             raise Damaged(f"{self._where} was saved under another spec than the run's.")
-        self._parameters = {info.name: (slots(spec, info), info) for info in spec.graph.parameters}
+        self._parameters = {info.name: info for info in spec.graph.parameters}
+        self._spec = spec
         sizes = {block.id: block.size for shard in self.manifest.shards for block in shard.blocks}
         self._homes = {
             block.id: (number, offset, block)
@@ -41,16 +43,16 @@ class CheckpointReader:
         }
         self._checked: set[int] = set()  # the shards whose headers have been read
         misfit = Damaged(f"{self._where} doesn't hold the blocks of the run's spec.")
-        total = sum(4 * count * math.prod(info.shape) for count, info in self._parameters.values())
+        total = sum(self._size(name, info.shape[0]) for name, info in self._parameters.items())
         if total != sum(sizes.values()):
             raise misfit
         self.blocks = [block for blocks in blocks_of(spec.graph).values() for block in blocks]
-        if sizes != {block.id: 4 * math.prod(self._shape(block)) for block in self.blocks}:
+        if sizes != {x.id: self._size(x.parameter, x.stop - x.start) for x in self.blocks}:
             raise misfit
 
-    def read(self, blocks: Sequence[Block]) -> list[Floats]:
-        """Each block's array, checked against its checksum."""
-        arrays = {block.id: [np.empty(self._shape(block), np.float32)] for block in blocks}
+    def read(self, blocks: Sequence[Block]) -> list[list[Floats]]:
+        """Each block's arrays, checked against its checksum."""
+        arrays = {x.id: [np.empty(shape, np.float32) for shape in self._shapes(x)] for x in blocks}
         places: dict[int, list[tuple[int, StoredBlock]]] = {}
         for number, offset, stored in sorted(self._homes[id] for id in arrays):
             places.setdefault(number, []).append((offset, stored))
@@ -63,12 +65,12 @@ class CheckpointReader:
             read_located(self.store, shard, places[number], arrays)
 
         self.store.each(fill, list(places))
-        return [arrays[block.id][0] for block in blocks]
+        return [arrays[block.id] for block in blocks]
 
     def check(self, visit: Callable[[int, dict[int, Floats]], None] | None = None) -> None:
         """Reads every byte and recomputes the step digest. Raises `Damaged`, naming each bad shard.
 
-        `visit` gets each shard's number and arrays, from several threads.
+        `visit` gets each shard's number, and its blocks as flat arrays, from several threads.
         """
 
         def digest_of(number: int) -> digest.Partial | Damaged:
@@ -95,11 +97,12 @@ class CheckpointReader:
         memory = np.empty(shard.size // 4, np.float32)  # One piece, so that it gets huge pages.
         arrays = {}
         for block in shard.blocks:
-            array, memory = memory[: block.size // 4], memory[block.size // 4 :]
-            arrays[block.id] = array.reshape(self._shape(self.blocks[block.id]))
+            arrays[block.id], memory = np.split(memory, [block.size // 4])
         read_shard(self.store, shard, {id: [array] for id, array in arrays.items()})
         return arrays
 
-    def _shape(self, block: Block) -> tuple[int, ...]:
-        count, info = self._parameters[block.parameter]
-        return count, block.stop - block.start, *info.shape[1:]
+    def _shapes(self, block: Block) -> list[Shape]:
+        return state_shapes(self._spec, self._parameters[block.parameter], block.stop - block.start)
+
+    def _size(self, name: str, rows: int) -> int:
+        return 4 * sum(map(math.prod, state_shapes(self._spec, self._parameters[name], rows)))

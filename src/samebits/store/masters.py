@@ -76,7 +76,7 @@ class MastersCopy:
         offset = self._offset(name, start)
         return np.fromfile(self._path, np.float32, math.prod(shape), offset=offset).reshape(shape)
 
-    def _write(self, blocks: list[Block], arrays: list[Floats]) -> None:
+    def _write(self, blocks: list[Block], arrays: list[list[Floats]]) -> None:
         with open(self._path, "r+b") as file:
             for block, array in zip(blocks, arrays, strict=True):
                 file.seek(self._offset(block.parameter, block.start))

@@ -4,26 +4,25 @@ import numpy as np
 
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
-from samebits.layout.stages import MOST_LANES
 from samebits.runtime.program import PassBytes, activation_bytes
-from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
 from samebits.state import metrics
 from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.training.kept_memory import KeptMemory
+from samebits.zero.integer.memory import IntegerMemory, accumulator_bytes
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.snapshot import upload_slots
 from samebits.zero.whole_matrices import MatrixMemory
+from samebits.zero.working_copy import bytes_of_copies
 
 # Room for a rank's totals: a partial digest, its subtrees' losses, times for each host, and stages.
 TOTALS_BYTES = 8192
-TOTALS_BYTES_A_HOST = 32
+TOTALS_BYTES_A_HOST = 48
 TOTALS_BYTES_A_REPLICA = 512
 TOTALS_BYTES_A_NAME = 128  # and the name's own
-# When work moves, a replica's lanes hardly come to more than this many of its usual passes.
-MOST_PASSES_OPEN = 8
+TOTALS_BYTES_A_LEAF = 32  # for integer sums, whose losses come one by one
 
 
 class RememberedSpeeds:
@@ -50,30 +49,35 @@ class HostMemory(ZeroMemory):
         sizes = activation_bytes(
             graph, rows, layout.tp, layout.recompute, layout.groups_fit_on(host)
         )
-        passes = MOST_PASSES_OPEN if layout.replica_bytes else 1
-        own = max(sizes.own, min(passes * sizes.own, layout.replica_bytes // layout.tp))
         kept = kept or KeptMemory()
-        # One for whole passes, those of pipelines, and one in which a group agrees which is next.
-        self.lanes = 2 + MOST_LANES if layout.replica_bytes else 1
         self.speeds = (speeds or RememberedSpeeds()).values
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
-            weights = kept.weights(copy_bytes(graph), whole=len(ranks) >= layout.tp)
-            super().__init__(graph, layout, host, weights, spec.ramp_leaves)
+            nbytes = bytes_of_copies(graph, spec.train.delay)
+            weights = kept.weights(nbytes, whole=len(ranks) >= layout.tp)
+            super().__init__(spec, layout, host, weights)
+            if graph.integer_sums:
+                spaces = kept.accumulators(len(ranks), accumulator_bytes(graph, layout.tp))
+                buckets = len(self.buckets.buckets)
+                self.integers = IntegerMemory(graph, layout, host, buckets, spaces)
             # The room doesn't depend on the number of hosts, so that a resize can keep it.
             least = min((self._rows_at_once(graph, rank // layout.tp) for rank in ranks), default=0)
+            least = rows if graph.integer_sums else least  # since any replica may claim a leaf
             needed = PassBytes(*(size * least // rows for size in sizes))
-            addresses = PassBytes(*(size * passes for size in sizes))
-            kept.prepare(len(ranks), len(firsts), addresses, needed)
+            kept.prepare(len(ranks), len(firsts), sizes, needed)
             regions = zip(firsts, kept.regions, strict=True)
-            self.groups = {first: GroupMemory(layout.tp, x, self.lanes) for first, x in regions}
-            self.arenas = {rank: x[:own] for rank, x in zip(ranks, kept.arenas, strict=True)}
+            self.groups = {first: GroupMemory(layout.tp, x) for first, x in regions}
+            self.arenas = dict(zip(ranks, kept.arenas, strict=True))
             self.matrices = MatrixMemory(spec, layout, self)
         self.spec_hash = spec.hash
 
         room = TOTALS_BYTES + TOTALS_BYTES_A_HOST * len(layout.ranks)
         room += TOTALS_BYTES_A_REPLICA * layout.replicas * bool(layout.replica_bytes)
-        room += sum(TOTALS_BYTES_A_NAME + len(name.encode()) for name in metrics.names(graph))
+        names = metrics.names(graph)
+        if graph.integer_sums:  # Each parameter has a peak, and may have saturated.
+            names += [use.parameter for use in graph.uses] * 2
+            room += TOTALS_BYTES_A_LEAF * graph.leaves
+        room += sum(TOTALS_BYTES_A_NAME + len(name.encode()) for name in names)
         self.totals = shared.array((len(ranks) + 1, room), np.uint8)
         self.totals_in = Barriers([len(ranks)])
         self.result_out = Barriers([1])

@@ -19,16 +19,26 @@ class KeptMemory:
         self.arenas: list[Array] = []
         self.regions: list[shared.Region] = []
         self._shape: tuple[int, int, PassBytes] | None = None
-        self._weights: Array | None = None
+        self._weights = shared.array(0, "u1")
+        self._accumulators: list[Array] = []
 
     def weights(self, nbytes: int, whole: bool) -> Array:
         """Zeros. Pages are kept only by a host that had the `whole` copy, and will again."""
-        if whole and self._weights is not None and shared.is_resident(self._weights):
+        if whole and len(self._weights) == nbytes and shared.is_resident(self._weights):
             self._weights.fill(0)
             shared.record(self._weights)
         else:
             self._weights = shared.array(nbytes, "u1")
         return self._weights
+
+    def accumulators(self, ranks: int, nbytes: int) -> list[Array]:
+        """For each rank's integer sums. They may hold anything."""
+        if [len(each) for each in self._accumulators] == [nbytes] * ranks:
+            for each in self._accumulators:
+                shared.record(each)
+        else:
+            self._accumulators = [shared.array(nbytes, "u1") for _ in range(ranks)]
+        return self._accumulators
 
     def prepare(self, ranks: int, groups: int, room: PassBytes, needed: PassBytes) -> None:
         """Only the activations' pages that are `needed` again are kept."""

@@ -1,8 +1,10 @@
 """The all-reduce of a step's totals. No rank learns them until every rank has given its part."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import reduce
 from operator import add, or_
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -19,6 +21,7 @@ from samebits.training.spot_checks import tally
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh
 
+Key = TypeVar("Key")
 NamedSums = dict[str, tuple[str | None, int]]
 
 
@@ -46,6 +49,9 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     stages: tuple[Stage, ...] = ()
     named: NamedSums = {}  # the sums for metrics, layers' norms and held-out sets
     checks: Tally = Tally()
+    rows: dict[int, int] = {}  # that each host computed
+    peaks: dict[str, float] = {}  # for integer sums: see `optim.quanta`
+    saturated: frozenset[str] = frozenset()
 
     @property
     def exact_sum(self) -> int | None:
@@ -96,9 +102,9 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
             inside = {span: loss for span, loss in values.items() if node.lo <= span.lo < node.hi}
             losses.append((node, float(tree.fold(node, inside, add))))
     squares = add_squares(each.exact_sum for each in parts)
-    compute: dict[int, float] = {}
+    rows = Counter[int]()
     for part in parts:
-        compute |= {host: max(took, compute.get(host, 0)) for host, took in part.compute.items()}
+        rows.update(part.rows)
     digests = [part.partial_digest for part in parts if part.partial_digest]
     return Totals(
         first.subject,
@@ -107,7 +113,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         sum(part.count for part in parts),
         in_decimal(squares),
         reduce(or_, (part.flags for part in parts)),
-        compute,
+        _largest(part.compute for part in parts),
         max(part.seconds for part in parts),
         digest.add_encoded(digests).tobytes() if digests else b"",
         held=(sum(part.held[0] for part in parts), sum(part.held[1] for part in parts)),
@@ -115,7 +121,17 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         byte=max(part.byte for part in parts),
         named=named(item for part in parts for item in part.sums.items()),
         checks=tally.merge([part.checks for part in parts]),
+        rows=dict(rows),
+        peaks=_largest(part.peaks for part in parts),
+        saturated=frozenset(name for part in parts for name in part.saturated),
     )
+
+
+def _largest(parts: Iterable[dict[Key, float]]) -> dict[Key, float]:
+    found: dict[Key, float] = {}
+    for part in parts:
+        found |= {key: max(value, found.get(key, 0)) for key, value in part.items()}
+    return found
 
 
 class TotalsAllReduce:

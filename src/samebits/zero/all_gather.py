@@ -6,7 +6,7 @@ are on one machine, where a copy is cheaper than coding. Where an owner has litt
 one message carries a run of them.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -21,6 +21,7 @@ from samebits.transport.mesh import Mesh, Transfer
 from samebits.zero.differences import Decoder, Encoder
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Partition, Piece, relay_for
+from samebits.zero.working_copy import WorkingCopy
 
 # Coding fewer weights than this in a message would take longer than sending them.
 FEWEST_CODED = 1 << 12
@@ -68,19 +69,23 @@ def _bucket_bytes(partition: Partition) -> list[float]:
 class Checksum:
     """The checksum that some rows of the working copy had when their owner wrote them."""
 
-    __slots__ = ("_checksum", "_host", "stretch", "values")
+    __slots__ = ("_checksum", "_host", "quanta", "stretch", "values")
 
-    def __init__(self, stretch: Piece, memory: ZeroMemory, checksum: Array) -> None:
-        self.stretch = stretch
-        self.values = memory.weights[stretch.info.name][stretch.rows]
-        self._host = memory.host
-        self._checksum = checksum
+    def __init__(self, stretch: Piece, copy: WorkingCopy, host: int, checksum: Array) -> None:
+        name, self.stretch = stretch.info.name, stretch
+        self.values = copy.weights[name][stretch.rows]
+        self.quanta = copy.quanta[name][stretch.rows] if name in copy.quanta else None
+        self._host, self._checksum = host, checksum
 
     def renew(self) -> None:
-        self._checksum[0] = xxh3_64_intdigest(self.values.data)
+        self._checksum[0] = self._current()
+
+    def _current(self) -> int:
+        seed = 0 if self.quanta is None else xxh3_64_intdigest(self.quanta.data)
+        return xxh3_64_intdigest(self.values.data, seed)
 
     def check(self) -> None:
-        if xxh3_64_intdigest(self.values.data) != self._checksum[0]:
+        if self._current() != self._checksum[0]:
             rows = self.stretch.rows
             raise Diverged(
                 f"Host {self._host}'s copy of {self.stretch.info.name} changed in memory after it "
@@ -90,18 +95,26 @@ class Checksum:
 
 
 class WeightShard:
-    """One owner's rows of one bucket, in place in this host's copy, with their checksums."""
+    """One owner's rows of one bucket, in place in a working copy, with their checksums.
 
-    def __init__(self, pieces: list[Piece], memory: ZeroMemory) -> None:
+    `latest` has the same rows in the copy that was written before, which may be this one.
+    """
+
+    def __init__(self, pieces: list[Piece], memory: ZeroMemory, turn: int) -> None:
         self.checksums: list[Checksum] = []
-        self.buffers: dict[str, list[Array]] = {}
+        self.buffers: dict[str, list[Array]] = {}  # the weights first
+        self.latest: dict[str, Array] = {}
+        copy, before = memory.copies[turn], memory.copies[turn - 1]
         for piece in pieces:
             stretches = piece.stretches()
             stored = np.zeros((len(stretches), 1), "<u8")
             for stretch, place in zip(stretches, stored, strict=True):
-                self.checksums.append(Checksum(stretch, memory, place))
+                self.checksums.append(Checksum(stretch, copy, memory.host, place))
             name = piece.info.name
-            self.buffers[name] = [memory.weights[name][piece.rows], stored]
+            self.buffers[name] = [copy.weights[name][piece.rows], stored]
+            self.latest[name] = before.weights[name][piece.rows]
+            if name in copy.quanta:
+                self.buffers[name].append(copy.quanta[name][piece.rows])
 
 
 class Message:
@@ -111,21 +124,19 @@ class Message:
     that size has both as they are. Float32 weights are plain: their differences take 17 to 21 bits.
     """
 
-    __slots__ = ("buckets", "plain", "size", "words")
+    __slots__ = ("buckets", "latest", "plain", "size", "words")
 
     def __init__(
         self, needed: dict[int, list[Piece]], shards: Mapping[int, WeightShard], coded: bool = True
     ) -> None:
         self.buckets = tuple(needed)
-        buffers = [
-            buffer
-            for bucket, pieces in needed.items()
-            for piece in pieces
-            for buffer in shards[bucket].buffers[piece.info.name]
-        ]
+        places = [(shards[at], piece.info.name) for at in needed for piece in needed[at]]
+        buffers = [buffer for shard, name in places for buffer in shard.buffers[name]]
         words = [buffer for buffer in buffers if coded and buffer.itemsize == 2]
         self.words = words if sum(each.size for each in words) >= FEWEST_CODED else []
         self.plain = [buffer for buffer in buffers if not self.words or buffer.itemsize != 2]
+        latest = (shard.latest[name] for shard, name in places)
+        self.latest = [rows for rows in latest if self.words and rows.itemsize == 2]
         self.size = sum(buffer.nbytes for buffer in buffers)
 
     def encode(self, encoder: Encoder, old: list[Array]) -> list[Array | bytes]:
@@ -140,22 +151,36 @@ class Message:
         for buffer in self.plain if coded else (*self.plain, *self.words):
             buffer.data.cast("B")[:], rest = rest[: buffer.nbytes], rest[buffer.nbytes :]
         if coded:
+            for words, latest in zip(self.words, self.latest, strict=True):
+                if not np.may_share_memory(words, latest):
+                    words[...] = latest
             decoder.apply(rest, self.words)
 
     @property
     def op(self) -> str:
         return f"weights {self.buckets[-1]}"
 
-    def arrive(self, memory: ZeroMemory) -> None:
+    def arrive(self, copy: WorkingCopy) -> None:
         for bucket in self.buckets:
-            memory.weights_arrived.arrive(bucket)
+            copy.arrived.arrive(bucket)
+
+
+def _held_elsewhere(message: Message, at_first: bool) -> Iterator[Array]:
+    """What other hosts take a message's differences from: this host's latest, or at first zeros."""
+    for words, latest in zip(message.words, message.latest, strict=True):
+        if not np.may_share_memory(words, latest):
+            yield latest
+        elif at_first:
+            yield np.zeros_like(words)
+        else:
+            yield words.copy()  # which the update checks before it writes over them
 
 
 class _Decoding:
     """Decodes messages as they come: in a thread of its own, so that the mesh's goes on reading."""
 
-    def __init__(self, memory: ZeroMemory, mesh: Mesh) -> None:
-        self._memory, self._mesh = memory, mesh
+    def __init__(self, copy: WorkingCopy, mesh: Mesh) -> None:
+        self._copy, self._mesh = copy, mesh
         self._thread = ThreadPoolExecutor(1, "weights")
         self._behind, self._at_once = Decoder(), Decoder()
         self._arriving: dict[Message, Transfer] = {}
@@ -182,21 +207,25 @@ class _Decoding:
         try:
             with self._mesh.timeline.span("decode", bucket=message.buckets[-1], bytes=len(data)):
                 message.decode(decoder, data)
-            message.arrive(self._memory)
+            message.arrive(self._copy)
         except BaseException as error:
             self._mesh.fail(error)  # forward is waiting for these, and would never ask
 
 
 class WeightAllGather:
-    """One rank's part in keeping its host's copy current: as an owner, and as a relay."""
+    """One rank's part in keeping a working copy current: as an owner, and as a relay."""
 
-    def __init__(self, layout: Layout, rank: int, memory: ZeroMemory, mesh: Mesh) -> None:
-        self._memory, self._mesh = memory, mesh
-        self._rounds = 0
+    def __init__(
+        self, layout: Layout, rank: int, memory: ZeroMemory, mesh: Mesh, turn: int = 0
+    ) -> None:
+        self._memory, self._mesh, self._turn = memory, mesh, turn
+        self._copy = memory.copies[turn]
+        self._rounds = self._uses = 0
         self._awaited: set[int] = set()
-        self._encoder, self._decoding = Encoder(), _Decoding(memory, mesh)
+        self._encoder, self._decoding = Encoder(), _Decoding(self._copy, mesh)
         partition = memory.partition
-        self.own = [WeightShard(list(x.get(rank, {}).values()), memory) for x in partition.runs]
+        shard_of = partial(WeightShard, memory=memory, turn=turn)
+        self.own = [shard_of(list(runs.get(rank, {}).values())) for runs in partition.runs]
         # Each message is listed under the last bucket of its run.
         self._sends: list[list[tuple[int, Message]]] = [[] for _ in self.own]
         self._receives: list[list[tuple[int, Message]]] = [[] for _ in self.own]
@@ -210,8 +239,8 @@ class WeightAllGather:
         def needed_on(host: int, run: list[int], owner: int) -> dict[int, list[Piece]]:
             return {at: pieces for at in run if (pieces := partition.needed_on(host, at, owner))}
 
-        frozen, coded = [len(self.own) - 1], not mesh.loopback
-        for run in (frozen, *runs_of_buckets(_bucket_bytes(partition), layout.size)):
+        frozen, coded = [] if turn else [[len(self.own) - 1]], not mesh.loopback
+        for run in (*frozen, *runs_of_buckets(_bucket_bytes(partition), layout.size)):
             messages: dict[tuple[str, ...], Message] = {}  # hosts that need the same share one
             for host, relay in relays.items():
                 if needed := needed_on(host, run, rank):
@@ -222,7 +251,7 @@ class WeightAllGather:
             # The host before this one sends here first, and the one after it last.
             for owner in reversed(memory.relayed[rank]):
                 if needed := needed_on(memory.host, run, owner):
-                    shards = {at: WeightShard(pieces, memory) for at, pieces in needed.items()}
+                    shards = {at: shard_of(pieces) for at, pieces in needed.items()}
                     self._receives[run[-1]].append((owner, Message(needed, shards, coded)))
                     self._received += [x for shard in shards.values() for x in shard.checksums]
 
@@ -232,20 +261,19 @@ class WeightAllGather:
         Nothing can arrive before the step's totals are all-reduced, so no weight in use changes.
         """
         frozen = len(self.own) - 1
-        # Forward needs the last bucket first. Frozen weights are sent only once.
-        buckets = list(reversed(range(frozen if self._rounds else frozen + 1)))
-        # Other hosts hold what this one does, or at first zeros. The update checks what is copied.
-        held = np.copy if self._rounds else np.zeros_like
+        # Forward needs the last bucket first. Frozen weights are sent only once, for all copies.
+        buckets = list(reversed(range(frozen if self._rounds or self._turn else frozen + 1)))
+        at_first = not self._rounds
         self._rounds += 1
         self._awaited = set(buckets)
         for bucket in buckets:
             for message in self._messages(bucket):
-                self._old[message] = [held(each) for each in message.words]
+                self._old[message] = list(_held_elsewhere(message, at_first))
             for owner, message in self._receives[bucket]:
                 if message.words:
                     self._decoding.expect(owner, step, message)
                 else:
-                    arrive = partial(message.arrive, self._memory)
+                    arrive = partial(message.arrive, self._copy)
                     self._mesh.receive(owner, step, message.op, message.plain, arrive)
         return buckets
 
@@ -259,9 +287,13 @@ class WeightAllGather:
             for message in self._messages(bucket)
         }
         if self.own[bucket].checksums:
-            self._memory.weights_arrived.arrive(bucket)
+            self._copy.arrived.arrive(bucket)
         for relay, message in self._sends[bucket]:
             self._mesh.send(relay, step, message.op, encoded[message], bulk=True)
+
+    def cancel(self) -> None:
+        """The run has stopped before the update, so no owner will send what was expected."""
+        self._awaited.clear()
 
     def _messages(self, bucket: int) -> set[Message]:
         return {message for _, message in self._sends[bucket]}
@@ -277,12 +309,13 @@ class WeightAllGather:
             self._wait(bucket)
 
     def _wait(self, bucket: int) -> None:
-        self._memory.weights_arrived.wait(bucket, self._rounds, self._mesh.spin)
+        self._copy.arrived.wait(bucket, self._rounds, self._mesh.spin)
         self._awaited.discard(bucket)
 
-    def check_received(self, steps: int) -> None:
-        """Check the rows that came from other hosts, once no rank here reads them any more."""
+    def check_received(self) -> None:
+        """After each step that read the copy, check the rows that came from other hosts."""
+        self._uses += 1
         if self._received:
-            self._memory.weights_used.wait(0, steps, self._mesh.spin)
+            self._copy.used.wait(0, self._uses, self._mesh.spin)
         for checksum in self._received:
             checksum.check()

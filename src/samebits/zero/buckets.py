@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import NamedTuple
 
 from samebits.arithmetic.precision import Format
@@ -17,6 +17,8 @@ from samebits.layout.layout import Layout
 OWNER_ELEMENTS = 1 << 16
 # ...but a large model isn't cut finer than this, which already overlaps all but its last 2%.
 MOST_BUCKETS = 48
+# Integer sums have far fewer bytes, so fewer buckets give frames as large, and a tail as short.
+INTEGER_BUCKETS = 12
 # Between hosts it is cut up to this much finer, while a micro-batch has these FLOP a message.
 MOST_FINER = 16
 FLOPS_A_MESSAGE = 1 << 27
@@ -58,11 +60,13 @@ class Buckets:
         self._one_host = one_host = layout.on_one_host
         elements = OWNER_ELEMENTS if one_host else _between_hosts(graph, layout, self.dense_size)
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
+        if graph.integer_sums:  # whose embeddings are dense
+            sizes = list(map(math.prod, self.shapes))
+            self.buckets = _group(sizes, max(target, sum(sizes) // INTEGER_BUCKETS))
+        else:
+            self.buckets = _group(dense, target)
         found = cuts.find(graph)
-        self.buckets = _group(dense, target, [] if one_host else [cut.use for cut in found])
-        # Work moves between hosts in whole buckets, so these are the cuts at which it can.
-        edges = {bucket.uses.start for bucket in self.buckets if not one_host}
-        self.cuts = [found[0], *(cut for cut in found[1:-1] if cut.use in edges), found[-1]]
+        self.cuts = [found[0], found[-1]]
         self.segments = len(self.cuts) - 1
         self.bucket_of = [index for index, each in enumerate(self.buckets) for _ in each.uses]
 
@@ -75,12 +79,13 @@ class Buckets:
 
         # A lone replica has nothing to merge. Its owners sum a parameter's gradient where its first
         # use left it, at level 0, unless that is sparse. So its buffers are float32.
-        self._alone = alone = layout.replicas == 1
+        self._alone = alone = layout.replicas == 1 and not graph.integer_sums
         first = {use.parameter: index for index, use in reversed(list(enumerate(graph.uses)))}
         self.in_place = {name: use for name, use in first.items() if alone and dense[use]}
         # An embedding that nothing else reads keeps only the rows that were looked up.
         counts = Counter(use.parameter for use in graph.uses)
-        self.looked_up = {x.parameter for x in graph.uses if x.sparse and counts[x.parameter] == 1}
+        sparse_uses = [] if graph.integer_sums else [use for use in graph.uses if use.sparse]
+        self.looked_up = {use.parameter for use in sparse_uses if counts[use.parameter] == 1}
         self.sums = graph.gradient_format
         self.dtype = (Format.FP32 if alone else self.sums).dtype
 
@@ -151,26 +156,12 @@ def _aligned(elements: int) -> int:
     return padded_size(elements, 32)
 
 
-def _group(sizes: list[int], target: int, cut_at: Sequence[int]) -> list[Bucket]:
-    """Runs of about `target` elements. A size of 0 marks a sparse use, which goes alone.
-
-    The uses between two cuts stay together, unless they are too many for one bucket. Then they stay
-    apart from others. Either way, most buckets end at a cut.
-    """
-    weights, starts = list(sizes), set()  # a use that must stay with the one before weighs nothing
-    for start, stop in pairwise(cut_at):
-        if (size := sum(sizes[start:stop])) > 1.5 * target:
-            starts |= {start, stop}
-            weights[stop - 1] *= sizes[stop - 1] > target / 16  # such as a norm's gain
-        elif start < stop:
-            weights[start:stop] = [size * (size > target / 16 or start not in starts)] + [0] * (
-                stop - start - 1
-            )
+def _group(sizes: list[int], target: int) -> list[Bucket]:
+    """Runs of about `target` elements. A size of 0 marks a sparse use, which goes alone."""
     buckets: list[Bucket] = []
     filled = 0
-    for use, (size, weight) in enumerate(zip(sizes, weights, strict=True)):
-        fits = not weight or (use not in starts and filled + weight / 2 <= target)
-        if size and filled and fits:
+    for use, size in enumerate(sizes):
+        if size and filled and filled + size / 2 <= target:
             buckets[-1] = Bucket(range(buckets[-1].uses.start, use + 1), False)
             filled += size
         else:

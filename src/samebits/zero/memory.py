@@ -1,21 +1,20 @@
 """What the ranks of one host share: the partition, one copy of the weights, and their gradients."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
 from samebits.arithmetic.kernels import Array
-from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment, MicroBatch
 from samebits.layout.layout import Layout
 from samebits.layout.stages import SPARE_LEVELS
-from samebits.runtime.weights import lay_out
+from samebits.spec import Spec
 from samebits.system import shared
-from samebits.system.shared import Barriers
 from samebits.zero.buckets import Buckets, sparse_header
 from samebits.zero.partition import Partition, relay_for
 from samebits.zero.shipments import ShipmentQueue
+from samebits.zero.working_copy import working_copies
 
 
 class GradientBuffers:
@@ -82,22 +81,20 @@ class GradientBuffers:
 
 
 class ZeroMemory:
-    """Each set of barriers has one for each bucket. There is a queue for each `tp_rank`.
+    """There is a queue for each `tp_rank`.
 
-    `weight_bytes` are shared zeros for the working copy. `ramp` has the counts of leaves that some
-    steps have in place of the graph's.
+    `weight_bytes` are shared zeros for the working copies.
     """
 
-    def __init__(
-        self, graph: Graph, layout: Layout, host: int, weight_bytes: Array, ramp: Iterable[int] = ()
-    ) -> None:
+    def __init__(self, spec: Spec, layout: Layout, host: int, weight_bytes: Array) -> None:
+        graph = spec.graph
         graph.check_degree(layout.tp)
         ranks = layout.ranks_on(host)
         self.host = host
         self.buckets = Buckets(graph, layout)
         self.partition = Partition(graph, layout, self.buckets)
         self.even_assignment = BatchAssignment.even(layout, graph.leaves, self.buckets.segments)
-        smaller = (BatchAssignment.even(layout, leaves) for leaves in ramp)
+        smaller = (BatchAssignment.even(layout, leaves) for leaves in spec.ramp_leaves)
         depth = max(each.depth() for each in (self.even_assignment, *smaller))
         self.levels = depth + SPARE_LEVELS * bool(layout.replica_bytes)
         self.relayed: dict[int, list[int]] = {rank: [] for rank in ranks}
@@ -108,14 +105,11 @@ class ZeroMemory:
 
         # A host touches only the slices of its own ranks' `tp_rank`s.
         self.weight_bytes = weight_bytes
-        self.weights = lay_out(graph, self.weight_bytes)
-        self.weights_arrived = Barriers(
-            [
-                sum(bool(self.partition.needed_on(host, bucket, owner)) for owner in runs)
-                for bucket, runs in enumerate(self.partition.runs)
-            ]
-        )
-        self.weights_used = Barriers([len(ranks)])
+        senders = [
+            sum(bool(self.partition.needed_on(host, bucket, owner)) for owner in runs)
+            for bucket, runs in enumerate(self.partition.runs)
+        ]
+        self.copies = working_copies(graph, spec.train.delay, weight_bytes, senders, len(ranks))
 
         self.gradients = {rank: GradientBuffers(self.buckets, self.levels) for rank in ranks}
         self.queues = {
@@ -124,3 +118,7 @@ class ZeroMemory:
             )
             for tp_rank in {rank % layout.tp for rank in ranks}
         }
+
+    def turn_of(self, step: int) -> int:
+        """Which of the working copies a step reads."""
+        return step % len(self.copies)

@@ -6,7 +6,7 @@ weights, which forward and backward read.
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -33,34 +33,31 @@ Reader = Callable[[Store, Manifest, Mapping[int, Sequence[Array]]], None]  # as 
 class _Stretch(NamedTuple):
     """A few blocks that are checked, updated and digested while they are in cache."""
 
-    checksum: Checksum  # of these rows of the working copy
-    arrays: list[Array]  # the master weights, then the moments
+    copies: list[Checksum]  # of these rows of each working copy
+    arrays: list[Array]  # as `optimizer.state_shapes` has them
+    first_own: int  # 1 if the master weights are the working copy, and have its checksum
     gradient: Callable[[], Array]  # if it is trainable
     within: slice  # of the rows that the rank owns of the parameter
     blocks: list[tuple[Block, list[Array]]]
-    state_checksums: dict[int, int]  # by index in `arrays`, for all but the working copy
+    state_checksums: dict[int, int]  # by index in `arrays`
 
     @property
     def piece(self) -> Piece:
-        return self.checksum.stretch
+        return self.copies[0].stretch
 
-    def renew_checksums(self) -> None:
-        self.checksum.renew()
-        # Float32 masters are the working copy.
-        self.renew_state(first=0 if self.piece.info.downcast else 1)
-
-    def renew_state(self, first: int) -> None:
-        for slot in range(first, len(self.arrays)):
+    def renew_state(self, first: int, stop: int | None = None) -> None:
+        for slot in range(first, stop or len(self.arrays)):
             self.state_checksums[slot] = xxh3_64_intdigest(self.arrays[slot].data)
 
-    def check(self, rank: int) -> None:
-        """Raises unless every byte is as `renew_checksums` saw it."""
-        self.checksum.check()
-        self.check_state(rank, first=0)
+    def check(self, rank: int, turn: int | None) -> None:
+        """Raises unless the state, and that working copy, are as they were written."""
+        if turn is not None:
+            self.copies[turn if self.piece.info.trainable else 0].check()
+        self.check_state(rank, self.state_checksums)
 
-    def check_state(self, rank: int, first: int) -> None:
+    def check_state(self, rank: int, slots: Container[int]) -> None:
         for slot, checksum in self.state_checksums.items():
-            if slot >= first and xxh3_64_intdigest(self.arrays[slot].data) != checksum:
+            if slot in slots and xxh3_64_intdigest(self.arrays[slot].data) != checksum:
                 piece, what = self.piece, "moments" if slot else "master weights"
                 raise Diverged(
                     f"Rank {rank}'s {what} of {piece.info.name} changed in memory after they were "
@@ -73,40 +70,46 @@ class _Stretch(NamedTuple):
 class ShardedOptimizer:
     """One rank's shard of the optimizer's state, as in ZeRO.
 
-    Where the working copy is float32, its rows are the master weights, held just once.
+    Where the only working copy is float32, its rows are the master weights, held just once.
+    `shards` has this rank's rows of each working copy, by bucket.
     """
 
     def __init__(
-        self, spec: Spec, layout: Layout, rank: int, memory: ZeroMemory, shards: list[WeightShard]
+        self,
+        spec: Spec,
+        layout: Layout,
+        rank: int,
+        memory: ZeroMemory,
+        shards: list[list[WeightShard]],
     ) -> None:
-        self._spec, self._rank = spec, rank
+        self._spec, self._rank, self._turn_of = spec, rank, memory.turn_of
         pieces = [piece for runs in memory.partition.runs for piece in runs.get(rank, {}).values()]
         self.gradients = SummedGradients(spec.graph, layout.tp, rank, memory, pieces)
-        shapes = []
-        for piece in pieces:
-            info = piece.info
-            count = optimizer.slots(spec, info)  # how many arrays to allocate for this piece
-            if not info.downcast:
-                count -= 1  # the master weights are in the working copy
-            shapes.append((count, *piece.shape))
-        held = {}
-        for piece, space in zip(pieces, _carve(shapes), strict=True):
-            name, arrays = piece.info.name, list(space)
-            if not piece.info.downcast:
-                arrays.insert(0, memory.weights[name][piece.rows])
-            held[name] = piece, arrays
+        held = _allocate(spec, pieces, memory)
+        # Those of the next step, for integer sums.
+        self.quanta = {
+            name: arrays[-1][:, 0]
+            for name, (piece, arrays) in held.items()
+            if optimizer.has_quanta(spec, piece.info)
+        }
 
-        def stretch(checksum: Checksum) -> _Stretch:
-            piece, arrays = held[checksum.stretch.info.name]
-            rows = piece.within(checksum.stretch.rows.start, checksum.stretch.rows.stop)
+        def stretch(copies: Sequence[Checksum]) -> _Stretch:
+            own = copies[0].stretch
+            piece, arrays = held[own.info.name]
+            rows = piece.within(own.rows.start, own.rows.stop)
             blocks = [
                 (block, [array[piece.within(block.start, block.stop)] for array in arrays])
-                for block in checksum.stretch.blocks
+                for block in own.blocks
             ]
+            first_own = int(_is_its_own_copy(spec, piece))
             gradient = self.gradients.reader(piece.info.name, rows)
-            return _Stretch(checksum, [array[rows] for array in arrays], gradient, rows, blocks, {})
+            views = [array[rows] for array in arrays]
+            return _Stretch(list(copies), views, first_own, gradient, rows, blocks, {})
 
-        self._buckets = [[stretch(checksum) for checksum in shard.checksums] for shard in shards]
+        self._buckets = [
+            [stretch(copies) for copies in zip(*(x.checksums for x in of_bucket), strict=True)]
+            for of_bucket in zip(*shards, strict=True)
+        ]
         self._by_name: dict[str, list[_Stretch]] = {}
         for each in self._stretches():
             self._by_name.setdefault(each.piece.info.name, []).append(each)
@@ -130,6 +133,7 @@ class ShardedOptimizer:
         for each in self._stretches():
             piece = each.piece
             each.arrays[0][:] = job.initial_rows(piece.info, piece.rows.start, piece.rows.stop)
+            optimizer.begin(self._spec, piece.info, each.arrays)
         return self.finish_loading()
 
     def read(self, store: Store, manifest: Manifest, read: Reader) -> None:
@@ -137,14 +141,35 @@ class ShardedOptimizer:
         read(store, manifest, {block.id: arrays for block, arrays in self.blocks()})
 
     def finish_loading(self) -> digest.Partial:
-        """Write the working copy and the checksums from new master weights, and digest them."""
-        for each in self._stretches():
-            if each.piece.info.downcast:
-                kernels.convert(each.checksum.values, each.arrays[0])
-            each.renew_checksums()
-        digests = [self.update(bucket, None) for bucket in range(len(self._buckets))]
+        """Take the checksums of a new state, and digest it. `write_copy` must follow."""
+        digests = []
+        for stretches in self._buckets:
+            for each in stretches:
+                each.renew_state(each.first_own)
+                if each.first_own:
+                    each.copies[0].renew()
+            digests.append(digest.add(_digest(each) for each in stretches))
         self.frozen_digest = digests[-1]
         return digest.add(digests)
+
+    def write_copy(self, bucket: int, turn: int, later: int | None) -> None:
+        """Write a working copy with what the next step reads, or one so many steps `later`.
+
+        With None it gets the master weights.
+        """
+        for each in self._buckets[bucket]:
+            each.check(self._rank, None)
+            if each.first_own:
+                each.copies[0].check()
+            self._write_copy(each, turn, later)
+
+    def set_quanta(self, first: Mapping[str, float]) -> None:
+        """Give all rows of each parameter one quantum, for every step up to the first update's."""
+        for name, quantum in first.items():
+            for each in self._by_name.get(name, ()):
+                each.check(self._rank, None)
+                each.arrays[-1].fill(quantum)
+                each.renew_state(each.first_own)
 
     def squares(self, bucket: int) -> int | None:
         """The sum of squares of the gradients that this bucket finishes."""
@@ -153,11 +178,11 @@ class ShardedOptimizer:
     def write_direction(self, decision: optimizer.Decision, name: str, out: Array) -> None:
         """Muon's first stage, on this rank's rows of a matrix. It touches only their momentum."""
         for each in self._by_name[name]:
-            each.check_state(self._rank, first=1)
+            each.check_state(self._rank, slots=[1])
             optimizer.direction(
                 self._spec, decision, out[each.within], each.arrays, each.gradient()
             )
-            each.renew_state(first=1)
+            each.renew_state(first=1, stop=2)
 
     def layer_squares(self) -> Iterator[tuple[str, metrics.Total]]:
         """What this rank's blocks add to their layers' norms. Ask before the update."""
@@ -167,44 +192,75 @@ class ShardedOptimizer:
                 yield from metrics.of_block(block.parameter, gradient, arrays[0])
 
     def update(
-        self,
-        bucket: int,
-        decision: optimizer.Decision | None,
-        orthogonalized: Callable[[str], Array] | None = None,
+        self, bucket: int, decision: optimizer.Decision, orthogonalized: Callable[[str], Array]
     ) -> digest.Partial:
-        """Apply the optimizer's rule to this rank's blocks of one bucket, and return their digest.
+        """Apply the step to this rank's blocks of one bucket, and return their digest.
 
-        With no `decision`, the blocks are only checked and digested. `orthogonalized` gives this
-        rank's rows of a matrix after Muon's second stage.
+        It writes over the working copy that the step read. `orthogonalized` gives this rank's rows
+        of a matrix after Muon's second stage.
         """
-        digests = []
+        spec, turn, digests = self._spec, self._turn_of(decision.step), []
         for each in self._buckets[bucket]:
-            each.check(self._rank)
-            if decision and decision.applies:
-                info, gradient = each.piece.info, each.gradient()
-                if orthogonalized and optimizer.is_muon(self._spec, info):
-                    gradient = orthogonalized(info.name)[each.within]
-                copy = each.checksum.values if info.downcast else None
-                optimizer.update(self._spec, info, decision, each.arrays, gradient, copy)
-                each.renew_checksums()
-            digests += [digest.of_block(*block) for block in each.blocks]
+            each.check(self._rank, turn)
+            info, direction = each.piece.info, None
+            if decision.applies and optimizer.is_muon(spec, info):
+                direction = orthogonalized(info.name)[each.within]
+            # The rule's kernel can write the copy while the new weights are in its registers.
+            at_once = info.downcast and decision.applies and not spec.train.delay
+            copy = each.copies[turn].values if at_once else None
+            optimizer.update(spec, info, decision, each.arrays, each.gradient(), direction, copy)
+            each.renew_state(each.first_own)
+            self._write_copy(each, turn, spec.train.delay, has_weights=at_once)
+            digests.append(_digest(each))
         return digest.add(digests)
 
     def check_frozen(self) -> None:
         """The blocks that no update reads."""
         for each in self._buckets[-1]:
-            each.check(self._rank)
+            each.check(self._rank, 0)
 
-    def check_all(self) -> None:
+    def check_all(self, turn: int | None = None) -> None:
+        """The state, and the working copy of a `turn`, or else the only one."""
         for each in self._stretches():
-            each.check(self._rank)
+            each.check(self._rank, turn if self._spec.train.delay else 0)
+
+    def _write_copy(
+        self, each: _Stretch, turn: int, later: int | None, has_weights: bool = False
+    ) -> None:
+        copy = each.copies[turn]
+        if not has_weights and not each.first_own:
+            source = optimizer.weights_read(self._spec, each.piece.info, each.arrays, later)
+            kernels.convert(copy.values, source)
+        if copy.quanta is not None:
+            copy.quanta[:] = each.arrays[-1][:, later or 0]
+        copy.renew()
 
 
-def _carve(shapes: Sequence[tuple[int, ...]]) -> list[Array]:
-    """Zeroed arrays from one allocation, which is large enough to get huge pages."""
-    space = np.zeros(sum(map(math.prod, shapes)), np.float32)
-    arrays = []
-    for shape in shapes:
-        arrays.append(space[: math.prod(shape)].reshape(shape))
-        space = space[math.prod(shape) :]
-    return arrays
+def _digest(stretch: _Stretch) -> digest.Partial:
+    return digest.add(digest.of_block(*block) for block in stretch.blocks)
+
+
+def _is_its_own_copy(spec: Spec, piece: Piece) -> bool:
+    info = piece.info
+    return not info.downcast and not (spec.train.delay and info.trainable)
+
+
+def _allocate(
+    spec: Spec, pieces: Sequence[Piece], memory: ZeroMemory
+) -> dict[str, tuple[Piece, list[Array]]]:
+    """Each piece's state, as zeros from one allocation, which is large enough for huge pages."""
+    shapes = {}
+    for piece in pieces:
+        of_piece = optimizer.state_shapes(spec, piece.info, piece.shape[0])
+        shapes[piece.info.name] = of_piece[1:] if _is_its_own_copy(spec, piece) else of_piece
+    space = np.zeros(sum(math.prod(x) for each in shapes.values() for x in each), np.float32)
+    held = {}
+    for piece in pieces:
+        name, arrays = piece.info.name, []
+        if _is_its_own_copy(spec, piece):
+            arrays.append(memory.copies[0].weights[name][piece.rows])
+        for shape in shapes[name]:
+            arrays.append(space[: math.prod(shape)].reshape(shape))
+            space = space[math.prod(shape) :]
+        held[name] = piece, arrays
+    return held

@@ -7,7 +7,7 @@ from samebits.state.spot_checks import Kind
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker
-from tests.training import test_pipelines
+from tests.training import test_balancing
 from tests.training.harness import (
     gather,
     job_of,
@@ -22,6 +22,7 @@ from tests.training.spot_checks import bad_core
 ALWAYS = 1e9  # a budget that pays for a full round in every step, on any machine
 STEPS = 20
 MUON = Optimizer(kind="muon", lr=3e-3)
+LATE = {"optimizer": MUON, "gradients": "integer", "delay": 1}
 
 
 def rounds_with(layout, faults, optimizer=None, errs=lambda step: True):
@@ -95,9 +96,10 @@ def test_no_step_is_cleared_from_the_first_that_a_core_got_wrong():
         (layout_of([4, 2], tp=2, micro_batch=2), {"precision": "int8", "gradients": "bf16"}, None),
         (layout_of([3, 0, 1], tp=2, recompute=True), {"optimizer": MUON, "skip": (5, 6)}, None),
         (layout_of([1, 2, 1]), {"batch": 2, "precision": "bf16"}, None),
-        (test_pipelines.layout_of([2, 1, 1], micro_batch=2), {}, test_pipelines.reshuffle),
+        (test_balancing.layout_of([2, 1, 1], micro_batch=2), {}, test_balancing.reshuffle),
+        (layout_of([2, 2, 2], tp=2, micro_batch=1), LATE, None),
     ],
-    ids=["int8", "TP over TCP, Muon, skips", "hosts without rows", "handed-over layers"],
+    ids=["int8", "TP over TCP, Muon, skips", "hosts without rows", "moving rows", "delay"],
 )
 def test_sound_hosts_agree_on_every_kind_and_no_bit_moves(layout, changes, before):
     job = job_of(*llama(layers=2), **changes)

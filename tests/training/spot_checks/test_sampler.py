@@ -14,9 +14,10 @@ def drawn(counts):
     sampler, found = Sampler(lambda hash: Result(0, 0, 0, hash)), []
     for step, count in enumerate(counts):
         sampler.start(step, [KIND] * bool(step), 0.0)
+        sampler.place.phase = "forward"
         for x in np.arange(count, dtype=np.float32)[:, None]:
             sampler.watched(NativeCall("convert", (x, x), (), ()), lambda: None)()
-        sample = sampler.stop()
+        sample = sampler.stop(step)
         assert sample.missed(KIND) == (step > 0 and not sample.pieces)
         found.append(int(sample.pieces[0].inputs.view("f4")[0]) if sample.pieces else None)
     return found[1:]
@@ -30,3 +31,7 @@ def test_a_count_that_varies_is_missed_only_at_first():
     found = drawn([1000, 2] * 20)
     assert found[0] is None
     assert set(found[1:]) == {0, 1}
+
+
+def test_a_step_without_calls_is_no_turn():
+    assert drawn([5, 0, 5, 0])[::2] == [None, None]

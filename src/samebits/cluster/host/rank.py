@@ -165,6 +165,7 @@ class Rank:
             last = step == plan.until or bool(part.flags & STOP)
             tracer.after(step)
             if last:
+                worker.compute.halt()
                 self._report(Stopping())
                 tracer.finish()
             if last or part.flags & SAVE or plan.saves_at(step):

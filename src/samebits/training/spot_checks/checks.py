@@ -43,20 +43,24 @@ class SpotChecks:
         self._clock = time.perf_counter if mesh.spin else time.process_time
         self._steps = 0
         self._began = self._seconds = self._cost = 0.0
-        self._kinds: list[Kind] = []  # of this step's round
+        self._kinds: dict[int, list[Kind]] = {}  # of each open step's round
         self._given: list[Piece] | None = None  # in the step before, if that had a round
 
     def begin(self, step: int) -> None:
-        self._steps += 1
-        self._began = self._clock()
-        self.enter("forward")
-        self._kinds = kinds = self._schedule.choose(step)
+        """Before the step's first pass. With a delay, the step before is still open."""
+        if not self._kinds:
+            self._began = self._clock()
+        self._kinds[step] = kinds = self._schedule.choose(step)
         if self._budget and (kinds or not self._schedule.taken):
             affordable = STEPS_A_PIECE * self._schedule.income / self._byte_seconds()
             self._sampler.start(step, kinds, affordable)
 
+    def work_on(self, step: int | None) -> None:
+        """This thread's next calls are of that step, or with None of no step."""
+        self._sampler.place.step = step
+
     def enter(self, phase: Phase) -> None:
-        self._sampler.phase = phase
+        self._sampler.place.phase = phase
 
     def redo(self, step: int) -> Tally:
         """Redo the pieces of the step before, and return this rank's part of the tally."""
@@ -94,17 +98,19 @@ class SpotChecks:
         return Round(step - 1, tuple(kinds), total.agreed, self._cleared, difference, turns)
 
     def end(self, step: int, updated: bool) -> None:
-        if (sample := self._sampler.stop()) and self._kinds:
+        kinds = self._kinds.pop(step)
+        if (sample := self._sampler.stop(step)) and kinds:
             # A kind that this rank no longer computes can't hold back the others. But a step that
             # was skipped says nothing of the update.
-            due = (kind for kind in self._kinds if updated or kind.phase != "update")
+            due = (kind for kind in kinds if updated or kind.phase != "update")
             self._coverage.add(step, (kind for kind in due if not sample.missed(kind)))
             began, self._given = time.thread_time(), list(sample.pieces)
             if (checker := self._checker(self._mesh.rank, step)) != self._mesh.rank:
                 self._mesh.send(checker, step, "pieces", pieces.encode(self._given), bulk=True)
             self._cost = sample.seconds + time.thread_time() - began
         # The first step also lowers programs and touches memory, which earns no checks.
-        self._seconds = self._clock() - self._began if self._steps > 1 else 0.0
+        self._seconds = self._clock() - self._began if self._steps else 0.0
+        self._steps, self._began = self._steps + 1, self._clock()
 
     def _byte_seconds(self) -> float:
         _, held_seconds = self._mesh.held  # for which the link was the limit

@@ -22,7 +22,13 @@ from samebits.state.spot_checks import Kind, Result
 MOST_BYTES = 1 << 23  # of a piece's arrays, as far as its kernel can be cut
 LEAST_BYTES = 1 << 18  # below which a smaller piece is hardly cheaper
 # The outputs that a kernel also reads, by their place among its arrays.
-IN_PLACE = {"scatter_add": (0,), "cross_entropy_leaves": (1,), "adamw": (0, 1, 2), "sgd": (0, 1)}
+IN_PLACE = {
+    "scatter_add": (0,),
+    "add_rounded": (0, 1),
+    "cross_entropy_leaves": (1,),
+    "adamw": (0, 1, 2),
+    "sgd": (0, 1),
+}
 # Panels differ between instruction sets. A product that is redone without them checks them too.
 PACK, _PANELS = "pack", (1, 2)
 _HEADS = "H"  # can't be cut without renumbering the key heads

@@ -14,6 +14,7 @@ from samebits.training.spot_checks.pieces import PACK, Capture, Piece
 Key = tuple[Phase, str]  # a `Kind` that is quick to make
 # How many calls a kind has may depend on the data. One is drawn from the fewest in so many steps.
 _STEPS_COUNTED = 8
+_OLDEST = -1
 
 
 class Sample:
@@ -23,22 +24,35 @@ class Sample:
         self.step, self.wanted = step, wanted  # for some kinds, the number of the call to take
         self.affordable = affordable
         self.counts: dict[Key, int] = {}
+        self.lately: set[Key] = set()  # the kinds that the steps before had
         self.pieces: list[Piece] = []
         self.seconds = 0.0
 
     def missed(self, kind: Kind) -> bool:
-        """Whether it had calls of a wanted kind, but too few to reach the one to take."""
+        """Whether a wanted kind had too few calls to reach the one to take.
+
+        With none it was missed only if the rank ran passes lately, but none in this step.
+        """
         key = kind.phase, kind.kernel
-        return key in self.wanted and key in self.counts
+        idle = not any(phase == "forward" for phase, _ in self.counts)
+        sat_out = idle and key in self.lately and kind.phase in ("forward", "backward")
+        return key in self.wanted and (key in self.counts or sat_out)
+
+
+class Place(threading.local):
+    """Where a thread is. One that has never said only reduces the oldest open step's gradients."""
+
+    phase: Phase = "reduction"
+    step: int | None = _OLDEST
 
 
 class Sampler:
-    """`phase` is that of the thread which made this. All other threads only reduce gradients."""
+    """With `train.delay`, two steps are open at once."""
 
     def __init__(self, result: Callable[[str], Result]) -> None:
-        self.phase: Phase = "forward"
-        self._result, self._thread = result, threading.get_ident()
-        self._sample: Sample | None = None
+        self.place, self._result = Place(), result
+        self._samples: dict[int | None, Sample] = {}
+        self._oldest = 0
         self._counts = deque[dict[Key, int]](maxlen=_STEPS_COUNTED)
 
     def watched(self, described: NativeCall, call: Call) -> Call:
@@ -50,13 +64,15 @@ class Sampler:
         random, wanted = Random(step), {}
         for kind in kinds:
             key = kind.phase, kind.kernel
-            fewest = min(counts.get(key, 0) for counts in self._counts)
+            fewest = min((counts[key] for counts in self._counts if key in counts), default=0)
             wanted[key] = int(random.random() * fewest)
-        self._sample = Sample(step, wanted, affordable)
+        self._samples[step] = Sample(step, wanted, affordable)
+        self._samples[step].lately.update(*self._counts)
+        self._oldest = min(each.step for each in self._samples.values())
 
-    def stop(self) -> Sample | None:
-        sample, self._sample = self._sample, None
-        if sample:
+    def stop(self, step: int) -> Sample | None:
+        self._oldest = step + 1
+        if sample := self._samples.pop(step, None):
             self._counts.append(dict(sample.counts))
         return sample
 
@@ -66,9 +82,12 @@ class Sampler:
         return [Kind(*key) for key in self._counts[-1]] if self._counts else []
 
     def _run(self, described: NativeCall, call: Call) -> None:
-        if (sample := self._sample) is None:
+        if not self._samples:
             return call()
-        key = self.phase if threading.get_ident() == self._thread else "reduction", described.name
+        step = self._oldest if self.place.step == _OLDEST else self.place.step
+        if (sample := self._samples.get(step)) is None:
+            return call()
+        key = self.place.phase, described.name
         number = sample.counts.get(key, 0)
         sample.counts[key] = number + 1
         if sample.wanted.get(key) != number or sample.wanted.pop(key, None) is None:

@@ -1,0 +1,39 @@
+"""A rank's compute side: forward and backward, and the gradient's way to its owners.
+
+    replica      the programs of one rank of a TP group, and the passes that it runs
+    assigned     for the tree: leaves are assigned before the step
+    rebalancing  rank 0 gives slow hosts fewer of those
+    claimed      for integer sums: leaves are claimed during the step, in a thread of their own
+    claims       the messages for that
+
+`training.worker.Worker` is the owner side, and calls this one.
+"""
+
+from collections.abc import Callable
+from typing import Protocol, TypeVar
+
+from samebits.training.totals import Totals
+
+Result = TypeVar("Result")
+
+
+class ComputeSide(Protocol):
+    """Each step's calls come in the order of these methods."""
+
+    def allow(self, step: int) -> None:
+        """The step's weights are here or on their way, so its passes may begin."""
+
+    def passes(self, step: int) -> Totals:
+        """This rank's part of the losses, once it has run all its passes."""
+
+    def reduce(self, step: int, part: Totals) -> Totals:
+        """`part` with the size of this rank's shard of the gradient, once all of that has come."""
+
+    def all_reduce(self, step: int, part: Totals) -> Totals:
+        """Everyone's totals of a step, or of the start after it."""
+
+    def between_passes(self, function: Callable[[], Result]) -> Result:
+        """Run something that needs the replica, after all the steps that are allowed."""
+
+    def halt(self) -> None:
+        """No more steps will be asked for. Work on a later one is thrown away."""

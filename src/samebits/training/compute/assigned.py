@@ -1,0 +1,111 @@
+"""The compute side for sums by the tree. Each replica's subtrees are assigned before the step."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from msgspec.structs import replace
+
+from samebits.layout.assignment import BatchAssignment
+from samebits.layout.layout import Layout
+from samebits.layout.stages import Stage
+from samebits.spec import Spec
+from samebits.system import shared
+from samebits.training.compute import Result
+from samebits.training.compute.rebalancing import Rebalancing
+from samebits.training.compute.replica import Replica
+from samebits.training.host_memory import HostMemory
+from samebits.training.totals import Totals, TotalsAllReduce, in_decimal
+from samebits.transport.mesh import Mesh
+from samebits.zero.accumulator import GradientAccumulator
+from samebits.zero.reduce_scatter import ReduceScatter
+from samebits.zero.sharded_optimizer import ShardedOptimizer
+from samebits.zero.shipments import Shipments
+
+
+class AssignedCompute:
+    """Passes run in the caller's thread. Where it hides time, another reduces behind them."""
+
+    def __init__(
+        self,
+        spec: Spec,
+        layout: Layout,
+        memory: HostMemory,
+        mesh: Mesh,
+        replica: Replica,
+        optimizer: ShardedOptimizer,
+        totals: TotalsAllReduce,
+    ) -> None:
+        self._spec, self._layout, self._memory, self._mesh = spec, layout, memory, mesh
+        self._replica, rank = replica, mesh.rank
+        self._rebalancing = Rebalancing(spec, layout, memory, mesh, totals)
+        self._accumulator = GradientAccumulator(layout, rank, memory, replica.clock)
+        self._reduce_scatter = ReduceScatter(spec.graph, layout, rank, memory, optimizer, mesh)
+        self._thread = ThreadPoolExecutor(1, "gradients")
+        self._reducing: Future[int | None] | None = None
+        self._told: Sequence[Stage] = ()
+        self._steps = 0
+        replica.start_stealing()
+        self.adopt(memory.even_assignment.stages)
+
+    def allow(self, step: int) -> None:
+        """Take the stages that rank 0 has told, or else even ones if the batch has a new size."""
+        told, self._told, leaves = self._told, (), self._spec.leaves(step)
+        if told or leaves != self.assignment.root.size:
+            self.adopt(told or BatchAssignment.even(self._layout, leaves).stages)
+
+    def passes(self, step: int) -> Totals:
+        replica, accumulator = self._replica, self._accumulator
+        self._steps += 1
+        overlap = self._micro_batches and self._memory.buckets.move_early
+        self._reducing = self._thread.submit(self._reduce_behind, step) if overlap else None
+        accumulator.begin(self._shipments, self._micro_batches, self._steps)
+        programs = [
+            replica.program(step, each.leaves.size, accumulator.loan(each))
+            for each in self._micro_batches
+        ]
+        replica.clock.restart()
+        results = []
+        for each, program in zip(self._micro_batches, programs, strict=True):
+            replica.forward(program, step, each.leaves)
+            taker = accumulator.for_micro_batch(each)
+            results.append(replica.backward(program, step, each.leaves, taker))
+        return replica.finish(step, results)
+
+    def reduce(self, step: int, part: Totals) -> Totals:
+        squares = shared.result_of(self._reducing) if self._reducing else self._reduce(step)
+        return replace(part, squares=in_decimal(squares))
+
+    def all_reduce(self, step: int, part: Totals) -> Totals:
+        leaves = self._spec.leaves(step + 1)
+        self._reduce_scatter.expect(leaves)  # which peers may send once they have these totals
+        together = self._rebalancing.step if self._steps else self._rebalancing.start
+        total = together(part, leaves)
+        self._told = total.stages
+        return total
+
+    def between_passes(self, function: Callable[[], Result]) -> Result:
+        return function()
+
+    def halt(self) -> None:
+        self._thread.shutdown()
+
+    def adopt(self, stages: Sequence[Stage]) -> None:
+        """Compute these from the next step on."""
+        layout, memory, rank = self._layout, self._memory, self._mesh.rank
+        if layout.replicas == 1 and len(stages) > 1:  # It sums in place: see `Buckets.in_place`.
+            raise ValueError(f"A lone replica computes the batch as one stage, not as {stages}.")
+        self.assignment = BatchAssignment(layout, max(each.leaves.hi for each in stages), stages)
+        self._micro_batches = self.assignment.micro_batches(rank // layout.tp)
+        memory.gradients[rank].will_use(self._micro_batches)
+        parts = self.assignment.parts_on(memory.host, rank % layout.tp)
+        self._shipments = Shipments([parts] * len(memory.buckets.buckets), rank)
+
+    def _reduce(self, step: int) -> int | None:
+        return self._reduce_scatter.run(self._shipments, step, self._steps)
+
+    def _reduce_behind(self, step: int) -> int | None:
+        try:
+            return self._reduce(step)
+        except BaseException as error:
+            self._mesh.fail(error)  # backward may be waiting for this thread, and would never ask
+            raise

@@ -1,0 +1,140 @@
+"""The compute side for integer sums. A replica claims one leaf after another while the step runs.
+
+It claims the next as each backward pass begins. If there is none, that pass is its last of the
+step, and its buckets leave as they are finished. Passes have a thread of their own, so that with
+`train.delay` they go on to the next step while the owner side finishes this one.
+"""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from samebits.arithmetic.tree import Span
+from samebits.layout.layout import Layout
+from samebits.optim import quanta
+from samebits.spec import Spec
+from samebits.training.compute import Result
+from samebits.training.compute.claims import Answer, Claims
+from samebits.training.compute.replica import PassResult, Replica
+from samebits.training.host_memory import HostMemory
+from samebits.training.totals import Totals, TotalsAllReduce, in_decimal
+from samebits.transport.mesh import Mesh
+from samebits.zero.integer.accumulator import IntegerAccumulator, PeakFinder
+from samebits.zero.integer.reduce_scatter import IntegerReduceScatter
+from samebits.zero.sharded_optimizer import ShardedOptimizer
+
+
+class _Pace(NamedTuple):
+    """The seconds that the last pass took, without its waits. Zeros until there has been one."""
+
+    backward: float = 0.0
+    whole: float = 0.0
+
+
+class ClaimedCompute:
+    def __init__(
+        self,
+        spec: Spec,
+        layout: Layout,
+        memory: HostMemory,
+        mesh: Mesh,
+        replica: Replica,
+        optimizer: ShardedOptimizer,
+        totals: TotalsAllReduce,
+    ) -> None:
+        self._spec, self._memory, self._mesh = spec, memory, mesh
+        self._replica, self._totals = replica, totals
+        graph, sums = spec.graph, memory.integers
+        self._claims = Claims(spec, layout, mesh)
+        self._accumulator = IntegerAccumulator(
+            graph, layout, mesh.rank, memory, sums, replica.clock
+        )
+        self._reduce_scatter = IntegerReduceScatter(spec, layout, memory, sums, optimizer, mesh)
+        self._computing = ThreadPoolExecutor(1, "passes", replica.start_stealing)
+        self._shipping = ThreadPoolExecutor(1, "gradients")
+        self._shipping.submit(sums.sums[mesh.rank].will_use)
+        self._running: dict[int, Future[Totals]] = {}
+        self._pace, self._news = _Pace(), 0.0
+        self._halted = threading.Event()
+
+    def allow(self, step: int) -> None:
+        self._running[step] = self._computing.submit(self._claim_and_compute, step)
+        self._shipping.submit(self._ship, step)
+
+    def passes(self, step: int) -> Totals:
+        return self._running.pop(step).result()
+
+    def reduce(self, step: int, part: Totals) -> Totals:
+        squares, peaks = self._reduce_scatter.collect(step)
+        finite = part.squares is not None
+        return replace(part, squares=in_decimal(squares if finite else None), peaks=peaks)
+
+    def all_reduce(self, step: int, part: Totals) -> Totals:
+        return self._totals.all_reduce(part)
+
+    def between_passes(self, function: Callable[[], Result]) -> Result:
+        return self._computing.submit(function).result()
+
+    def halt(self) -> None:
+        self._halted.set()
+
+    def first_peaks(self) -> dict[str, float]:
+        """Of this rank's slices of the gradient of the run's first leaf, in float32."""
+        replica, leaf = self._replica, Span(0, 1)
+        finder = PeakFinder(self._spec.graph, self._memory.integers.sums[self._mesh.rank])
+        program = replica.program(1, 1)
+        replica.forward(program, 1, leaf)
+        replica.backward(program, 1, leaf, finder)
+        return finder.peaks
+
+    def _claim_and_compute(self, step: int) -> Totals:
+        replica, accumulator = self._replica, self._accumulator
+        answer = self._claim(step, busy=0.0)
+        replica.program(step, 1)  # made before the clock starts
+        accumulator.begin_step(self._memory.copies[self._memory.turn_of(step)].quanta)
+        replica.clock.restart()
+        results = []
+        while (leaf := self._wait_for(answer)) is not None:
+            result, answer = self._compute(step, leaf)
+            results.append(result)
+        part = replica.finish(step, results)
+        flags = accumulator.end_step()
+        saturated = frozenset(name for name in flags if flags[name] & quanta.SATURATED)
+        finite = not any(each & quanta.NOT_FINITE for each in flags.values())
+        return replace(part, squares="0" if finite else None, saturated=saturated)
+
+    def _compute(self, step: int, leaf: int) -> tuple[PassResult, Answer]:
+        replica, clock, leaves = self._replica, self._replica.clock, Span(leaf, leaf + 1)
+        program, began = replica.program(step, 1), clock.seconds()
+        replica.forward(program, step, leaves)
+        self._stop_if_halted()
+        answer, turned = self._claim(step, busy=self._pace.backward), clock.seconds()
+        offset = quanta.offset(leaf, self._spec.leaves(step))
+        self._accumulator.begin_leaf(offset, is_last=lambda: answer() is None)
+        result = replica.backward(program, step, leaves, self._accumulator)
+        if self._pace.whole:  # The first pass also touches memory, and says little of the next.
+            self._news = clock.seconds() - began
+        self._pace = _Pace(clock.seconds() - turned, clock.seconds() - began)
+        return result, answer
+
+    def _claim(self, step: int, busy: float) -> Answer:
+        news, self._news = self._news, 0.0
+        return self._claims.ask(step, busy, news)
+
+    def _wait_for(self, answer: Answer) -> int | None:
+        self._stop_if_halted()
+        with self._replica.clock.paused("claim wait"):
+            return answer()
+
+    def _stop_if_halted(self) -> None:
+        if self._halted.is_set():
+            raise InterruptedError("nobody will ask for this step")
+
+    def _ship(self, step: int) -> None:
+        try:
+            self._reduce_scatter.ship(step)
+        except BaseException as error:
+            self._mesh.fail(error)  # the owners are waiting for this thread, and would never ask

@@ -1,0 +1,153 @@
+"""One rank's part in its replica: its TP group, its activations' memory and its programs."""
+
+from collections.abc import Callable, Sequence
+from functools import cache, partial
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic.tree import Span
+from samebits.data import Dataset
+from samebits.job import Job
+from samebits.layout.layout import Layout
+from samebits.runtime.gradients import Accumulator
+from samebits.runtime.program import Arena, Loan, Program
+from samebits.runtime.scoring import Scorer
+from samebits.state import held_out, metrics
+from samebits.system import shared
+from samebits.system.stopwatch import Stopwatch
+from samebits.tensor_parallel.group import Alone, Group
+from samebits.tensor_parallel.shared_memory import SharedGroup
+from samebits.tensor_parallel.tcp import MeshGroup
+from samebits.training.host_memory import HostMemory
+from samebits.training.spot_checks.checks import SpotChecks
+from samebits.training.totals import Totals, merge, named
+from samebits.transport.mesh import Mesh
+from samebits.zero.all_gather import WeightAllGather
+
+
+class PassResult(NamedTuple):
+    leaves: Span
+    loss: np.float32  # summed
+    targets: int
+    sums: list[tuple[str, metrics.Total]]
+
+
+class Replica:
+    """For the one thread that computes. `clock` times it, without its waits for other replicas."""
+
+    def __init__(
+        self,
+        job: Job,
+        layout: Layout,
+        memory: HostMemory,
+        mesh: Mesh,
+        all_gathers: Sequence[WeightAllGather],
+        checks: SpotChecks,
+    ) -> None:
+        self._job, self._layout, self._memory, self._mesh = job, layout, memory, mesh
+        self._all_gathers, self._checks, self._span = all_gathers, checks, mesh.timeline.span
+        self.clock, self.group = Stopwatch(mesh.timeline), _group_of(layout, memory, mesh)
+        # Where ranks outnumber cores, the kernel's scheduler evens them out.
+        self._steals = mesh.spin and layout.ranks[memory.host] > 1
+        seen_by_all = memory.arenas[mesh.rank]
+        self._arena = Arena(seen_by_all) if self._steals else Arena.private(len(seen_by_all))
+        self._programs: dict[tuple[int, int, bool], Program] = {}
+        self._scorer = cache(self._new_scorer)
+
+    def start_stealing(self) -> None:
+        """From now on this thread and the host's other ranks help each other while they wait."""
+        if self._steals:
+            first = self._layout.ranks_on(self._memory.host).start
+            self._memory.board.join(self._mesh.rank - first)
+
+    def program(self, step: int, leaves: int, loan: Loan | None = None) -> Program:
+        """For passes of so many leaves, on the working copy that `step` reads."""
+        spec, turn = self._job.spec, self._memory.turn_of(step)
+        if (key := (turn, leaves, loan is None)) not in self._programs:
+            with self._span("lower"):
+                self._programs[key] = Program(
+                    spec.graph,
+                    leaves * spec.graph.leaf_rows,
+                    self.group,
+                    self._memory.copies[turn].weights,
+                    spec.train.seed,
+                    self._layout.recompute,
+                    arena=self._arena._replace(loan=loan),
+                )
+            if self._steals:
+                with self._span("first touch"):
+                    shared.will_use(self._arena.memory[: self._programs[key].arena_bytes])
+        return self._programs[key]
+
+    def forward(self, program: Program, step: int, leaves: Span) -> None:
+        batch, first_row = self._job.batch(step, leaves), leaves.lo * self._job.spec.graph.leaf_rows
+        self._checks.work_on(step)
+        self._checks.enter("forward")
+        with self._span("forward", step=step):
+            program.forward(batch, step, first_row, self._waiter(step))
+
+    def backward(
+        self, program: Program, step: int, leaves: Span, accumulator: Accumulator
+    ) -> PassResult:
+        self._checks.enter("backward")
+        with self._span("backward", step=step):
+            loss, count = program.backward(accumulator)
+        return PassResult(leaves, loss, count, metrics.of_pass(program.metrics()))
+
+    def finish(self, step: int, results: Sequence[PassResult]) -> Totals:
+        """This rank has run its passes of `step`, since `clock` was restarted."""
+        memory, spec = self._memory, self._job.spec
+        memory.copies[memory.turn_of(step)].used.arrive()
+        compute = {memory.host: self.clock.seconds()} if results else {}
+        if self.group.index or not results:  # every rank of a replica has the same losses
+            return Totals(f"step {step}", self._mesh.rank, compute=compute)
+        part = Totals(
+            f"step {step}",
+            self._mesh.rank,
+            tuple((each.leaves, float(each.loss)) for each in results),
+            sum(each.targets for each in results),
+            compute=compute,
+            rows={memory.host: sum(each.leaves.size for each in results) * spec.graph.leaf_rows},
+            named=named(item for each in results for item in each.sums),
+        )
+        return merge(Span(0, spec.leaves(step)), [part]) if len(results) > 1 else part
+
+    def score(self, dataset: Dataset, batches: int, step: int) -> Totals:
+        """This rank's part of a held-out set's totals, with the working copy that `step` read."""
+        graph, rank = self._job.spec.graph, self._mesh.rank
+        parts: list[tuple[str, metrics.Total]] = []
+        end = held_out.rows_used(graph, dataset, batches)
+        own = self._memory.even_assignment.micro_batches(rank // self._layout.tp)
+        scorer = partial(self._scorer, self._memory.turn_of(step))
+        self._checks.work_on(None)
+        for first in range(0, end, graph.batch):
+            for each in own:
+                lo, hi = (min(first + edge * graph.leaf_rows, end) for edge in each.leaves)
+                if lo < hi:
+                    rows, wait = Span(lo, hi), self._waiter(step)
+                    totals = held_out.score(scorer, dataset, rows, graph.leaf_rows, wait)
+                    parts += zip(held_out.names(graph), totals, strict=True)
+        return Totals("the held-out loss", rank, named=named([] if self.group.index else parts))
+
+    def _new_scorer(self, turn: int, rows: int) -> Scorer:
+        graph, weights = self._job.spec.graph, self._memory.copies[turn].weights
+        return Scorer(graph, rows, self.group, weights, self._arena, metrics=True)
+
+    def _waiter(self, step: int) -> Callable[[str], None]:
+        """What a pass calls before it first reads a parameter."""
+        all_gather = self._all_gathers[self._memory.turn_of(step)]
+
+        def wait_for(parameter: str) -> None:
+            if all_gather.is_awaited(parameter):
+                with self.clock.paused("weight wait"):
+                    all_gather.wait_for(parameter)
+
+        return wait_for
+
+
+def _group_of(layout: Layout, memory: HostMemory, mesh: Mesh) -> Group:
+    ranks = layout.group_of(mesh.rank)
+    if on_this_host := memory.groups.get(ranks[0]):
+        return SharedGroup(on_this_host, mesh.rank % layout.tp, mesh.spin, mesh.timeline)
+    return Alone() if layout.tp == 1 else MeshGroup(mesh, ranks)

@@ -1,0 +1,148 @@
+"""Where backward writes for integer sums: each leaf's gradient is rounded, and added to one sum."""
+
+import math
+from collections.abc import Callable, Mapping
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.kernels import Array
+from samebits.graph.graph import Graph
+from samebits.layout.layout import Layout
+from samebits.optim import quanta
+from samebits.runtime.gradients import Writer
+from samebits.system.stopwatch import Stopwatch
+from samebits.zero.integer.memory import IntegerMemory, Sums
+from samebits.zero.memory import ZeroMemory
+
+
+class IntegerAccumulator:
+    """Takes one rank's leaves of a step, and tells its host of each bucket that is finished."""
+
+    def __init__(
+        self,
+        graph: Graph,
+        layout: Layout,
+        rank: int,
+        zero: ZeroMemory,
+        memory: IntegerMemory,
+        clock: Stopwatch,
+    ) -> None:
+        self._uses, self._caps, self._clock = graph.uses, quanta.caps(graph), clock
+        self._sums, tp_rank = memory.sums[rank], rank % layout.tp
+        self._written, self._read = memory.written[tp_rank], memory.read[tp_rank]
+        self._buckets, self._bucket_of = zero.buckets, zero.partition.bucket_of
+        self._rows: dict[str, slice] = {}  # this rank's, of all that have quanta
+        for info in graph.parameters:
+            if info.name in self._sums.of:
+                count = len(self._sums.of[info.name])
+                start = tp_rank * count if info.split else 0
+                self._rows[info.name] = slice(start, start + count)
+        self._offset, self._flags = self._sums.offset, self._sums.flags
+        self._calls: dict[Writer, Callable[[], object]] = {}
+        self._steps = 0
+
+    def begin_step(self, quanta: Mapping[str, Array]) -> None:
+        self._steps += 1
+        self._quanta, self._leaves = quanta, 0
+        self._touched: set[str] = set()
+        self._finished = 0  # buckets
+        for flags in self._flags.values():
+            flags.fill(0)
+
+    def begin_leaf(self, offset: float, is_last: Callable[[], bool]) -> None:
+        """`is_last` is asked as late as possible, since its answer may come from another host."""
+        self._leaves += 1
+        self._offset[0], self._is_last = offset, is_last
+
+    def dense(self, use: int, writer: Writer) -> None:
+        name = self._uses[use].parameter
+        sums = self._sums.of[name]
+        gradient = self._sums.scratch[: sums.size].reshape(sums.shape)
+        if writer not in self._calls:
+            self._calls[writer] = writer(gradient, ())
+        self._calls[writer]()
+        first = self._touch(name)
+        self._add(name, sums, gradient, slice(None), self._flags[name], first)
+        self._done(use)
+
+    def sparse(self, use: int, rows: Array, values: Array) -> None:
+        name = self._uses[use].parameter
+        sums, flags = self._sums.of[name], self._flags[name]
+        if self._touch(name):
+            sums.fill(0)
+        some_sums, some_flags = sums[rows], flags[rows]
+        self._add(name, some_sums, values, rows, some_flags, first=False)
+        sums[rows], flags[rows] = some_sums, some_flags
+        self._done(use)
+
+    def end_step(self) -> dict[str, int]:
+        """Returns the flags of each parameter that has any."""
+        while self._finished < len(self._buckets.buckets):  # all of them, after no leaves
+            self._finish_bucket()
+        flags = {name: int(np.bitwise_or.reduce(rows)) for name, rows in self._flags.items()}
+        return {name: each for name, each in flags.items() if each}
+
+    def _add(
+        self,
+        name: str,
+        sums: Array,
+        gradient: Array,
+        rows: Array | slice,
+        flags: Array,
+        first: bool,
+    ) -> None:
+        shape = len(sums), math.prod(sums.shape[1:])
+        sizes, cap = self._quanta[name][self._rows[name]][rows], self._caps[name]
+        kernels.add_rounded(
+            sums.reshape(shape), flags, gradient.reshape(shape), sizes, self._offset, cap, first
+        )
+
+    def _touch(self, name: str) -> bool:
+        """Whether this is the step's first write to a parameter's sums."""
+        if name in self._touched:
+            return False
+        self._touched.add(name)
+        self._wait_until_read(self._bucket_of[name])
+        return True
+
+    def _done(self, use: int) -> None:
+        if use != self._buckets.buckets[self._buckets.bucket_of[use]].uses[-1]:
+            return
+        with self._clock.paused("claim wait"):
+            last = self._is_last()
+        if last:
+            self._finish_bucket()
+
+    def _finish_bucket(self) -> None:
+        bucket = self._finished
+        self._wait_until_read(bucket)
+        self._sums.leaves[bucket] = self._leaves
+        self._written.arrive(bucket)
+        self._finished += 1
+
+    def _wait_until_read(self, bucket: int) -> None:
+        """The last step's sums must have been coded."""
+        with self._clock.paused("buffer wait"):
+            self._read.wait(bucket, self._steps - 1)
+
+
+class PeakFinder:
+    """Takes one leaf's gradient, and keeps only each parameter's largest magnitude."""
+
+    def __init__(self, graph: Graph, sums: Sums) -> None:
+        self._uses, self._sums = graph.uses, sums
+        self.peaks: dict[str, float] = {}
+
+    def dense(self, use: int, writer: Writer) -> None:
+        shape = self._sums.of[self._uses[use].parameter].shape
+        gradient = self._sums.scratch[: math.prod(shape)].reshape(shape)
+        writer(gradient, ())()
+        self._note(use, gradient)
+
+    def sparse(self, use: int, rows: Array, values: Array) -> None:
+        self._note(use, values)
+
+    def _note(self, use: int, gradient: Array) -> None:
+        name = self._uses[use].parameter
+        self.peaks[name] = max(self.peaks.get(name, 0.0), quanta.peak(gradient))

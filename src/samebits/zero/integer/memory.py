@@ -1,0 +1,71 @@
+"""The integer accumulators of a host's ranks, and how they tell each other of finished buckets."""
+
+import math
+
+import numpy as np
+
+from samebits.arithmetic.kernels import Array
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import padded_size
+from samebits.layout.layout import Layout
+from samebits.system import shared
+from samebits.system.shared import Barriers
+from samebits.zero.buckets import local_shape
+
+_LINE = 16  # values in a cache line
+
+
+def local_shapes(graph: Graph, tp: int) -> dict[str, tuple[int, ...]]:
+    """Of one rank's slice of each parameter that gets a gradient."""
+    used = {use.parameter for use in graph.uses}
+    return {info.name: local_shape(info, tp) for info in graph.parameters if info.name in used}
+
+
+def accumulator_bytes(graph: Graph, tp: int) -> int:
+    """One rank's: its sums, and room for one parameter's float32 gradient."""
+    sizes = [padded_size(math.prod(shape), _LINE) for shape in local_shapes(graph, tp).values()]
+    return 4 * (sum(sizes) + max(sizes, default=0))
+
+
+class Sums:
+    """One rank's sums `of` each parameter, and how many `leaves` each bucket's are of.
+
+    The rounding's `offset` and `flags` are shared too, so that other ranks can help with it.
+    """
+
+    def __init__(self, graph: Graph, tp: int, buckets: int, memory: Array) -> None:
+        self._memory = memory
+        self.leaves = shared.array(max(1, buckets), np.int64)
+        self.of: dict[str, Array] = {}
+        self.offset = shared.array(1, np.float32)
+        self.flags: dict[str, Array] = {}
+        shapes, space = local_shapes(graph, tp), memory.view(np.int32)
+        flags = shared.array(sum(shape[0] for shape in shapes.values()), np.int32)
+        for name, shape in shapes.items():
+            self.flags[name], flags = np.split(flags, [shape[0]])
+            self.of[name] = space[: math.prod(shape)].reshape(shape)
+            space = space[padded_size(math.prod(shape), _LINE) :]
+        self.scratch = space.view(np.float32)
+
+    def will_use(self) -> None:
+        shared.will_use(self._memory)
+
+
+class IntegerMemory:
+    """`spaces` has `accumulator_bytes` of shared memory for each of the host's ranks.
+
+    For each `tp_rank` and bucket, `written` opens in each step once every replica here has added
+    its last leaf, and `read` once their sums may be written over.
+    """
+
+    def __init__(
+        self, graph: Graph, layout: Layout, host: int, buckets: int, spaces: list[Array]
+    ) -> None:
+        ranks = layout.ranks_on(host)
+        self.sums = {
+            rank: Sums(graph, layout.tp, buckets, space)
+            for rank, space in zip(ranks, spaces, strict=True)
+        }
+        groups = {rank % layout.tp: layout.dp_group_on(host, rank % layout.tp) for rank in ranks}
+        self.written = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}
+        self.read = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}

@@ -1,0 +1,160 @@
+"""The reduce-scatter of integer sums, bucket by bucket, while a host's last backward pass runs.
+
+Each rank takes the rows of the owners that it stands in for, adds the host's replicas, and sends
+one frame to each. A frame says how many leaves it has, so an owner needs no plan of who took which:
+a bucket is whole when its leaves add up to the step's.
+"""
+
+import math
+import struct
+import threading
+from functools import partial, reduce
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic.kernels import Array
+from samebits.layout.layout import Layout
+from samebits.optim import clipping, quanta
+from samebits.spec import Spec
+from samebits.system.loop import Callback
+from samebits.transport.frames import BadFrame
+from samebits.transport.mesh import Mesh, Transfer
+from samebits.zero.integer.coding import Decoder, Encoder
+from samebits.zero.integer.memory import IntegerMemory
+from samebits.zero.memory import ZeroMemory
+from samebits.zero.partition import Piece
+from samebits.zero.sharded_optimizer import ShardedOptimizer
+
+_LABEL = struct.Struct("<3I")  # the step, the bucket, and how many leaves
+_OPERATION = "integer sums"
+
+
+class Reduced(NamedTuple):
+    """What an owner's rows of the gradient add to the step's totals."""
+
+    squares: int | None
+    peaks: dict[str, float]
+
+
+class _Total:
+    """An owner's pieces of one bucket and step, end to end. Hold `changed` to touch it."""
+
+    def __init__(self, pieces: list[Piece]) -> None:
+        sizes = [math.prod(piece.shape) for piece in pieces]
+        self.flat = np.zeros(sum(sizes), np.int32)
+        parts = np.split(self.flat, np.cumsum(sizes)[:-1])
+        self.parts = [x.reshape(piece.shape) for x, piece in zip(parts, pieces, strict=True)]
+        self.leaves = 0
+        self.changed = threading.Condition()
+
+    def count(self, leaves: int) -> None:
+        self.leaves += leaves
+        self.changed.notify()
+
+
+class IntegerReduceScatter:
+    """One rank's part: `ship` as a relay for other hosts' owners, and `collect` as an owner."""
+
+    def __init__(
+        self,
+        spec: Spec,
+        layout: Layout,
+        zero: ZeroMemory,
+        memory: IntegerMemory,
+        optimizer: ShardedOptimizer,
+        mesh: Mesh,
+    ) -> None:
+        self._spec, self._tp, self._optimizer, self._mesh = spec, layout.tp, optimizer, mesh
+        tp_rank = mesh.rank % layout.tp
+        self._written, self._read = memory.written[tp_rank], memory.read[tp_rank]
+        self._replicas = [memory.sums[rank] for rank in layout.dp_group_on(zero.host, tp_rank)]
+        owners = [owner for owner in zero.relayed[mesh.rank] if owner % layout.tp == tp_rank]
+        runs = zero.partition.runs[:-1]
+        self._relayed = [{x: list(run[x].values()) for x in owners if x in run} for run in runs]
+        self._own = {
+            bucket: list(run[mesh.rank].values())
+            for bucket, run in enumerate(runs)
+            if mesh.rank in run
+        }
+        self._in_flight = 1 + spec.train.delay
+        self._totals = {
+            (turn, bucket): _Total(pieces)
+            for turn in range(self._in_flight)
+            for bucket, pieces in self._own.items()
+        }
+        self._leaving: list[list[Transfer]] = [[] for _ in runs]
+        self._encoder, self._decoder = Encoder(), Decoder()
+        self._steps = 0
+        mesh.listen(_OPERATION, self._room_for)
+
+    def ship(self, step: int) -> None:
+        """Send each bucket once this host has finished it. For one thread, step after step."""
+        self._steps += 1
+        for bucket in range(len(self._relayed)):
+            self._written.wait(bucket, self._steps)
+            with self._mesh.timeline.span("encode", step=step, bucket=bucket):
+                self._ship_bucket(step, bucket)
+            self._read.arrive(bucket)
+
+    def collect(self, step: int) -> Reduced:
+        """Wait for the step's sums, and leave their values in the optimizer's gradients."""
+        squares, peaks = [], {}
+        for bucket, pieces in self._own.items():
+            total = self._totals[step % self._in_flight, bucket]
+            with total.changed:
+                while total.leaves < self._spec.leaves(step):
+                    total.changed.wait()
+                for piece, sums in zip(pieces, total.parts, strict=True):
+                    name = piece.info.name
+                    gradient = self._optimizer.gradients.dense[name]
+                    quanta.gradient(gradient, sums, self._optimizer.quanta[name])
+                    peaks[name] = quanta.peak(gradient)
+                    sums.fill(0)
+                total.leaves = 0
+            squares.append(self._optimizer.squares(bucket))
+        return Reduced(clipping.add_squares(squares), peaks)
+
+    def _ship_bucket(self, step: int, bucket: int) -> None:
+        if not (leaves := sum(int(each.leaves[bucket]) for each in self._replicas)):
+            return
+        for transfer in self._leaving[bucket]:  # so at most one gradient waits for the link
+            transfer.wait()
+        self._leaving[bucket].clear()
+        label = _LABEL.pack(step, bucket, leaves)
+        for owner, pieces in self._relayed[bucket].items():
+            coded = self._encoder.encode([self._host_sum(bucket, piece) for piece in pieces])
+            transfer = self._mesh.send(owner, step, _OPERATION, [label, *coded], bulk=True)
+            self._leaving[bucket].append(transfer)
+        if total := self._totals.get((step % self._in_flight, bucket)):
+            with total.changed:
+                for piece, sums in zip(self._own[bucket], total.parts, strict=True):
+                    sums += self._host_sum(bucket, piece)
+                total.count(leaves)
+
+    def _host_sum(self, bucket: int, piece: Piece) -> Array:
+        """No other rank reads a piece's rows, so their sum can overwrite the first replica's."""
+        rows, name = piece.local_rows(self._tp), piece.info.name
+        parts = [each.of[name][rows] for each in self._replicas if each.leaves[bucket]]
+        return reduce(partial(np.add, out=parts[0]), parts)
+
+    def _room_for(self, size: int) -> tuple[list[object], Callback]:
+        frame = np.empty(size, np.uint8).data
+
+        def arrived() -> None:
+            try:
+                self._take(frame)
+            except (ValueError, struct.error) as error:
+                raise BadFrame(f"it sent integer sums that don't fit: {error}") from None
+
+        return [frame], arrived
+
+    def _take(self, frame: memoryview) -> None:
+        step, bucket, leaves = _LABEL.unpack_from(frame)
+        if not (total := self._totals.get((step % self._in_flight, bucket))):
+            raise ValueError(f"rank {self._mesh.rank} owns nothing in bucket {bucket}")
+        with total.changed:
+            if total.leaves + leaves > self._spec.leaves(step):
+                raise ValueError(f"step {step} has fewer than {total.leaves + leaves} leaves")
+            self._decoder.add(total.flat, frame[_LABEL.size :])
+            total.count(leaves)
