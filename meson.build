@@ -15,6 +15,12 @@ if host_machine.cpu_family() == 'x86_64'
   avx512 = avx2 + ['-mavx512f', '-mavx512bw', '-mavx512dq', '-mavx512vl']
   instruction_sets += {'avx2': avx2, 'avx512': avx512}
   # Old compilers and assemblers lack the next ones. No bit depends on them.
+  avxvnni = '''
+    int main(void) { __asm__("%{vex%} vpdpbusd %%ymm0, %%ymm0, %%ymm0" :); }
+  '''
+  if compiler.links(avxvnni, args: avx2 + ['-mavxvnni'], name: 'avxvnni')
+    instruction_sets += {'avxvnni': avx2 + ['-mavxvnni', '-DISA_avx2']}  # the same, but for int8
+  endif
   avx512 += ['-mavx512vnni']
   vnni = '''
     #include <immintrin.h>
@@ -23,6 +29,9 @@ if host_machine.cpu_family() == 'x86_64'
   '''
   if compiler.links(vnni, args: avx512, name: 'avx512vnni')
     instruction_sets += {'avx512vnni': avx512}
+    if compiler.links('int main(void) { __asm__("tilerelease"); }', name: 'amx')
+      instruction_sets += {'amx': avx512}
+    endif
   endif
   bf16 = '''
     #include <immintrin.h>
@@ -41,6 +50,14 @@ elif host_machine.cpu_family() == 'aarch64'
   '''
   if compiler.compiles(sdot, args: dotprod, name: 'neondot')
     instruction_sets += {'neondot': dotprod}
+  endif
+  i8mm = ['-march=armv8.2-a+dotprod+i8mm']
+  smmla = '''
+    #include <arm_neon.h>
+    int32x4_t dot(int32x4_t sum, int8x16_t a) { return vmmlaq_s32(sum, a, a); }
+  '''
+  if compiler.compiles(smmla, args: i8mm, name: 'neoni8mm')
+    instruction_sets += {'neoni8mm': i8mm}
   endif
 endif
 

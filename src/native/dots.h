@@ -3,6 +3,7 @@
 // In a panel a block is two words of header, its scale and where its dot products start, and then
 // its integers.
 #pragma once
+#include "amx.h"
 #include "tile.h"
 
 enum { HEADER = 2 };
@@ -17,6 +18,12 @@ enum { INT8_ROWS = TILE_ROWS == 6 ? 4 : TILE_ROWS };
 enum { PER_WORD = 4, UNSIGNED_A = 1 };
 INLINE Mask add_dots(Mask sum, Words a, Words b) {
     __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b)); // GCC 12 spills the intrinsic
+    return sum;
+}
+#elif defined(__AVXVNNI__)
+enum { PER_WORD = 4, UNSIGNED_A = 1 };
+INLINE Mask add_dots(Mask sum, Words a, Words b) {
+    __asm__("%{vex%} vpdpbusd %2, %1, %0" : "+x"(sum) : "x"(a), "x"(b)); // not AVX-512's encoding
     return sum;
 }
 #elif defined(AVX512) || defined(ISA_avx2)
@@ -42,8 +49,83 @@ INLINE Mask add_dots(Mask sum, Words a, Words b) {
 }
 #endif
 
-// Puts the words of LANES lines of a block in the order that this instruction set reads.
-INLINE void arrange_words(float *at, long words, int right) {}
+// A row of a tile's dot products.
+typedef Mask Dots[TILE_VECTORS];
+
+// arrange_words puts a block of LANES lines of A or, if `right`, of B, in the order that is read.
+// add_word adds word k of the next four to a tile's dot products, and arrange_dots ends a block.
+#if defined(__ARM_FEATURE_MATMUL_INT8)
+// SMMLA multiplies two words of two rows by those of two columns, and sums into a 2 x 2 matrix.
+// So an even word's place holds both words of the first two lines, and the next the other two's.
+INLINE void arrange_words(float *at, long words, int right) {
+    const int panel = right ? TILE_COLUMNS : INT8_ROWS;
+    for (long k = 0; k < words; k += 2, at += 2 * panel) {
+        const Floats even = *(UnalignedFloats *)at, odd = *(UnalignedFloats *)(at + panel);
+        UNROLLED(high, 2) *(UnalignedFloats *)(at + high * panel) = zip(even, odd, high);
+    }
+}
+
+INLINE void add_word(Dots *dots, const Panels *p, int k, int rows) {
+    const int high = k % 2;
+    const UnalignedFloats *a = (const UnalignedFloats *)p->a - high;
+    const UnalignedFloats *b = (const UnalignedFloats *)p->b;
+    CELLS(i, j, (rows + 1) / 2) {
+        Mask *sum = &dots[2 * i + high][j];
+        *sum = (Mask)vmmlaq_s32((int32x4_t)*sum, (int8x16_t)a[i], (int8x16_t)b[j]);
+    }
+}
+
+INLINE void arrange_dots(Dots *dots, int rows) {
+    CELLS(i, j, (rows + 1) / 2) {
+        const int64x2_t low = (int64x2_t)dots[2 * i][j], high = (int64x2_t)dots[2 * i + 1][j];
+        dots[2 * i][j] = (Mask)vzip1q_s64(low, high);
+        dots[2 * i + 1][j] = (Mask)vzip2q_s64(low, high);
+    }
+}
+#else
+INLINE void arrange_words(float *at, long words, int right) {
+#if defined(ISA_amx)
+    if (!right) transpose_tiles(at, words / AMX_WORDS);
+#endif
+}
+
+INLINE void add_word(Dots *dots, const Panels *p, int k, int rows) {
+    const uint32_t *a = (const uint32_t *)p->a;
+    const UnalignedFloats *b = (const UnalignedFloats *)p->b;
+    CELLS(i, j, rows) dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], (Words)b[j]);
+}
+
+INLINE void arrange_dots(Dots *dots, int rows) {}
+#endif
+
+// Adds `words` words, four at a time, and moves the panels past them.
+INLINE void add_words(Dots *dots, Panels *p, int rows, int words) {
+    do {
+        ask_ahead(p, 4);
+        UNROLLED(k, 4) {
+            if (p->cold) UNROLLED(i, TILE_COLUMNS / 16) prefetch(p->b + AHEAD / 4 + 16 * i);
+            add_word(dots, p, k, rows);
+            p->a += INT8_ROWS;
+            p->b += TILE_COLUMNS;
+        }
+        OPAQUE(p->a); // or GCC multiplies to find where the loop left these
+        OPAQUE(p->b);
+        UNROLLED(i, p->streams) OPAQUE(p->upcoming[i].at);
+    } while ((words -= 4) > 0);
+}
+
+// The dot products of a block's `words` words, whose columns begin at `starts`.
+INLINE void block_dots(Dots *dots, const UnalignedFloats *starts, Panels *p, int rows, int words) {
+#if defined(ISA_amx)
+    multiply_tiles(dots, starts, p, words / AMX_WORDS);
+    if (words % AMX_WORDS) add_words(dots, p, rows, words % AMX_WORDS);
+    __asm__("" : : "r"(dots) : "memory"); // more sums than registers: leave them where they are
+#else
+    CELLS(i, j, rows + rows % 2) dots[i][j] = UNSIGNED_A ? (Mask)starts[j] : (Mask){0};
+    add_words(dots, p, rows, words);
+    arrange_dots(dots, rows);
+#endif
+}
 
 // So many rows of a tile's sums stay in spare registers from one block to the next.
 enum { INT8_HELD_ROWS = LANES == 16 ? 5 : 0 };
@@ -53,26 +135,11 @@ enum { INT8_HELD_ROWS = LANES == 16 ? 5 : 0 };
 INLINE void int8_kernel(Line *sums, const Line *last, Panels *p, int rows, int words) {
     const float *a_scales = p->a;
     const UnalignedFloats *b_scales = (const UnalignedFloats *)p->b;
-    Mask dots[INT8_ROWS][TILE_VECTORS];
-    CELLS(i, j, rows) dots[i][j] = UNSIGNED_A ? (Mask)b_scales[TILE_VECTORS + j] : (Mask){0};
+    Dots dots[INT8_ROWS];
     p->a += HEADER * INT8_ROWS;
     p->b += HEADER * TILE_COLUMNS;
     ask_ahead(p, HEADER);
-    do {
-        ask_ahead(p, 4);
-        UNROLLED(k, 4) {
-            const uint32_t *a = (const uint32_t *)p->a;
-            const UnalignedFloats *b = (const UnalignedFloats *)p->b;
-            if (p->cold) UNROLLED(i, TILE_COLUMNS / 16) prefetch(p->b + AHEAD / 4 + 16 * i);
-            CELLS(i, j, rows)
-                dots[i][j] = add_dots(dots[i][j], (Words){0} | a[i], (Words)b[j]);
-            p->a += INT8_ROWS;
-            p->b += TILE_COLUMNS;
-        }
-        OPAQUE(p->a); // or GCC multiplies to find where the loop left these
-        OPAQUE(p->b);
-        UNROLLED(i, p->streams) OPAQUE(p->upcoming[i].at);
-    } while ((words -= 4) > HEADER);
+    block_dots(dots, b_scales + TILE_VECTORS, p, rows, words - HEADER);
     OPAQUE(last); // or GCC loads these before the loop, and spills
     OPAQUE(a_scales);
     OPAQUE(b_scales);

@@ -67,8 +67,8 @@ enum { GROUP, FIRST_HEAD, ATTEND_BF16, CAUSAL, DROP_UNDER }; // attention's inte
 
 // A loop returns 0, or -1 if it could get no scratch memory, or was given too little for panels.
 typedef int (*Loop)(const Job *);
-extern const Loop loops_plain[], loops_avx2[], loops_avx512[], loops_avx512vnni[];
-extern const Loop loops_avx512bf16[], loops_neon[], loops_neondot[];
+extern const Loop loops_plain[], loops_avx2[], loops_avxvnni[], loops_avx512[], loops_avx512vnni[];
+extern const Loop loops_avx512bf16[], loops_amx[], loops_neon[], loops_neondot[], loops_neoni8mm[];
 
 // This thread's working memory, aligned to a cache line. It is valid until the next call.
 void *scratch(size_t bytes);

@@ -2,9 +2,8 @@
 #include "check.h"
 #include "differences.h"
 #include "integers.h"
+#include "processor.h"
 #include "thread_pool.h"
-
-#include <sys/auxv.h>
 
 enum { MAX_ARRAYS = 4100 }; // a thread copies their descriptions to its stack
 
@@ -17,40 +16,7 @@ static const Kernel kernels[] = {KERNELS(X)};
 
 #define REFUSE(...) PyErr_Format(PyExc_ValueError, __VA_ARGS__)
 
-typedef struct {
-    const char *name;
-    const Loop *loops;
-} InstructionSet;
-
-static InstructionSet usable[5]; // the fastest first
-static _Atomic int chosen;
-static int usable_count;
-
-static void offer(const char *name, const Loop *loops) {
-    usable[usable_count++] = (InstructionSet){name, loops};
-}
-
-static void find_instruction_sets(void) {
-#if defined(__x86_64__)
-#define HAS __builtin_cpu_supports
-    int avx2 = HAS("avx2") && HAS("fma");
-    int avx512 = avx2 && HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl");
-#ifdef HAS_AVX512BF16
-    if (avx512 && HAS("avx512vnni") && HAS("avx512bf16")) offer("avx512bf16", loops_avx512bf16);
-#endif
-#ifdef HAS_AVX512VNNI
-    if (avx512 && HAS("avx512vnni")) offer("avx512vnni", loops_avx512vnni);
-#endif
-    if (avx512) offer("avx512", loops_avx512);
-    if (avx2) offer("avx2", loops_avx2);
-#elif defined(__aarch64__)
-#ifdef HAS_NEONDOT
-    if (getauxval(AT_HWCAP) & HWCAP_ASIMDDP) offer("neondot", loops_neondot);
-#endif
-    offer("neon", loops_neon);
-#endif
-    offer("plain", loops_plain);
-}
+static _Atomic int chosen; // an index into `usable`
 
 static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
     PyObject *names = PyTuple_New(usable_count);

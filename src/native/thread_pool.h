@@ -35,7 +35,7 @@ void *scratch(size_t bytes) {
     return at;
 }
 
-static long part_unit(char axis) { return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 8 : 1; }
+static long part_unit(char axis) { return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 16 : 1; }
 
 // The grid whose largest part is cheapest. A part of a product also packs its rows and columns.
 static void choose_grid(long parts[2], const long units[2], const char *axes, long threads) {
@@ -43,7 +43,7 @@ static void choose_grid(long parts[2], const long units[2], const char *axes, lo
     for (long down = axes[1] ? 1 : threads; down <= threads; down++) {
         long over = threads / down;
         long tall = ceil_div(units[0], down), wide = ceil_div(units[1], over);
-        long cost = tall * wide + (axes[0] == 'M' ? tall / 2 + 2 * wide : 0);
+        long cost = tall * wide + (axes[0] == 'M' ? tall / 2 + wide : 0);
         if (cost > best) continue;
         best = cost;
         parts[0] = min(down, units[0]);

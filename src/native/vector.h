@@ -6,14 +6,18 @@
 #include "job.h"
 
 // A product's tile is TILE_ROWS by TILE_VECTORS accumulators.
-#if defined(ISA_avx512) || defined(ISA_avx512vnni) || defined(ISA_avx512bf16)
+#if defined(ISA_amx)
+#define AVX512
+#include <immintrin.h>
+enum { LANES = 16, TILE_ROWS = 16, TILE_VECTORS = 2 }; // in tile registers, and only for int8
+#elif defined(ISA_avx512) || defined(ISA_avx512vnni) || defined(ISA_avx512bf16)
 #define AVX512
 #include <immintrin.h>
 enum { LANES = 16, TILE_ROWS = 8, TILE_VECTORS = 2 };
 #elif defined(ISA_avx2)
 #include <immintrin.h>
 enum { LANES = 8, TILE_ROWS = 6, TILE_VECTORS = 2 };
-#elif defined(ISA_neon) || defined(ISA_neondot)
+#elif defined(ISA_neon) || defined(ISA_neondot) || defined(ISA_neoni8mm)
 #define NEON
 #include <arm_neon.h>
 enum { LANES = 4, TILE_ROWS = 4, TILE_VECTORS = 4 };

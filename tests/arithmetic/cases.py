@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from samebits.arithmetic import floats, kernels, tree
+from samebits.arithmetic import floats, kernels, oracle, panels, tree
 from samebits.arithmetic.precision import Format
 
 F32, BF16 = np.float32, np.uint16
@@ -211,6 +211,20 @@ def bits(x):
     """The bytes of `x`, with every NaN made the same: their payloads are not defined."""
     x = floats.widened(x)
     return np.where(np.isnan(x), F32(np.nan), x).tobytes()
+
+
+def check_packed_int8(m, n, leaves, depth):
+    """A product of operands that `pack` has converted, on the chosen instruction set."""
+    d = Draw(depth)
+    a, b = d.matrix(m, leaves * depth), d.matrix(leaves * depth, n)
+    out, expected = np.zeros((2, m, n), F32)
+    oracle.matmul(expected, a, b, leaves, operands=Format.INT8)
+    both = []
+    for right, lines in enumerate((a, b.T)):
+        both.append(np.zeros(panels.shape(len(lines), [leaves * depth], leaves, Format.INT8), F32))
+        kernels.pack(both[-1], [lines], right, leaves, Format.INT8)
+    kernels.matmul(out, a, b, leaves, (), Format.INT8, Format.FP32, *both)
+    assert bits(out) == bits(expected), (m, n, leaves, depth)
 
 
 def run(module, name, seed, case=None, **options):

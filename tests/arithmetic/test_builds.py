@@ -19,7 +19,7 @@ from samebits.arithmetic.machine import ORACLE
 from samebits.arithmetic.precision import Format
 from tests import needs
 from tests.arithmetic import test_attention_masks as masks
-from tests.arithmetic.cases import CASES, NON_FINITE, run
+from tests.arithmetic.cases import CASES, NON_FINITE, check_packed_int8, run
 
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
@@ -120,7 +120,7 @@ def run_on(driver, call, arrays):
 
 
 @pytest.mark.skipif(platform.machine() == "aarch64", reason="the other tests run NEON itself")
-@pytest.mark.parametrize("isa", ["neon", "neondot"])
+@pytest.mark.parametrize("isa", ["neon", "neondot", "neoni8mm"])
 def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):
     gcc, qemu = needs.program("aarch64-linux-gnu-gcc"), needs.program("qemu-aarch64")
     (tmp_path / "cross").write_text(CROSS)
@@ -140,6 +140,8 @@ def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):
                 options = {"special": NON_FINITE} if seed > 20 else {}
                 same = run(kernels, name, seed, **options) == run(oracle, name, seed, **options)
                 assert same, f"{name} differs with seed {seed}"
+        for shape in [(1, 70, 1, 300), (37, 35, 3, 41), (21, 19, 2, 5300)]:
+            check_packed_int8(*shape)
         if isa == "neon":
             check_attention_masks()
 

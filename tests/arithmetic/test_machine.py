@@ -15,10 +15,28 @@ from samebits.arithmetic import _native, machine
     ],
 )
 def test_the_bfloat16_instruction_must_be_right_and_faster(dot, expected, monkeypatch):
+    assert ranked(monkeypatch, avx512bf16=dot, avx512=(2.0, b"right"), plain=None) == expected
+
+
+@pytest.mark.parametrize(
+    ("tiles", "dot", "expected"),
+    [
+        ((1.0, b"right"), (2.0, b"right"), ("amx", "avx512bf16", "avx512vnni")),
+        ((1.0, b"right"), (4.0, b"right"), ("amx", "avx512vnni", "avx512bf16")),
+        ((5.0, b"right"), (4.0, b"right"), ("avx512vnni", "amx", "avx512bf16")),
+        ((1.0, b"wrong"), (2.0, b"right"), ("avx512bf16", "avx512vnni")),
+        ((1.0, b"right"), (2.0, b"wrong"), ("amx", "avx512vnni")),
+    ],
+)
+def test_amx_is_compared_with_the_best_of_the_others(tiles, dot, expected, monkeypatch):
+    assert ranked(monkeypatch, amx=tiles, avx512bf16=dot, avx512vnni=(3.0, b"right")) == expected
+
+
+def ranked(monkeypatch, **products):
     with monkeypatch.context() as patch:
-        patch.setattr(_native, "instruction_sets", lambda: ("avx512bf16", "avx512", "plain"))
-        patch.setattr(machine, "_product_on", {"avx512bf16": dot, "avx512": (2.0, b"right")}.get)
-        assert machine.instruction_sets.__wrapped__() == expected
+        patch.setattr(_native, "instruction_sets", lambda: tuple(products))
+        patch.setattr(machine, "_product_on", lambda isa, _: products[isa])
+        return machine.instruction_sets.__wrapped__()
 
 
 FORK = """

@@ -9,10 +9,16 @@ from functools import cache
 import numpy as np
 
 from samebits.arithmetic import _native
+from samebits.arithmetic.precision import Format
 from samebits.errors import Refused
 
 ORACLE = "numpy"  # not an instruction set, but accepted as one: the kernels' plain definitions
 MAX_THREADS = 1024
+
+# Those whose products are compared at import, for bits and for speed, with the next best's.
+_PROBED = {"avx512bf16": Format.BF16, "amx": Format.INT8, "neoni8mm": Format.INT8}
+# Lines and depth. In int8 multiplying must outweigh quantizing, and the last block is ragged.
+_PROBE_SHAPES = {Format.BF16: (64, 256), Format.INT8: (256, 336)}
 
 
 class _Choice:
@@ -21,33 +27,38 @@ class _Choice:
     lock = threading.RLock()
 
 
-def _product_on(isa: str) -> tuple[float, bytes]:
-    """The time and the result of a bfloat16 product whose bits depend on the order of its sums."""
-    words = np.arange(64 * 256, dtype=np.uint32) * 0x9E3779B9
-    a = ((words >> 16) & 0x87FF | 0x3800).astype(np.uint16).reshape(64, 256)
-    out = np.empty((64, 64), np.float32)
-    call = _native.bind("matmul", (out, None, None, None, a, a[::-1].T), (1, 0), (0,))
+def _product_on(isa: str, operands: Format) -> tuple[float, bytes]:
+    """The time and the result of a product whose bits depend on the order of its sums."""
+    lines, depth = _PROBE_SHAPES[operands]
+    words = np.arange(lines * depth, dtype=np.uint32) * 0x9E3779B9
+    a = ((words >> 16) & 0x87FF | 0x3800).astype(np.uint16).reshape(lines, depth)
+    out = np.empty((lines, lines), np.float32)
+    call = _native.bind("matmul", (out, None, None, None, a, a[::-1].T), (operands, 0), (0,))
     _native.configure(_native.instruction_sets().index(isa), 1)
     start = time.perf_counter()
     call()
     return time.perf_counter() - start, out.tobytes()
 
 
+def _ranked(isa: str, operands: Format, others: list[str]) -> list[str]:
+    """`isa` before or after the best of the others, or left out if it gives other bits."""
+    best, *rest = others
+    # In turns, so that a busy moment slows both.
+    turns = [(_product_on(isa, operands), _product_on(best, operands)) for _ in range(6)]
+    if any(ours[1] != theirs[1] for ours, theirs in turns):
+        return others
+    if min(ours[0] for ours, _ in turns) < min(theirs[0] for _, theirs in turns):
+        return [isa, best, *rest]
+    return [best, isa, *rest]
+
+
 @cache
 def instruction_sets() -> tuple[str, ...]:
-    """Those that work on this processor, fastest first.
-
-    VDPBF16PS is left out unless it gives the bits of FMA, and comes second where it is slower.
-    """
-    first, *rest = _native.instruction_sets()
-    if first != "avx512bf16":
-        return (first, *rest)
-    # In turns, so that a busy moment slows both.
-    turns = [(_product_on(first), _product_on(rest[0])) for _ in range(6)]
-    (seconds, bits), (fma_seconds, fma_bits) = map(min, zip(*turns, strict=True))
-    if bits != fma_bits:
-        return tuple(rest)
-    return (first, *rest) if seconds < fma_seconds else (rest[0], first, *rest[1:])
+    """Those that work on this processor, fastest first."""
+    usable: list[str] = []
+    for isa in reversed(_native.instruction_sets()):
+        usable = _ranked(isa, _PROBED[isa], usable) if isa in _PROBED else [isa, *usable]
+    return tuple(usable)
 
 
 def instruction_set() -> str:

@@ -12,7 +12,7 @@ _SPARE_WORDS = 18  # packing writes a little past a line's end
 
 def available(right: bool, operands: Format) -> bool:
     """AVX2's tile for floats has six rows, which don't divide `LINES`."""
-    divides = right or operands is Format.INT8 or instruction_set() != "avx2"
+    divides = right or operands is Format.INT8 or instruction_set() not in ("avx2", "avxvnni")
     return divides and instruction_set() != ORACLE
 
 
