@@ -48,12 +48,14 @@ def save(folder, template):
     (folder / "chat_template.jinja").write_text(template)
 
 
-def prepared(folder, *records, path=None):
+def prepared(folder, *records, path=None, **keys):
     """The text of the tokens, and of each stretch of targets."""
     if path is None:
         path = folder / "a.jsonl"
         path.write_text("\n".join(map(json.dumps, records)))
-    done = prepare(path, folder / "t.npy", field="messages", tokenizer=folder, overwrite=True)
+    done = prepare(
+        path, folder / "t.npy", field="messages", tokenizer=folder, overwrite=True, **keys
+    )
     tokens, mask = np.load(done.path), np.load(done.mask)
     edges = np.flatnonzero(np.diff(mask, prepend=False, append=False)).reshape(-1, 2)
     decode = load_tokenizer(folder).decode
@@ -91,7 +93,9 @@ def test_the_export_stops_where_the_template_ends_a_turn(tmp_path):
 
 
 @pytest.mark.parametrize("template", [PLAIN, TAGGED])
-@pytest.mark.parametrize("keys", [{"weight": 0}, {"train": False}, {"masked": True}])
+@pytest.mark.parametrize(
+    "keys", [{"weight": 0}, {"train": False}, {"loss": False}, {"masked": True}]
+)
 def test_an_answer_may_be_context_alone(tmp_path, template, keys):
     save(tmp_path, template)
     text, targets = prepared(tmp_path, {"messages": chat("a", "1", **keys) + chat("b", "2")})
@@ -190,3 +194,49 @@ def test_parquet_adds_no_nulls_to_calls(tmp_path):
     table = needs.module("pyarrow.json").read_json(tmp_path / "a.jsonl")
     needs.module("pyarrow.parquet").write_table(table, path)
     assert prepared(tmp_path, path=path)[1] == [json.dumps(call) + "<done>\n" for call in calls]
+
+
+def test_a_system_text_that_only_prompts_have_is_trained_where_they_have_it(tmp_path):
+    asked = "[I] {{ messages[0].content + '\n\n' if loop.last and messages[0].role == 'system' }}"
+    template = BRACKETS.replace("[I] ", asked).replace(
+        "messages %", "messages if m.role != 'system' %"
+    )
+    save(tmp_path, template)
+    messages = [CALLING[0], *chat("a", "1", "b", "2")]
+    prompt = tokenizers.auto(tmp_path).apply_chat_template(messages[:-1], tokenize=False)
+    assert "s\n\nb" in prompt
+    assert prepared(tmp_path, {"messages": messages}) == (
+        prompt + " 2 <end>",
+        [" 1 <end>", " 2 <end>"],
+    )
+
+
+def test_an_unknown_role_is_refused_unless_the_record_or_the_template_explains_it(tmp_path):
+    save(tmp_path, PLAIN)
+    agent = {"role": "agent", "content": "x"}
+    with pytest.raises(Refused, match="Message 3 has the role 'agent'"):
+        prepared(tmp_path, {"messages": [*chat("a", "1"), agent]})
+    text, targets = prepared(tmp_path, {"messages": [*chat("a", "1"), agent | {"weight": 0}]})
+    assert text.endswith("agent\nx<done>\n") and targets == ["1<done>\n"]
+    save(tmp_path, PLAIN.replace(BODY, "{{ '' if m.role == 'agent' }}" + BODY))
+    assert prepared(tmp_path, {"messages": [*chat("a", "1"), agent]}) == (text, targets)
+
+
+def test_a_prompt_and_its_completion_are_one_chat(tmp_path):
+    save(tmp_path, PLAIN)
+    messages = chat("a", "1", "b", "2")
+    record = {"prompt": messages[:3], "messages": messages[3:]}
+    text, targets = prepared(tmp_path, record, prompt_field="prompt")
+    assert text == prepared(tmp_path, {"messages": messages})[0] and targets == ["2<done>\n"]
+
+
+NEEDS_A_QUESTION = "{{ raise_exception('No') if 'user' not in messages | map(attribute='role') }}"
+
+
+@pytest.mark.parametrize("check", ["", NEEDS_A_QUESTION])
+def test_an_answer_may_open_the_chat(tmp_path, check):
+    save(tmp_path, check + PLAIN)
+    messages = chat("a", "<b>1</b>", "b", "2")[1:]
+    for system in [], CALLING[:1]:
+        targets = prepared(tmp_path, {"messages": system + messages})[1]
+        assert targets == ["<b>1</b><done>\n", "2<done>\n"]

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 
 from samebits.config import Table
 from samebits.data import hub, vocabulary
-from samebits.data.messages import Chat, Messages, normalised
+from samebits.data.messages import ROLES, Chat, Messages, is_context, normalised
 from samebits.data.turns import CLOSE, OPEN, Span, answers
 from samebits.errors import Refused
 from samebits.text import printable
@@ -46,6 +46,8 @@ class ChatTemplate:
     def turns(self, chat: Chat, *, training: bool = True) -> tuple[str, list[Span]]:
         """A chat's text, and the ranges of its characters that are targets."""
         chat = self._fitted(chat)
+        self._require_known_roles(chat.messages)
+        chat = chat._replace(messages=self._with_system_kept(chat.messages))
         found = answers(
             chat.messages, partial(self._render, chat, tags=True), self._ending, training
         )
@@ -87,6 +89,38 @@ class ChatTemplate:
         return not self._tail([_ASKED, call]) and bool(
             self._tail([_ASKED, {**call, "content": None}])
         )
+
+    @cached_property
+    def _after_system(self) -> str | None:
+        """Mistral's templates put the system's text before the last message, but only if that is
+        the user's. For those, this is what they write between the two.
+        """
+        system = {"role": "system", "content": _SAID["content"]}
+        if self._tail([system, _ASKED, {**_SAID, "content": "Answer"}]):
+            return None
+        between = self._tail([system, _ASKED])
+        return between if between.isspace() else None
+
+    def _with_system_kept(self, messages: Messages) -> Messages:
+        """Such a template gets the last question as it would write it in a prompt."""
+        questions = [at for at, message in enumerate(messages) if message["role"] == "user"]
+        if not questions or messages[0]["role"] != "system" or self._after_system is None:
+            return messages
+        system, question = messages[0], messages[questions[-1]]
+        content = system["content"] + self._after_system + question["content"]
+        before, after = messages[1 : questions[-1]], messages[questions[-1] + 1 :]
+        return [*before, {**question, "content": content}, *after]
+
+    def _require_known_roles(self, messages: Messages) -> None:
+        """Most templates write any role, and one that was meant to answer would stay untrained."""
+        for number, message in enumerate(messages, 1):
+            if (role := message["role"]) in ROLES or is_context(message):
+                continue
+            if not re.search(f"['\"]{re.escape(role)}['\"]", "".join(self.templates.values())):
+                raise Refused(
+                    f"Message {number} has the role {role!r}, which the template doesn't know. "
+                    f'Use one of {", ".join(ROLES)}, or keep it as context with "weight": 0.'
+                )
 
     def _following(self, messages: Messages) -> list[str]:
         tail = self._tail(self._fitted(Chat(messages)).messages)

@@ -181,7 +181,7 @@ def _fields(
         where, record = each
         if isinstance(record, Refused):
             yield record
-        elif field and not prompt_field and (chat := chat_in(record, field)):
+        elif field and (chat := chat_in(record, field, prompt_field)):
             if chat.messages:
                 yield Passage(chat, where=where)
         else:

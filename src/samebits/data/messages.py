@@ -12,11 +12,13 @@ Messages = Sequence[Mapping[str, Any]]
 
 BESIDE = ("tools", "functions", "system", "chat_template_kwargs")  # fields that belong to a chat
 REASONING = ("reasoning_content", "thinking", "reasoning")
-_ROLES = ("system", "user", "assistant", "tool")
+ROLES = ("system", "user", "assistant", "tool")
+_SWITCHES = ("weight", "train", "training", "loss")  # 0 or false keeps a message as mere context
 _AS_JSON = re.compile(r'\s*\[\s*\{\s*"(role|content|from|value)"\s*:')
 _OTHER_NAMES = {
-    "human": "user",
-    **dict.fromkeys(("gpt", "chatgpt", "model", "bot", "function_call"), "assistant"),
+    **dict.fromkeys(("human", "prompter"), "user"),
+    **dict.fromkeys(("gpt", "chatgpt", "bard", "bing", "model", "bot", "ai"), "assistant"),
+    "function_call": "assistant",
     **dict.fromkeys(("function", "function_response", "observation"), "tool"),
 }
 
@@ -40,16 +42,24 @@ class Arguments(dict[str, Any]):
         return before + str(self)
 
 
-def chat_in(record: Mapping[str, Any], field: str) -> Chat | None:
-    """The record's chat, if that field holds messages."""
-    messages = record.get(field)
-    if isinstance(messages, str):
+def chat_in(record: Mapping[str, Any], field: str, prompt_field: str | None) -> Chat | None:
+    """The record's chat, if its fields hold messages. Those of the prompt are only context."""
+    messages: Any = record.get(field)
+    if prompt_field:
+        if not (_is_list(record.get(prompt_field)) and _is_list(messages)):
+            return None
+        messages = [each | {"weight": 0} for each in record[prompt_field]] + messages
+    elif isinstance(messages, str):
         if field == "text" or not _AS_JSON.match(messages):
             return None
-    elif not isinstance(messages, list) or not all(isinstance(each, dict) for each in messages):
+    elif not _is_list(messages):
         return None
     tools = record.get("tools") or record.get("functions")
     return Chat(messages, tools, record.get("chat_template_kwargs"), record.get("system"))
+
+
+def _is_list(messages: object) -> bool:
+    return isinstance(messages, list) and all(isinstance(each, dict) for each in messages)
 
 
 def normalised(chat: Chat) -> Chat:
@@ -71,8 +81,12 @@ def normalised(chat: Chat) -> Chat:
 
 def is_trained(message: Mapping[str, Any]) -> bool:
     """Whether it is an answer that its record doesn't keep as mere context."""
-    wanted = all(message.get(key, True) for key in ("weight", "train", "training"))
-    return message["role"] == "assistant" and wanted and not message.get("masked")
+    return message["role"] == "assistant" and not is_context(message)
+
+
+def is_context(message: Mapping[str, Any]) -> bool:
+    """Whether its record says that it is not to be trained on."""
+    return bool(message.get("masked")) or not all(message.get(key, True) for key in _SWITCHES)
 
 
 def _message(given: Message) -> Message:
@@ -80,12 +94,12 @@ def _message(given: Message) -> Message:
     role = message.pop("role" if "role" in message else "from", None)
     if not isinstance(role, str):
         raise Refused('must be an object with a "role" and a "content", or a "from" and a "value".')
-    known = (*_ROLES, *_OTHER_NAMES)
+    known = (*ROLES, *_OTHER_NAMES)
     if role not in known and role.strip(" .:").lower() in known:  # It would miss the mask.
-        raise Refused(f"has the role {role!r}, not one of {', '.join(_ROLES)}.")
+        raise Refused(f"has the role {role!r}, not one of {', '.join(ROLES)}.")
     message["role"] = _OTHER_NAMES.get(role, role)
     if message["role"] == "assistant":
-        for key in ("weight", "train", "training", "masked"):
+        for key in (*_SWITCHES, "masked"):
             if message.get(key, 1) not in (0, 1):
                 raise Refused(f'has {message[key]!r} as its "{key}", which must be 0 or 1.')
 

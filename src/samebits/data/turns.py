@@ -18,7 +18,8 @@ Render = Callable[[Messages, bool], str]
 
 # Unicode sets these aside for a program's own use. The first two stand for the generation tags.
 OPEN, CLOSE, _LEFT, _RIGHT = "\ufdd0\ufdd1\ufdd2\ufdd3"
-_MARK = re.compile(f"{_LEFT}(\\d+)([a-z]+){_RIGHT}")
+# A mark or a tag. Beginning with one set of characters makes the search several times faster.
+_MARK = re.compile(f"[{OPEN}{CLOSE}{_LEFT}](?:(?<={_LEFT})(\\d+)([a-z]+){_RIGHT})?")
 _TAG = re.compile(f"[{OPEN}{CLOSE}]")
 # Templates trim a text and look for tags such as <think> at its edges, so marks go inside those.
 _EDGE = re.compile(r"(?:\s|<[^<>]*>)*")
@@ -40,8 +41,11 @@ def answers(
     for index, message in enumerate(messages):
         if message["role"] != "assistant":
             continue
-        prompt = _Layout(render(marked[:index], True)) if index else None
+        prompt = _prompt(marked[:index], render)
         start = layout.start(index, prompt)
+        if prompt is None:  # Its mark is inside any tags that it opens with.
+            tags = _core(message["content"] or "")[0].lstrip()
+            start = len(text[:start].removesuffix(tags))
         _, after = layout.neighbours(index, start)
         if start < done or any(not start <= at <= after for at in layout.places(index)):
             raise Refused(f"The chat template mixes message {index + 1} with the others.")
@@ -73,7 +77,7 @@ class _Layout:
     def __init__(self, rendered: str) -> None:
         self.marks: dict[tuple[int, str], int] = {}  # by message and name, in the text's order
         tags, parts, size, taken = [], [], 0, 0
-        for found in re.finditer(f"{_MARK.pattern}|{_TAG.pattern}", rendered):
+        for found in _MARK.finditer(rendered):
             parts.append(rendered[taken : found.start()])
             size += len(parts[-1])
             taken = found.end()
@@ -90,7 +94,7 @@ class _Layout:
     def start(self, index: int, prompt: "_Layout | None") -> int:
         """Steps from the mark before an answer over what its prompt has there too."""
         first = min(self.places(index), default=len(self.text))
-        if prompt is None:  # Few templates can render an empty chat.
+        if prompt is None:
             return first
         shared = [mark for mark in prompt.marks if mark in self.marks]
         anchor = max(shared, key=prompt.marks.__getitem__, default=None)
@@ -120,6 +124,16 @@ class _Layout:
         if not all(any(first <= at <= last for first, last in spans) for at in self.places(index)):
             return []
         return [*spans[:-1], (spans[-1][0], max(spans[-1][1], end))]
+
+
+def _prompt(messages: Messages, render: Render) -> _Layout | None:
+    """None for an answer that opens the chat, if the template can't ask for one."""
+    try:
+        return _Layout(render(messages, True))
+    except Refused:
+        if any(message["role"] != "system" for message in messages):
+            raise
+        return None
 
 
 def _laid_out(messages: Messages, render: Render) -> tuple[Messages, _Layout]:
