@@ -21,8 +21,8 @@ import numpy as np
 
 from benchmarks import storage, watch
 from samebits import job as jobs
-from samebits.layout.costs import CostModel, checkpoint_bytes
 from samebits.layout.layout import Layout
+from samebits.planning.costs import CostModel, checkpoint_bytes
 from samebits.store import Generation, RunLog, Saved, Steps
 
 GIB = 2**30

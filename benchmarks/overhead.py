@@ -21,8 +21,8 @@ from benchmarks.watch import first_cores
 from benchmarks.workload import Workload
 from samebits.cluster.events import Saved
 from samebits.job import load
-from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
 from samebits.store import open_store
 from samebits.system import machine
 from samebits.training.local import with_worker

@@ -14,8 +14,8 @@ import click
 
 from benchmarks import options
 from samebits.job import load
-from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
 from samebits.system import machine
 from samebits.training.host_memory import HostMemory
 from samebits.training.spawn import run_ranks

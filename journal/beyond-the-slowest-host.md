@@ -32,7 +32,7 @@ The simulation that balancing uses, for 16 hosts that differ as the real ones di
 | 64, 300 MB/s | 45.9 | 54.4 (55.3) | 48.2 (52.7) | 47.2 (51.7) |
 | 64, 200 MB/s | 45.9 | 54.6 (55.6) | 52.7 (55.1) | 50.2 (53.0) |
 
-`experiments/paced_hosts.py` has real ranks and paced sockets, but a sleep for compute. These are steps over the ideal once the stages had settled, from one run
+`paced_hosts.py`, in `experiments/handing-over-layers.patch`, has real ranks and paced sockets, but a sleep for compute. These are steps over the ideal once the stages had settled, from one run
 each on a busy machine, with equal digests. Even stages take 1.19. "After" also has the two changes below.
 
 | Link, against the target's | Before | After |

@@ -1,7 +1,7 @@
 # Work finer than a row: handing over layers
 
-**Decision:** a subtree's last layers can move to other replicas, at cuts of the graph. It replaces the pacer, which moved
-whole rows. Order-free integer sums lost, and are in `experiments/order_free_sums.py`.
+**Built for 0.2.0, and removed.** A subtree's last layers could move to other replicas, at cuts of the graph.
+[The last section](#why-it-was-removed) says why it went. The code is in `experiments/handing-over-layers.patch`.
 
 ## The problem
 
@@ -65,7 +65,7 @@ Each of these changes was simulated by itself:
 
 ## On real processes
 
-`experiments/emulated_hosts.py` runs the real step loop on 16 hosts whose compute is a sleep, on a busy machine, over loopback.
+`emulated_hosts.py`, in the patch, runs the real step loop on 16 hosts whose compute is a sleep, on a busy machine, over loopback.
 One run each, with digests equal to the reference's. Equal hosts took 1.05.
 
 | | Even | The last two of seven steps with stages |
@@ -92,3 +92,14 @@ times the median, so no split made before the step can do much better. Going fur
 a giver with work that it hasn't begun, which two rows in one pass don't leave. `plan` was short for the same reason, and now has a jitter term.
 
 [A later entry](beyond-the-slowest-host.md) has what real hosts showed, and simulations of splits that change during a step.
+
+## Why it was removed
+
+The simulations above were far too kind. On 16 real hosts, handing layers over added about 4 s to a step, which was all that it had gained. On 64, the 2B model
+kept 58% of its hosts' summed solo rates with 180 rows, and 31% with 63, where it can't move anything. A split made before the step doesn't cure jitter,
+and a host's second gradient doesn't fit on its link. Integer sums, which this entry rejected for their overflows, cure both once their scale follows the
+running root mean square.
+
+Sums by the tree are now balanced by whole rows. With the mechanism went the cuts, the search, the event simulation of a step and the long ring for a replica's second subtree.
+`layout/timing.py` is a closed formula, and the balancer tries three assignments. It no longer undoes an assignment that turns out slower than predicted, since
+that guarded against the simulation's errors on pipelines. Of two hosts with equal quotas the faster now gets the larger subtree, where the lower number did.

@@ -12,7 +12,7 @@ from benchmarks import options
 from benchmarks.network.target import sent_by
 from samebits.cluster.events import Event, Started
 from samebits.job import load
-from samebits.layout.costs import checkpoint_bytes
+from samebits.planning.costs import checkpoint_bytes
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 

@@ -12,8 +12,8 @@ import msgspec
 
 import samebits
 from benchmarks import options
-from samebits.layout.costs import least_traffic
 from samebits.layout.layout import Layout
+from samebits.planning.costs import least_traffic
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
 from samebits.store import Generation, RunLog, Saved, Steps

@@ -19,8 +19,8 @@ from samebits import job as jobs
 from samebits.arithmetic import _native
 from samebits.arithmetic.precision import Format
 from samebits.config import LayoutWishes
-from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
 from samebits.state import digest
 from samebits.training import local
 

@@ -23,9 +23,9 @@ import msgspec
 import numpy as np
 
 from samebits.job import resolve
-from samebits.layout.choose import choose_layout
-from samebits.layout.costs import CostModel
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
+from samebits.planning.costs import CostModel
 from samebits.state.blocks import blocks_of
 from samebits.store import Checkpoint, Manifest, Shard, open_store, read_manifest
 from samebits.store.checkpoints import manifest_name

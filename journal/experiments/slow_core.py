@@ -20,8 +20,8 @@ from statistics import median
 
 from samebits import job as jobs
 from samebits.config import LayoutWishes
-from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
 from samebits.state import digest
 from samebits.training import local
 

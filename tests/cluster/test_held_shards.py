@@ -14,9 +14,9 @@ from samebits.cluster.host import holding
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import GenerationPlan, Peer
 from samebits.config import Checkpoints, Evaluation
-from samebits.layout.choose import choose_layout
-from samebits.layout.costs import checkpoint_bytes
 from samebits.layout.layout import Layout
+from samebits.planning.choose import choose_layout
+from samebits.planning.costs import checkpoint_bytes
 from samebits.store import Checkpoint, Generation, Steps, open_store
 from samebits.store.held import HeldFiles
 from samebits.system import local_disk, processes

@@ -25,32 +25,26 @@ from samebits import cli
 from samebits.cluster.events import Started
 from samebits.job import Job, resolve
 from samebits.layout import balancing
-from samebits.layout.balancing import LoadBalancer
-from samebits.layout.search import fastest
-from samebits.layout.stages import by_replica
+from samebits.layout.balancing import LoadBalancer, fastest
 from samebits.layout.timing import Speeds
 from samebits.zero import buckets
 from tests.combinations.cases import STEPS, Case
 from tests.models import folders
-from tests.training.test_balancing import random_stages
+from tests.training.test_balancing import random_assignment
 
 PROMPTS = [[5, 6, 7, 8, 9, 10, 11], [3], [9, 1, 4]]
 CANNOT_EXPORT = ("No model of transformers has", "an adapter can't hold it")
 
 
 def _search(balancer):
-    """After every step, random stages, or those for hosts of which some have slowed down."""
-    work, rng = balancer._work, random.Random(balancer._steps)
-    paces = tuple(rng.choice([1.0, 1.3, 2.0, 5.0]) for _ in work.layout.ranks)
-    stages = random_stages(work.layout, work.leaves, work.segments.size, balancer._steps)
-    stages = [each._replace(lanes=min(each.lanes, len(each.passes))) for each in stages]
-    fits = all(balancer._room.holds(work, own) for own in by_replica(stages).values())
-    if not fits or work.layout.replicas == 1 or rng.random() < 0.3:
-        stages = fastest(work, balancer._room, Speeds(paces, 0.0))[0]
-    balancer._adopt(stages)
-    balancer._age = 1
-    if any(stage.lanes for stage in balancer.stages):
-        print("Layers are handed over.", flush=True)
+    """After every step, a random assignment, or one for hosts of which some have slowed down."""
+    layout, rng = balancer._layout, random.Random(balancer._steps)
+    paces = tuple(rng.choice([1.0, 1.3, 2.0, 5.0]) for _ in layout.ranks)
+    if layout.replicas == 1 or layout.stack_levels < 2 or rng.random() < 0.3:
+        balancer.assignment = fastest(balancer.assignment, balancer._traffic, Speeds(paces, 0.0))
+    else:
+        leaves = balancer.assignment.root.size
+        balancer.assignment = random_assignment(layout, leaves, balancer._steps)
 
 
 def _crash_once(trap):
@@ -65,7 +59,9 @@ def _crash_once(trap):
 
 
 def bits(run):
-    return [replace(each, seconds=0.0, compute=()) for each in samebits.committed_steps(run)]
+    return [
+        replace(each, seconds=0.0, compute=(), rows=()) for each in samebits.committed_steps(run)
+    ]
 
 
 def same(found, expected):
@@ -214,7 +210,7 @@ def check(seed, folder, pytorch, trap):
 
 
 def main(folder, *words):
-    LoadBalancer._search, balancing.REST = _search, 0
+    LoadBalancer._search, balancing.REST_SECONDS_A_REPLICA = _search, 0
     warnings.simplefilter("ignore")
     folder, failed, trap = Path(folder).absolute(), 0, None
     if "--crash" in words:

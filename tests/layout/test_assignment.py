@@ -6,14 +6,12 @@ from hypothesis import strategies as st
 
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
-from samebits.layout.assignment import BatchAssignment, by_pace, whole_stages
+from samebits.layout.assignment import BatchAssignment, by_pace
 from tests.training.harness import layout_of
 
 
 def paced(layout, leaves, paces, most=2):
-    each = [paces[hosts[0]] for hosts in layout.replica_hosts()]
-    subtrees = by_pace(layout, leaves, each, most)
-    return BatchAssignment(layout, leaves, whole_stages(layout, subtrees, segments=1))
+    return BatchAssignment(layout, leaves, by_pace(layout, leaves, paces, most))
 
 
 @st.composite
@@ -45,14 +43,14 @@ def test_passes_and_shipped_subtrees_rebuild_the_one_tree(layout, leaves, paces)
     finished, stacks = {}, [{} for _ in range(layout.replicas)]
     for replica, stack in enumerate(stacks):
         for each in assignment.micro_batches(replica):
-            assert each.leaves.size <= layout.micro_batch and each.level < assignment.depth()
+            assert each.leaves.size <= layout.micro_batch
             value = whole(each.leaves)
             for level in each.addends:
                 value = add(value, stack.pop(level))
             if each.finishes:
-                finished[each.stage.leaves] = value
+                finished[each.subtree] = value
             if not each.streams:
-                assert each.level not in stack
+                assert each.level not in stack and each.level < assignment.stack_levels()
                 stack[each.level] = value
     for tp_rank in range(layout.tp):
         shipped = {}

@@ -12,7 +12,7 @@ from tests.promises import voids
 
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
-MECHANISMS = ("handed", "held", "muon", "helping")
+MECHANISMS = ("held", "muon", "helping")
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 SCREEN = {
@@ -345,7 +345,7 @@ def gentle_changes_lose_no_step(history):
             "jam",
             "strangers",
             "end",
-            "hand over",
+            "move rows",
             "reshape",
             "bad scratch",
         ):
@@ -508,8 +508,8 @@ def each_round_did_its_work(history):
                 yield f"the round at {began:.1f} s didn't end with ranks on {MANY} hosts or more"
     if not any(hosts > 1 and replicas > 1 for hosts, replicas, _ in layouts(history)):
         yield "no step ran on several hosts with several replicas"
-    if history.job["name"] == "uneven" and not cut_short_handovers(history):
-        yield "no generation ended while layers were being handed over"
+    if history.job["name"] == "uneven" and not ended_with_moved_rows(history):
+        yield "no generation ended after rows had moved"
     if history.job["name"] == "recipes":
         for mechanism in ("held", "muon"):
             if not any(row[mechanism] for row in history.traces):
@@ -547,11 +547,16 @@ def layouts(history):
     return {(sum(map(bool, x["ranks"])), sum(x["ranks"]) // x["tp"], x["tp"]) for x in used}
 
 
-def cut_short_handovers(history):
-    """The generations whose last traced step had layers on other hosts."""
-    lasts = {row["generation"]: row["step"] for row in history.traces}
-    rows = [row for row in history.traces if row["step"] == lasts[row["generation"]]]
-    return {row["generation"] for row in rows if row["handed"]}
+def ended_with_moved_rows(history):
+    """The generations whose last step divided its batch otherwise than an earlier one did."""
+    splits = defaultdict(list)
+    for entry in history.logged("steps"):
+        splits[entry["generation"]] += [record.get("rows", []) for record in entry["records"]]
+    return {
+        generation
+        for generation, rows in splits.items()
+        if any(each != rows[-1] and sum(each) == sum(rows[-1]) for each in rows)
+    }
 
 
 def crowded_steps(history):
@@ -605,14 +610,14 @@ def summary(record):
         name: len({(row["generation"], row["step"]) for row in history.traces if row[name]})
         for name in MECHANISMS
     }
-    ended = len(cut_short_handovers(history))
+    ended = len(ended_with_moved_rows(history))
     found = Counter(voids.kind_of(fault) for _, fault in voids.faults(history))
     wrong = sum(
         r["digest"] != history.reference.get(step, {}).get("digest")
         for step, rs in history.ledger.voided.items()
         for r, _ in rs
     )
-    traces = f"\nTraced steps: {steps}. {ended} generations ended in a handover."
+    traces = f"\nTraced steps: {steps}. {ended} generations ended after rows had moved."
     return (
         f"Seed {history.job['seed']}, {history.job['store']}, {history.job['name']}: "
         f"{faults.total()} faults, {len(history.of['start'])} clients, "

@@ -65,7 +65,7 @@ held_out = 8
 sources.plain = {kind="tokens", files="more.npy", weight=[[1, 0.9], [30, 0.2], [200, 0.6]]}
 sources.masked = {kind="tokens", files="tokens.npy", mask="mask.npy", weight=[[9, 0.5]]}
 """,
-    # It has many cuts, few rows, and far more compute than traffic. So layers are handed over.
+    # It has far more compute than traffic, so a slow host's rows move to others.
     "uneven": """
 model = {kind="llama", dim=128, layers=8, heads=4, kv_heads=4, ffn=384, vocab=257, dropout=0.1}
 data = {kind="zipf", seq=512}

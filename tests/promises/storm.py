@@ -87,7 +87,7 @@ class Storm(Recorder):
                     if self.large == "bulky":
                         self._jam()
                     if self.large == "uneven":
-                        self._hand_over()
+                        self._move_rows()
                 self._finish()
             self._over.set()
             self._mend()
@@ -502,17 +502,19 @@ class Storm(Recorder):
         self._strike(SIGKILL, self.random.choice(["sb-rank", ""]))
         self._calm()
 
-    def _hand_over(self):
-        """Slows a host until layers change hosts, or for five time-outs. Then strikes any host."""
-        self.note("round", name="hand over")
+    def _move_rows(self):
+        """Slows a host until rows change hosts, or for five time-outs. Then strikes any host."""
+        self.note("round", name="move rows")
         client, pids = self._victim("")
         self.note("fault", name="slow")
+        first = self._until(self._status, "a status").step
         for _ in range(int(5 * self.timeout / 2)):
             client.throttle(pids, 2, running=0.6)
-            step = self._until(self._status, "a status").step
-            if any(host["handed"] for host in traced(self.url, first=step)):
+            steps = self._until(lambda: list(samebits.committed_steps(self.url)), "the steps")
+            splits = {each.rows for each in steps if each.step >= first}
+            if len(splits) > len(set(map(sum, splits))):
                 break
-        self.note("round", name="strike in a handover")
+        self.note("round", name="strike after rows have moved")
         number = self.random.choice([SIGKILL, SIGKILL, SIGSTOP, SIGTERM])
         part = "launcher" if number == SIGTERM else self.random.choice(["sb-rank", ""])
         self._strike(number, part, 1.5 * self.timeout if number == SIGSTOP else None)

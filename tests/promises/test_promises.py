@@ -209,9 +209,15 @@ def edit_traces(**facts):
     return lambda record: [row.update(facts) for row in events(record, "traces")[0]["hosts"]]
 
 
-def hand_nothing_over(record):
+def move_no_rows(record):
     events(record, "job")[0].update(name="uneven")
-    edit_traces(handed=False)(record)
+
+    def forget_rows(entries):
+        for entry in entries:
+            for each in entry["records"]:
+                each.update(rows=[])
+
+    edit_entry("steps", forget_rows)(record)
 
 
 def keep_one_replica(generations):
@@ -324,7 +330,7 @@ RECIPE_DOCTORS = [
     (edit("reference", lambda rows: rows[4].update(tokens_seen=0)), BITS, "another tokens_seen"),
     (edit_traces(forward=False), TIMES, "against host"),
     (edit_traces(held=False), AIMS, "no trace shows a 'held' message"),
-    (hand_nothing_over, AIMS, "while layers were being handed over"),
+    (move_no_rows, AIMS, "after rows had moved"),
 ]
 VOID_DOCTORS = [
     (edit_the_void(lambda fault: fault["hosts"][0].update(hostname="a")), BLAME, "only the sound"),

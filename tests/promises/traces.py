@@ -6,7 +6,7 @@ from samebits.store import open_store
 from samebits.store.traces import Traces
 
 # How the names of the messages begin that show a mechanism at work.
-MESSAGES = {"handed": "activation", "held": "blocks 0", "muon": "direction"}
+MESSAGES = {"held": "blocks 0", "muon": "direction"}
 
 
 def traced(url, first=0):

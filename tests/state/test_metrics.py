@@ -135,7 +135,7 @@ def test_muon_and_a_ramp_have_the_references_numbers():
     assert found == [steps_of(Reference(ours))] * 6
 
 
-def test_a_row_whose_layers_run_on_several_hosts_is_counted_once():
+def test_each_row_is_counted_once_whichever_host_has_it():
     ours, steps = job(), range(1, 7)
 
     def work(worker):
@@ -145,7 +145,7 @@ def test_a_row_whose_layers_run_on_several_hosts_is_counted_once():
             found.append(worker.step(step).record.metrics)
         return found
 
-    reference, layout = Reference(ours), layout_of([2, 4], tp=2, replica_bytes=1 << 30)
+    reference, layout = Reference(ours), layout_of([2, 4], tp=2, stack_levels=8)
     assert on_workers(ours, layout, work) == [[reference.step().metrics for _ in steps]] * 6
 
 

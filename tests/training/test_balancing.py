@@ -6,17 +6,17 @@ import time
 import pytest
 
 from samebits.arithmetic.tree import Span
-from samebits.layout.stages import SPARE_LEVELS, Stage
+from samebits.layout.assignment import BatchAssignment
 from samebits.training.host_memory import HostMemory, RememberedSpeeds
 from tests.training import harness
 from tests.training.harness import gather, job_of, llama, on_workers, reference, sharded, take_steps
 
 
 def layout_of(ranks, **options):
-    return harness.layout_of(ranks, replica_bytes=1 << 30, **options)
+    return harness.layout_of(ranks, stack_levels=8, **options)
 
 
-def random_stages(layout, leaves, segments, seed):
+def random_assignment(layout, leaves, seed):
     """Any subtrees, on any replicas."""
     rng = random.Random(seed)
 
@@ -26,23 +26,18 @@ def random_stages(layout, leaves, segments, seed):
         return [each for half in node.halves() for each in subtrees(half)]
 
     while True:
-        stages = []
+        own = [[] for _ in range(layout.replicas)]
         for node in subtrees(Span(0, leaves)):
-            size = rng.randint(1, min(node.size, layout.micro_batch))
-            stages.append(Stage(node, Span(0, segments), rng.randrange(layout.replicas), size))
-        own = [[x for x in stages if x.replica == replica] for replica in range(layout.replicas)]
-        if all(
-            sum(max(1, len(x.passes).bit_length() - 1) for x in each) <= SPARE_LEVELS
-            for each in own
-        ):
-            return stages
+            rng.choice(own).append(node)
+        assignment = BatchAssignment(layout, leaves, own)
+        if assignment.stack_levels() <= layout.stack_levels:
+            return assignment
 
 
 def reshuffle(worker, step):
-    """New stages, and ranks that start at different times."""
+    """A new assignment, and ranks that start at different times."""
     worker.compute._rebalancing.balancer = None
-    segments, leaves = worker._memory.buckets.segments, worker.job.spec.graph.leaves
-    worker.compute.adopt(random_stages(worker.layout, leaves, segments, step))
+    worker.compute.adopt(random_assignment(worker.layout, worker.job.spec.graph.leaves, step))
     time.sleep(random.Random(100 * step + worker.rank).choice([0, 0, 0.02]))
 
 
@@ -51,20 +46,20 @@ def reshuffle(worker, step):
     [
         (layout_of([2, 1, 2], micro_batch=2), {}),
         (layout_of([2, 4], tp=2, micro_batch=3), {"precision": "bf16", "gradients": "bf16"}),
-        (layout_of([3, 1, 2], tp=2, recompute=True, backlog=True), {"leaf_rows": 2, "batch": 22}),
+        (layout_of([3, 1, 2], tp=2, recompute=True), {"leaf_rows": 2, "batch": 22}),
     ],
     ids=["TP 1", "TP 2 in bf16", "TP 2 across hosts, recomputing"],
 )
-def test_any_stages_in_every_step_change_no_bit(layout, train):
+def test_any_assignment_in_every_step_change_no_bit(layout, train):
     """The model has dropout and tied weights. Replicas go from no work to most of it and back."""
     job = job_of(*llama(layers=3), **train)
     assert sharded(job, layout, range(1, 13), reshuffle) == reference(job, 12)
 
 
-def test_a_lone_replica_refuses_several_stages():
+def test_a_lone_replica_refuses_several_subtrees():
     def work(worker):
-        with pytest.raises(ValueError, match="one stage"):
-            worker.compute.adopt([Stage(Span(lo, lo + 2), Span(0, 1), 0, 1) for lo in (0, 2)])
+        with pytest.raises(ValueError, match="one subtree"):
+            worker.compute.adopt(BatchAssignment(worker.layout, 4, [[Span(0, 2), Span(2, 4)]]))
         return True
 
     assert all(on_workers(job_of(*llama(), batch=4), layout_of([1]), work))

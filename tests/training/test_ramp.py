@@ -49,7 +49,7 @@ def test_a_ramp_that_does_not_fit_is_refused(changes, message):
         layout_of([3], micro_batch=1),
         layout_of([2, 1, 2]),
         layout_of([3, 1, 2], 2, micro_batch=2),
-        layout_of([2, 2, 2], 2, micro_batch=1, replica_bytes=1 << 26),
+        layout_of([2, 2, 2], 2, micro_batch=1, stack_levels=3),
     ],
     ids=lambda layout: layout.describe(),
 )

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import BatchAssignment
-from samebits.layout.costs import CostModel
+from samebits.planning.costs import CostModel
 from samebits.runtime.program import activation_bytes
 from tests.training.harness import (
     gather,

@@ -4,15 +4,12 @@ import time
 import numpy as np
 import pytest
 
-from samebits.arithmetic import tree
-from samebits.layout.assignment import Part, evenly
-from samebits.layout.costs import CostModel
-from samebits.layout.stages import Stage
+from samebits.layout.assignment import evenly
+from samebits.planning.costs import CostModel
 from samebits.training.totals import Totals
 from samebits.transport import window
 from samebits.transport.frames import checksum
 from samebits.transport.mesh import PeerLost
-from samebits.zero.shipments import Shipments
 from tests.training.harness import (
     gather,
     job_of,
@@ -117,54 +114,15 @@ def test_hosts_finish_backward_before_others_begin_and_owners_hold_no_more_than_
     assert max(held) == CostModel(job.spec, layout)._most_waiting(0) == 4
 
 
-@pytest.mark.parametrize("backlog", [False, True])
 @pytest.mark.parametrize("ranks", [[2, 2], [2, 1, 3]], ids=str)
-def test_replicas_that_drift_apart_with_several_subtrees_each(ranks, backlog):
+def test_replicas_that_drift_apart_with_several_subtrees_each(ranks):
     job = job_of(*llama(layers=2), batch=13)
 
     def drift(worker, step):
         time.sleep(random.Random(100 * step + worker.rank).choice([0, 0, 0.03]))
 
-    layout = layout_of(ranks, micro_batch=2, backlog=backlog)
+    layout = layout_of(ranks, micro_batch=2)
     assert sharded(job, layout, range(1, 7), drift) == reference(job, 6)
-
-
-def test_each_bucket_of_a_leaf_may_come_from_another_host_in_every_step():
-    """Every host computes every leaf, and ships a part that no other host is told of."""
-    job, layout = job_of(*llama(layers=2), batch=3, gradients="bf16"), layout_of([1, 1, 1])
-    leaves = tree.split(tree.Span(0, 3), 1)
-
-    class Some:
-        def __init__(self, accumulator, keeps):
-            self.dense = lambda use, *rest: keeps(use) and accumulator.dense(use, *rest)
-            self.sparse = lambda use, *rest: keeps(use) and accumulator.sparse(use, *rest)
-
-    def work(worker):
-        buckets, accumulator, totals = (
-            worker._memory.buckets,
-            worker.compute._accumulator.for_micro_batch,
-            worker._replica.finish,
-        )
-        worker.compute.adopt(
-            [Stage(x, tree.Span(0, buckets.segments), worker.rank, 1) for x in leaves]
-        )
-        own = [each._replace(level=0, streams=True) for each in worker.compute._micro_batches]
-        worker.compute._micro_batches = own = own[worker.rank :] + own[: worker.rank]
-        worker.compute.assignment.micro_batches = lambda _: own
-        worker._replica.finish = lambda step, results: totals(step, results[:1])
-
-        def draw(worker, step):
-            hosts = np.random.default_rng(step).integers(3, size=(len(buckets.buckets), 3))
-            ours = hosts == worker.rank
-            parts = [[Part(x, worker.rank, x) for x in leaves if row[x.lo]] for row in ours]
-            worker.compute._shipments = Shipments(parts, worker.rank)
-            worker.compute._accumulator.for_micro_batch = lambda each: Some(
-                accumulator(each), lambda use: ours[buckets.bucket_of[use], each.leaves.lo]
-            )
-
-        return take_steps(worker, range(1, 5), draw)
-
-    assert gather(on_workers(job, layout, work)) == reference(job, 4)
 
 
 @pytest.mark.parametrize(

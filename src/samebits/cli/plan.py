@@ -9,7 +9,7 @@ import msgspec
 
 from samebits import text
 from samebits.cli import options
-from samebits.layout.plan import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
+from samebits.planning.plan import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
 
 _RATES = Rates()
 
@@ -112,8 +112,7 @@ def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
             f"{text.size(situation.traffic)} from a host each step; plain ZeRO would send {least}",
         )
     rows = text.count(situation.busiest_rows, "row")
-    moves = ", before any layers move" * (situation.balance < 0.95 and bool(situation.traffic))
-    yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}{moves}"
+    yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}"
 
 
 def _speed(situation: Situation) -> str:

@@ -1,1 +1,1 @@
-"""Who computes what: the layout, the batch's split, and the cost model that chooses them."""
+"""Who computes what: the layout, and which replica gets which rows of a batch."""

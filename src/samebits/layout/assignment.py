@@ -6,27 +6,31 @@ which streams to the owners at once. So the host keeps one sharded stack, and no
 """
 
 import heapq
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import zip_longest
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.layout.layout import Layout
-from samebits.layout.stages import Stage, by_replica
+
+# For each bucket, a host may ship this many subtrees, and each of its ranks may compute as many.
+MOST_SUBTREES = 64
+
+Subtrees = Sequence[Sequence[Span]]  # each replica's
 
 
 class MicroBatch(NamedTuple):
-    """One pass of a `stage`. Its gradient is added to the `addends` levels.
+    """One pass over some leaves of a `subtree`. Its gradient is added to the `addends` levels.
 
     The sum is left at `level`, unless it `streams`: then it leaves while backward writes it.
     """
 
     leaves: Span
-    stage: Stage
+    subtree: Span
     level: int
     merges: int
-    finishes: bool  # it is the last of its stage
+    finishes: bool  # it is the last of its subtree
     streams: bool
 
     @property
@@ -43,117 +47,103 @@ class Part(NamedTuple):
 
 
 class BatchAssignment:
-    """A step's stages, and the micro-batches and shipped subtrees that follow from them."""
+    """Each replica's subtrees in a step, and the micro-batches and shipments that follow."""
 
-    def __init__(self, layout: Layout, leaves: int, stages: Sequence[Stage]) -> None:
-        self.layout, self.root, self.stages = layout, Span(0, leaves), stages
-        self._own = by_replica(stages)
-        if layout.waves:
-            self._own = {replica: sorted(own) for replica, own in self._own.items()}
+    def __init__(self, layout: Layout, leaves: int, subtrees: Subtrees) -> None:
+        self.layout, self.root = layout, Span(0, leaves)
+        # The largest goes last, since transfers overlap only the last backward pass.
+        order = None if layout.waves else lambda node: (node.size, node)
+        self.subtrees = tuple(tuple(sorted(own, key=order)) for own in subtrees)
         self._shipped: dict[tuple[int, int], list[Span]] = {}
 
     @classmethod
-    def even(cls, layout: Layout, leaves: int, segments: int = 1) -> "BatchAssignment":
-        return cls(layout, leaves, whole_stages(layout, evenly(layout, leaves), segments))
+    def even(cls, layout: Layout, leaves: int) -> "BatchAssignment":
+        return cls(layout, leaves, evenly(layout, leaves))
 
     def leaves_of(self, replica: int) -> int:
-        """How many it works on, for some of the layers or for all."""
-        return leaves_in(stage.leaves for stage in self._own.get(replica, ()))
+        return leaves_in(self.subtrees[replica])
 
     def micro_batches(self, replica: int) -> list[MicroBatch]:
-        """The replica's micro-batches: those of its whole stages in order, and then the others'.
+        """The replica's micro-batches, in order.
 
         Backward waits for room for what streams. So a subtree that has to wait for another
         replica's keeps its level instead, unless it is the last: or each could wait for the other.
-        The stage of a pipeline never streams, and has levels that no other stage uses.
         """
-        own = self._own.get(replica, [])
+        own = self.subtrees[replica]
         if self.layout.waves:
-            return [MicroBatch(stage.leaves, stage, 0, 0, True, True) for stage in own]
-        whole = [stage for stage in own if not stage.lanes]
+            return [MicroBatch(node, node, 0, 0, True, True) for node in own]
         passes: list[MicroBatch] = []
         depth = 0
-        for stage in whole:
+        for node in own:
+            spans = _passes(node, self.layout.micro_batch)
             # After the last one, nothing needs the level that its micro-batches have filled.
-            streams = len(stage.passes) == 1 if stage == whole[-1] else self._leaves_alone(stage)
-            passes += _micro_batches(stage, depth, streams)
-            depth += not streams
-        for stage in own:
-            if stage.lanes:
-                depth = max((each.level + 1 for each in passes), default=0)
-                passes += _micro_batches(stage, depth, streams=False)
+            streams = len(spans) == 1 if node == own[-1] else self._leaves_alone(node, replica)
+            passes += _micro_batches(node, spans, depth, streams)
+            if not streams:
+                depth += 1
         return passes
 
-    def _leaves_alone(self, stage: Stage) -> bool:
+    def _leaves_alone(self, node: Span, replica: int) -> bool:
         layout = self.layout
-        ranks = layout.group_of(stage.replica * layout.tp)
-        return all(stage.leaves in self.shipped_by(layout.host_of(r), r % layout.tp) for r in ranks)
+        ranks = layout.group_of(replica * layout.tp)
+        return all(node in self.shipped_by(layout.host_of(r), r % layout.tp) for r in ranks)
 
-    def depth(self) -> int:
-        """The most stack levels that any replica needs."""
-        return 1 + max(each.level for replica in self._own for each in self.micro_batches(replica))
+    def stack_levels(self) -> int:
+        """The most whole gradients that any replica keeps at once."""
+        passes = (x for replica in range(len(self.subtrees)) for x in self.micro_batches(replica))
+        return max((each.level + 1 for each in passes if not each.streams), default=0)
 
-    def waves_on(self, host: int, tp_rank: int) -> list[list[Stage]]:
-        """The stages that may be added up before they are shipped: all, but for `layout.waves`."""
-        ranks = self.layout.dp_group_on(host, tp_rank)
-        own = [self._own.get(rank // self.layout.tp, ()) for rank in ranks]
-        if self.layout.waves:
-            return [[stage for stage in wave if stage] for wave in zip_longest(*own)]
-        return [[stage for stages in own for stage in stages]]
+    def waves_on(self, host: int, tp_rank: int) -> list[dict[Span, int]]:
+        """The subtrees that may be added up before they are shipped, each with its rank.
 
-    def parts_on(self, host: int, tp_rank: int, segment: int = 0) -> list[Part]:
-        """What one data-parallel group's ranks on `host` compute of a segment, left to right."""
+        That is all of them, but for `layout.waves`.
+        """
+        waves: defaultdict[int, dict[Span, int]] = defaultdict(dict)
+        for rank in self.layout.dp_group_on(host, tp_rank):
+            for turn, node in enumerate(self.subtrees[rank // self.layout.tp]):
+                waves[turn if self.layout.waves else 0][node] = rank
+        return list(waves.values())
+
+    def parts_on(self, host: int, tp_rank: int) -> list[Part]:
+        """What one data-parallel group's ranks on `host` compute, from left to right."""
         return sorted(
-            Part(stage.leaves, stage.replica * self.layout.tp + tp_rank, node)
-            for stages in self.waves_on(host, tp_rank)
-            for node, inside in joined(self.root, stages, segment).items()
-            for stage in inside
+            Part(leaves, rank, node)
+            for wave in self.waves_on(host, tp_rank)
+            for node in tree.join(self.root, wave)
+            for leaves, rank in wave.items()
+            if node.lo <= leaves.lo < node.hi
         )
 
     def shipped_by(self, host: int, tp_rank: int) -> list[Span]:
-        """What leaves `host` of that group's whole stages, with siblings merged."""
+        """What leaves `host` of that group's subtrees, with siblings merged."""
         if (key := (host, tp_rank)) not in self._shipped:
-            self._shipped[key] = [
-                node
-                for stages in self.waves_on(*key)
-                for node in tree.join(self.root, (x.leaves for x in stages if not x.lanes))
-            ]
+            waves = self.waves_on(host, tp_rank)
+            self._shipped[key] = [node for wave in waves for node in tree.join(self.root, wave)]
         return self._shipped[key]
 
 
-def _micro_batches(stage: Stage, depth: int, streams: bool) -> list[MicroBatch]:
+def _passes(node: Span, most: int) -> list[Span]:
+    """From left to right, but of two unequal siblings the larger goes last, to hide more."""
+    if node.size <= most:
+        return [node]
+    left, right = node.halves()
+    if right.size < left.size <= most:
+        return [right, left]
+    return _passes(left, most) + _passes(right, most)
+
+
+def _micro_batches(node: Span, spans: list[Span], depth: int, streams: bool) -> list[MicroBatch]:
     """Above `depth` levels that are taken. Two siblings add alike in either order."""
-    spans, passes = stage.passes, []
-    for span, merges in zip(spans, tree.merges(stage.leaves, sorted(spans)), strict=True):
+    passes = []
+    for span, merges in zip(spans, tree.merges(node, sorted(spans)), strict=True):
         last = span == spans[-1]
-        passes.append(MicroBatch(span, stage, depth - merges, merges, last, streams and last))
+        passes.append(MicroBatch(span, node, depth - merges, merges, last, streams and last))
         depth += 1 - merges
     return passes
 
 
-def joined(root: Span, stages: Sequence[Stage], segment: int) -> dict[Span, list[Stage]]:
-    """The subtrees in which one host's `stages` leave it, for a segment.
-
-    A whole stage is never joined with a pipeline's, for which its backward pass might then wait.
-    """
-    found = {}
-    for whole in (True, False):
-        alike = [each for each in stages if each.has(segment) and whole != bool(each.lanes)]
-        for node in tree.join(root, (each.leaves for each in alike)):
-            found[node] = [each for each in alike if node.lo <= each.leaves.lo < node.hi]
-    return found
-
-
 def leaves_in(nodes: Iterable[Span]) -> int:
     return sum(node.size for node in nodes)
-
-
-def whole_stages(layout: Layout, subtrees: Sequence[Sequence[Span]], segments: int) -> list[Stage]:
-    return [
-        Stage(node, Span(0, segments), replica, min(node.size, layout.micro_batch))
-        for replica, nodes in enumerate(subtrees)
-        for node in nodes
-    ]
 
 
 def evenly(layout: Layout, leaves: int) -> list[list[Span]]:
@@ -167,15 +157,20 @@ def evenly(layout: Layout, leaves: int) -> list[list[Span]]:
 
 
 def by_pace(layout: Layout, leaves: int, paces: Sequence[float], most: int) -> list[list[Span]]:
-    """The same for replicas that take `paces` for a leaf, with at most so many subtrees a host.
+    """The same for hosts whose replicas take `paces` for a leaf, with `most` subtrees a host.
 
     The deadline is put off, from the one that all would meet if leaves could be cut, until they do.
     """
-    root, homes = Span(0, leaves), _homes(layout)
-    slowest = [(len(each), max(paces[replica] for replica in each)) for each in homes]
-    deadline = max(min(paces), leaves / sum(count / pace for count, pace in slowest))
+    root, spans = Span(0, leaves), layout.replica_hosts()
+
+    def pace_of(replicas: list[int]) -> float:
+        return max(paces[host] for replica in replicas for host in spans[replica])
+
+    homes = sorted(_homes(layout), key=pace_of)  # of two with equal quotas, the faster gets more
+    hosts = [(len(replicas), pace_of(replicas)) for replicas in homes]
+    deadline = max(hosts[0][1], leaves / sum(count / pace for count, pace in hosts))
     while True:
-        quotas = [count * int(deadline / pace) for count, pace in slowest]
+        quotas = [count * int(deadline / pace) for count, pace in hosts]
         if sum(quotas) >= leaves:
             assigned = _assign([root], quotas, most)
             if sum(map(leaves_in, assigned)) == leaves:
@@ -192,11 +187,12 @@ def _homes(layout: Layout) -> list[list[int]]:
 def _to_replicas(
     root: Span, homes: list[list[int]], assigned: list[list[Span]]
 ) -> list[list[Span]]:
-    found = []
+    found = {}
     for replicas, subtrees in zip(homes, assigned, strict=True):
         quotas = [-(-leaves_in(subtrees) // len(replicas))] * len(replicas)
-        found += [tree.join(root, nodes) for nodes in _assign(subtrees, quotas)]
-    return found
+        for replica, nodes in zip(replicas, _assign(subtrees, quotas), strict=True):
+            found[replica] = tree.join(root, nodes)
+    return [found[replica] for replica in sorted(found)]
 
 
 def _assign(
@@ -204,19 +200,18 @@ def _assign(
 ) -> list[list[Span]]:
     """Give the largest subtree to whoever has most room. Halve one that fits nowhere.
 
-    Some may be left over, if a taker is full with `most` subtrees.
+    Some may be left over, if one is full with `most` subtrees.
     """
     assigned: list[list[Span]] = [[] for _ in quotas]
     nodes = sorted((-node.size, node) for node in subtrees)
-    rooms = sorted((-quota, taker) for taker, quota in enumerate(quotas))
+    rooms = sorted((-quota, index) for index, quota in enumerate(quotas))
     while nodes and rooms[0][0]:
         _, node = heapq.heappop(nodes)
-        room, taker = -rooms[0][0], rooms[0][1]
+        room, index = -rooms[0][0], rooms[0][1]
         if node.size <= room:
-            assigned[taker].append(node)
-            heapq.heapreplace(
-                rooms, (0 if len(assigned[taker]) == most else node.size - room, taker)
-            )
+            assigned[index].append(node)
+            left = 0 if len(assigned[index]) == most else room - node.size
+            heapq.heapreplace(rooms, (-left, index))
         else:
             for half in node.halves():
                 heapq.heappush(nodes, (-half.size, half))

@@ -1,78 +1,70 @@
-"""Less work for a slow host. Rank 0 measures the hosts' speeds, and decides each step's stages."""
+"""Fewer rows for a slow host. Rank 0 times the hosts, and decides each step's assignment."""
 
-import math
 from collections import deque
 from collections.abc import Mapping
-from itertools import pairwise
-from statistics import median, median_low
-from typing import NamedTuple
+from statistics import median
 
-from samebits.layout.search import Room, even_stages, fastest
-from samebits.layout.stages import Stage, by_replica
-from samebits.layout.timing import Speeds, Workload, expected, predict
+from samebits.layout.assignment import BatchAssignment, by_pace
+from samebits.layout.layout import Layout
+from samebits.layout.timing import Speeds, Traffic, step_seconds
 
-# A speed is the median of this many steps', so that late steps change nothing. But when the last
-# few are all this far from it on one side, and twice as far as is usual, the host has changed.
-SAMPLES = 9
-LAST_FEW = 3
-SHIFT = 0.2
-# New stages must promise to save this part of a step, since they cost new programs, and this much
-# of the hosts' jitter, since the speeds are uncertain. Uneven ones must keep some of their gain.
-LEAST_GAIN = 0.02
-GAIN_BY_JITTER = 0.5
-WORTH_KEEPING = 0.99
-# What a search takes, and making programs. Steps run for REST times as long before the next search.
-SEARCH_SECONDS_A_HOST = 0.006
-SEARCH_SECONDS_A_REPLICA = 0.002
-CHANGE_SECONDS_A_USE = 0.003
-REST = 30
-# After this many steps, a host left with no work is tried again, and so are stages that didn't pay.
-RETRY = 64
-LEAST_LOAD = 0.05  # leaves; a host's time for fewer says little about its pace
+SAMPLES = 7  # a speed is the median of so many steps', so that a late step changes nothing
+# Each subtree costs its host a whole gradient on the link. These counts are tried.
+SUBTREES_A_HOST = (1, 2, 3)
+# Another assignment must promise to save this part of a step, since the speeds are uncertain.
+LEAST_GAIN = 0.03
+# Steps run this long between two searches, which keeps those to a few hundredths of the time.
+REST_SECONDS_A_REPLICA = 0.2
+RETRY = 64  # after so many steps, a host that was left with no work is tried again
 
 
-class _Step(NamedTuple):
-    paces: Mapping[int, float]
-    seconds: float
+def fastest(current: BatchAssignment, traffic: Traffic, speeds: Speeds) -> BatchAssignment:
+    """The assignment for the next step: the even one if it is as fast, and else `current`, unless
+    one that fits in memory is clearly faster."""
+    layout, leaves = current.layout, current.root.size
+    if layout.stack_levels is None:
+        return current
+    best = min(
+        (BatchAssignment.even(layout, leaves), current),
+        key=lambda each: step_seconds(each, traffic, speeds),
+    )
+    least = step_seconds(best, traffic, speeds)
+    for most in SUBTREES_A_HOST:
+        other = BatchAssignment(layout, leaves, by_pace(layout, leaves, speeds.paces, most))
+        seconds = step_seconds(other, traffic, speeds)
+        if seconds < least * (1 - LEAST_GAIN) and other.stack_levels() <= layout.stack_levels:
+            best, least = other, seconds
+    return best
 
 
 class LoadBalancer:
-    """What the simulation leaves out of a step is measured, apart for even and uneven stages."""
+    """For batches of one size. It begins with the even assignment."""
 
-    def __init__(self, work: Workload, room: Room) -> None:
-        self._work, self._room = work, room
-        self._even = even_stages(work)
-        self._paces = [deque[float](maxlen=SAMPLES) for _ in work.layout.ranks]
+    def __init__(self, layout: Layout, leaves: int, traffic: Traffic) -> None:
+        self.assignment = BatchAssignment.even(layout, leaves)
+        self._layout, self._traffic = layout, traffic
+        self._paces = [deque[float](maxlen=SAMPLES) for _ in layout.ranks]
         self._bytes = deque[float](maxlen=SAMPLES)
-        self._seen = [0] * len(self._paces)
-        self._steps = self._last_uneven = 0
-        self._unexplained: dict[bool, float] = {}  # seconds, by whether the stages were even
-        self._adopt(self._even)
+        self._last_timed = [0] * len(layout.ranks)
+        self._steps = 0
+        self._since_search = 0.0
 
     def remember(self, paces: Mapping[int, float], byte: float) -> None:
         """Start from the speeds that hosts had in an earlier generation."""
         self._record(paces, byte)
-        if paces:
-            self._search()
+        self._search()
 
     def observe(self, compute: Mapping[int, float], seconds: float, byte: float) -> None:
         """Take in a step's `seconds`, each host's `compute` seconds, and a byte's on a link."""
         self._steps += 1
-        loads = self._loads
-        paces = {host: took / loads[host] for host, took in compute.items() if host in loads}
         if self._steps == 2:  # the first step also faulted memory in
-            for samples in (*self._paces, self._bytes):
-                samples.clear()
-        self._record(paces, byte)
-        self._age += 1
-        if self._age > 1:  # the first step of any stages also makes their programs
-            self._recent.append(_Step(paces, seconds))
-        if self.stages is not self._even:
-            self._last_uneven = self._steps
-        elif self._steps - self._last_uneven >= RETRY:
-            self._unexplained.pop(False, None)
-        self._rest -= seconds
-        if self._rest <= 0 and any(self._paces) and (self._recent or self._steps == 1):
+            self._bytes.clear()
+            for host in compute:
+                self._paces[host].clear()
+        busiest = self._busiest_replicas()
+        self._record({host: compute[host] / busiest[host] for host in compute}, byte)
+        self._since_search += seconds
+        if self._since_search >= REST_SECONDS_A_REPLICA * self._layout.replicas:
             self._search()
 
     def speeds(self) -> Speeds | None:
@@ -81,66 +73,27 @@ class LoadBalancer:
         if not known:
             return None
         paces = (median(samples or known) for samples in self._paces)
-        return Speeds(tuple(paces), median(self._bytes or [0.0]), self._jitter())
+        return Speeds(tuple(paces), median(self._bytes or [0.0]))
 
-    def _jitter(self) -> float:
-        """From the median change between two steps, which is 0.954 standard deviations."""
-        changes = [abs(math.log(b / a)) for samples in self._paces for a, b in pairwise(samples)]
-        return median(changes or [0.0]) / 0.954
+    def _busiest_replicas(self) -> list[int]:
+        """For each host, the most leaves that one of its replicas has."""
+        most = [0] * len(self._paces)
+        for replica, hosts in enumerate(self._layout.replica_hosts()):
+            for host in hosts:
+                most[host] = max(most[host], self.assignment.leaves_of(replica))
+        return most
 
     def _record(self, paces: Mapping[int, float], byte: float) -> None:
-        far = max(SHIFT, 2 * self._jitter())
         for host, samples in enumerate(self._paces):
             if host in paces:
                 samples.append(paces[host])
-                offsets = [math.log(pace / median(samples)) for pace in list(samples)[-LAST_FEW:]]
-                if min(offsets) > far or max(offsets) < -far:
-                    self._paces[host] = deque(list(samples)[-LAST_FEW:], SAMPLES)
-                self._seen[host] = self._steps
-            elif self._steps - self._seen[host] >= RETRY:
+                self._last_timed[host] = self._steps
+            elif self._steps - self._last_timed[host] >= RETRY:
                 samples.clear()
         if byte:
             self._bytes.append(byte)
 
     def _search(self) -> None:
-        work, speeds = self._work, self.speeds()
-        if speeds is None:
-            return
-        self._rest = REST * SEARCH_SECONDS_A_HOST * len(self._paces)
-        self._rest += REST * SEARCH_SECONDS_A_REPLICA * work.layout.replicas
-        if len(self._recent) > 1:
-            gaps = (self._gap(step, speeds) for step in self._recent)
-            self._unexplained[self.stages is self._even] = median_low(gaps)
-        even_gap = self._unexplained.get(True, 0.0)
-        uneven_gap = self._unexplained.get(False, even_gap)
-        if True not in self._unexplained:
-            even_gap = uneven_gap
-
-        best, seconds = self._even, expected(work, self._even, speeds) + even_gap
-        if self.stages is not self._even:
-            kept = expected(work, self.stages, speeds) + uneven_gap
-            if kept < WORTH_KEEPING * seconds:
-                best, seconds = self.stages, kept
-        ideal = work.leaves / sum(1 / pace for pace in work.replica_paces(speeds))
-        goal = seconds * (1 - max(LEAST_GAIN, GAIN_BY_JITTER * speeds.jitter))
-        if ideal + uneven_gap < goal:
-            new, _ = fastest(work, self._room, speeds)
-            promised = expected(work, new, speeds) + uneven_gap
-            if promised < goal and new not in (self._even, best):
-                best = new
-        if best is not self.stages:
-            self._adopt(best)
-
-    def _gap(self, step: _Step, speeds: Speeds) -> float:
-        paces = tuple(step.paces.get(host, pace) for host, pace in enumerate(speeds.paces))
-        return step.seconds - predict(self._work, self.stages, Speeds(paces, speeds.byte)).seconds
-
-    def _adopt(self, stages: list[Stage]) -> None:
-        work, own = self._work, by_replica(stages)
-        self.stages = stages
-        self._age, self._recent = 0, deque[_Step](maxlen=2 * LAST_FEW)
-        self._rest = REST * CHANGE_SECONDS_A_USE * work.uses
-        self._loads: dict[int, float] = {}  # each host's busiest replica's, in leaves
-        for replica, hosts in enumerate(work.layout.replica_hosts()):
-            if (load := work.load(own.get(replica, ()))) >= LEAST_LOAD:
-                self._loads |= {host: max(load, self._loads.get(host, 0.0)) for host in hosts}
+        self._since_search = 0.0
+        if speeds := self.speeds():
+            self.assignment = fastest(self.assignment, self._traffic, speeds)

@@ -32,8 +32,9 @@ class Layout(msgspec.Struct, frozen=True):
     micro_batch: int  # the most leaves in one pass
     recompute: bool = False
     isa: str | None = None
-    replica_bytes: int = 0  # for one's activations and gradients, when work moves between hosts
-    backlog: bool = False  # whether a whole gradient may wait for the link, and not just a part
+    # The whole gradients that any replica has room for beside a full micro-batch, when rows move to
+    # faster hosts. With None they don't move.
+    stack_levels: int | None = None
     save_bytes: int | None = None  # for a host's copies of a slow save, if not all of it fits
     waves: bool = False  # whether a lone host's replicas take the micro-batches in turn
 

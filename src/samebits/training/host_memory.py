@@ -17,7 +17,7 @@ from samebits.zero.snapshot import upload_slots
 from samebits.zero.whole_matrices import MatrixMemory
 from samebits.zero.working_copy import bytes_of_copies
 
-# Room for a rank's totals: a partial digest, its subtrees' losses, times for each host, and stages.
+# Room for a rank's totals: a partial digest, its losses, times for each host, and an assignment.
 TOTALS_BYTES = 8192
 TOTALS_BYTES_A_HOST = 48
 TOTALS_BYTES_A_REPLICA = 512
@@ -72,7 +72,7 @@ class HostMemory(ZeroMemory):
         self.spec_hash = spec.hash
 
         room = TOTALS_BYTES + TOTALS_BYTES_A_HOST * len(layout.ranks)
-        room += TOTALS_BYTES_A_REPLICA * layout.replicas * bool(layout.replica_bytes)
+        room += 0 if layout.stack_levels is None else TOTALS_BYTES_A_REPLICA * layout.replicas
         names = metrics.names(graph)
         if graph.integer_sums:  # Each parameter has a peak, and may have saturated.
             names += [use.parameter for use in graph.uses] * 2

@@ -4,7 +4,7 @@ A gradient that waits for a later micro-batch lies at a level of a stack. One th
 goes to a ring buffer, whose buckets are written over as soon as they have left.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 
 from samebits.arithmetic.kernels import Array
@@ -28,18 +28,16 @@ class GradientAccumulator:
         self._shipments: Shipments | None = None
         self.calls: dict[object, Callable[[], object]] = {}
 
-    def begin(self, shipments: Shipments, micro_batches: Sequence[MicroBatch], steps: int) -> None:
+    def begin(self, shipments: Shipments, steps: int) -> None:
         """Get ready for this worker's nth step. All that the last one shipped has arrived."""
         if shipments is not self._shipments:
             self._shipments, self._own, self._count = shipments, shipments.own, len(shipments.all)
-            self._ring_size = len(self.buckets.written_by(micro_batches).get(None, ()))
             self.calls.clear()
         self._steps = steps
         self._head = 0
         self._in_ring: list[tuple[range, Shipment]] = []
 
     def for_micro_batch(self, micro_batch: MicroBatch) -> "MicroBatchAccumulator":
-        """Several may be in use at once, as long as each finishes a bucket that it has begun."""
         return MicroBatchAccumulator(self, micro_batch)
 
     def place(self, bucket: int, micro_batch: MicroBatch) -> int:
@@ -47,12 +45,12 @@ class GradientAccumulator:
         uses, sparse = self.buckets.buckets[bucket]
         if (level := self.buckets.level_of(micro_batch)) is not None:
             return level if sparse else self.buffers.at_level(level)
-        shipment, _ = self._own[bucket, micro_batch.stage.leaves]
+        shipment, _ = self._own[bucket, micro_batch.subtree]
         if sparse:  # Its size depends on the data, so each has a place of its own, before the ring.
             self._claim(range(-bucket - 1, -bucket), shipment)
             return self.buffers.levels
         size = self.buckets.size_of(bucket)
-        start = self._head if self._head + size <= self._ring_size else 0
+        start = self._head if self._head + size <= self.buckets.ring_size else 0
         self._head = start + size
         self._claim(range(start, self._head), shipment)
         return self.buffers.in_ring(start, uses[0])
@@ -112,4 +110,4 @@ class MicroBatchAccumulator:
 
     def _done(self, use: int) -> None:
         if self._micro_batch.finishes and use == self._buckets.buckets[self._bucket].uses[-1]:
-            self._accumulator.finished(self._bucket, self._micro_batch.stage.leaves, self._place)
+            self._accumulator.finished(self._bucket, self._micro_batch.subtree, self._place)

@@ -7,7 +7,6 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from samebits.arithmetic.precision import Format
-from samebits.graph import cuts
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo, padded_size
 from samebits.layout.assignment import MicroBatch
@@ -65,9 +64,6 @@ class Buckets:
             self.buckets = _group(sizes, max(target, sum(sizes) // INTEGER_BUCKETS))
         else:
             self.buckets = _group(dense, target)
-        found = cuts.find(graph)
-        self.cuts = [found[0], found[-1]]
-        self.segments = len(self.cuts) - 1
         self.bucket_of = [index for index, each in enumerate(self.buckets) for _ in each.uses]
 
         self.offsets = list(accumulate(dense, initial=0))
@@ -100,7 +96,6 @@ class Buckets:
         if not one_host:
             ring = max(ring, self.dense_size // RING_FRACTION, RING_ELEMENTS)
         self.ring_size = 0 if alone else min(ring, self.dense_size)
-        self._long_ring = self.dense_size if layout.backlog and not alone else self.ring_size
         # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
         reuses_ring = layout.waves or len(self.buckets) > RING_BUCKETS
         self.move_early = not alone and (not one_host or reuses_ring)
@@ -108,11 +103,6 @@ class Buckets:
     def size_of(self, bucket: int) -> int:
         uses = self.buckets[bucket].uses
         return self.offsets[uses.stop] - self.offsets[uses.start]
-
-    def ring_for(self, subtrees: int) -> int:
-        """The ring of a rank that has so many whole stages. With a long one, a link that is slower
-        than backward can catch up during the next forward pass."""
-        return self._long_ring if subtrees > 1 else self.ring_size
 
     def level_of(self, micro_batch: MicroBatch) -> int | None:
         """The level that it writes, or None for the ring."""
@@ -126,16 +116,10 @@ class Buckets:
         lends = self._one_host and self.level_of(micro_batch) is None
         return self.ring_size * self.dtype.itemsize * lends
 
-    def written_by(self, micro_batches: Sequence[MicroBatch]) -> dict[int | None, range]:
-        """The part of each level, and of the ring, that a rank with these micro-batches uses."""
-        ring = self.ring_for(sum(each.finishes and not each.stage.lanes for each in micro_batches))
-        found: dict[int | None, range] = {}
-        for each in micro_batches:
-            level, edges = self.level_of(each), (self.cuts[at].use for at in each.stage.segments)
-            found[level] = (
-                range(ring) if level is None else range(*(self.offsets[use] for use in edges))
-            )
-        return found
+    def written_by(self, micro_batches: Sequence[MicroBatch]) -> dict[int | None, int]:
+        """The levels that a rank with these micro-batches uses, or the ring, and their sizes."""
+        levels = map(self.level_of, micro_batches)
+        return {level: self.ring_size if level is None else self.dense_size for level in levels}
 
 
 def sparse_header(shape: tuple[int, ...]) -> int:

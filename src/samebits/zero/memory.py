@@ -8,7 +8,6 @@ import numpy as np
 from samebits.arithmetic.kernels import Array
 from samebits.layout.assignment import BatchAssignment, MicroBatch
 from samebits.layout.layout import Layout
-from samebits.layout.stages import SPARE_LEVELS
 from samebits.spec import Spec
 from samebits.system import shared
 from samebits.zero.buckets import Buckets, sparse_header
@@ -26,9 +25,9 @@ class GradientBuffers:
 
     def __init__(self, buckets: Buckets, levels: int) -> None:
         self._buckets, self.levels = buckets, levels
-        self._dense = shared.array(self.at_level(levels) + buckets.ring_for(2), buckets.dtype)
+        self._dense = shared.array(self.at_level(levels) + buckets.ring_size, buckets.dtype)
         self._sparse_levels = shared.array((levels + 1, buckets.sparse_offsets[-1]), np.float32)
-        self._used: dict[int | None, range] = {}
+        self._used: dict[int | None, int] = {}
 
     def at_level(self, level: int) -> int:
         return level * self._buckets.dense_size
@@ -49,12 +48,10 @@ class GradientBuffers:
         def space(level: int | None) -> Array:
             return self._dense[self.at_level(self.levels if level is None else level) :]
 
-        for level, old in before.items():
-            new = self._used.get(level, range(0))
-            shared.release(space(level)[old.start : min(old.stop, new.start)])
-            shared.release(space(level)[max(old.start, new.stop) : old.stop])
-        for level, new in self._used.items():
-            shared.will_use(space(level)[new.start : new.stop])
+        for level in before.keys() - self._used.keys():
+            shared.release(space(level)[: before[level]])
+        for level, size in self._used.items():
+            shared.will_use(space(level)[:size])
 
     def dense(self, use: int, place: int) -> Array:
         shape, start = self._buckets.shapes[use], place + self._buckets.offsets[use]
@@ -93,10 +90,10 @@ class ZeroMemory:
         self.host = host
         self.buckets = Buckets(graph, layout)
         self.partition = Partition(graph, layout, self.buckets)
-        self.even_assignment = BatchAssignment.even(layout, graph.leaves, self.buckets.segments)
+        self.even_assignment = BatchAssignment.even(layout, graph.leaves)
         smaller = (BatchAssignment.even(layout, leaves) for leaves in spec.ramp_leaves)
-        depth = max(each.depth() for each in (self.even_assignment, *smaller))
-        self.levels = depth + SPARE_LEVELS * bool(layout.replica_bytes)
+        needed = max(each.stack_levels() for each in (self.even_assignment, *smaller))
+        self.levels = max(1, needed, layout.stack_levels or 0)
         self.relayed: dict[int, list[int]] = {rank: [] for rank in ranks}
         owners = {owner for runs in self.partition.runs for owner in runs}
         for other in layout.hosts_after(host) if ranks else ():

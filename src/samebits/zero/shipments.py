@@ -12,8 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic.tree import Span
-from samebits.layout.assignment import Part
-from samebits.layout.stages import MOST_SUBTREES
+from samebits.layout.assignment import MOST_SUBTREES, Part
 from samebits.system import shared
 from samebits.system.shared import Counters
 
@@ -27,15 +26,15 @@ class Shipment(NamedTuple):
 
 
 class Shipments:
-    """One step's shipments of one host and `tp_rank`. `parts` has each bucket's, in any order."""
+    """One step's shipments of one host and `tp_rank`."""
 
-    def __init__(self, parts: Sequence[Sequence[Part]], rank: int) -> None:
+    def __init__(self, parts: Sequence[Part], buckets: int, rank: int) -> None:
         self.all: list[Shipment] = []
         # By bucket and leaves, the shipments that `rank` has a part in, and that part's number.
         self.own: dict[tuple[int, Span], tuple[Shipment, int]] = {}
         count = 0
-        for bucket, of_bucket in enumerate(parts):
-            for node, inside in groupby(sorted(of_bucket), lambda part: part.node):
+        for bucket in range(buckets):
+            for node, inside in groupby(sorted(parts), lambda part: part.node):
                 shipment = Shipment(len(self.all), bucket, node, tuple(inside), count)
                 self.all.append(shipment)
                 for part in shipment.parts:

@@ -30,7 +30,7 @@ from samebits.config import Settings
 from samebits.errors import SamebitsError
 from samebits.job import Job
 from samebits.job.amended import Change, change_for
-from samebits.layout.choose import choose_layout
+from samebits.planning.choose import choose_layout
 from samebits.spec import Spec, differences
 from samebits.state.blocks import blocks_of
 from samebits.store import Amended, RunLog, Store, probe

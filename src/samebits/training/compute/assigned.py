@@ -1,13 +1,12 @@
 """The compute side for sums by the tree. Each replica's subtrees are assigned before the step."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from msgspec.structs import replace
 
-from samebits.layout.assignment import BatchAssignment
+from samebits.layout.assignment import BatchAssignment, Subtrees
 from samebits.layout.layout import Layout
-from samebits.layout.stages import Stage
 from samebits.spec import Spec
 from samebits.system import shared
 from samebits.training.compute import Result
@@ -42,23 +41,26 @@ class AssignedCompute:
         self._reduce_scatter = ReduceScatter(spec.graph, layout, rank, memory, optimizer, mesh)
         self._thread = ThreadPoolExecutor(1, "gradients")
         self._reducing: Future[int | None] | None = None
-        self._told: Sequence[Stage] = ()
+        self._told: Subtrees = ()
         self._steps = 0
         replica.start_stealing()
-        self.adopt(memory.even_assignment.stages)
+        self.adopt(memory.even_assignment)
 
     def allow(self, step: int) -> None:
-        """Take the stages that rank 0 has told, or else even ones if the batch has a new size."""
-        told, self._told, leaves = self._told, (), self._spec.leaves(step)
-        if told or leaves != self.assignment.root.size:
-            self.adopt(told or BatchAssignment.even(self._layout, leaves).stages)
+        """Take the subtrees that rank 0 has told, or else even ones if the batch has a new size."""
+        leaves = self._spec.leaves(step)
+        if self._told:
+            self.adopt(BatchAssignment(self._layout, leaves, self._told))
+        elif leaves != self.assignment.root.size:
+            self.adopt(BatchAssignment.even(self._layout, leaves))
+        self._told = ()
 
     def passes(self, step: int) -> Totals:
         replica, accumulator = self._replica, self._accumulator
         self._steps += 1
         overlap = self._micro_batches and self._memory.buckets.move_early
         self._reducing = self._thread.submit(self._reduce_behind, step) if overlap else None
-        accumulator.begin(self._shipments, self._micro_batches, self._steps)
+        accumulator.begin(self._shipments, self._steps)
         programs = [
             replica.program(step, each.leaves.size, accumulator.loan(each))
             for each in self._micro_batches
@@ -67,8 +69,8 @@ class AssignedCompute:
         results = []
         for each, program in zip(self._micro_batches, programs, strict=True):
             replica.forward(program, step, each.leaves)
-            taker = accumulator.for_micro_batch(each)
-            results.append(replica.backward(program, step, each.leaves, taker))
+            gradients = accumulator.for_micro_batch(each)
+            results.append(replica.backward(program, step, each.leaves, gradients))
         return replica.finish(step, results)
 
     def reduce(self, step: int, part: Totals) -> Totals:
@@ -89,16 +91,16 @@ class AssignedCompute:
     def halt(self) -> None:
         self._thread.shutdown()
 
-    def adopt(self, stages: Sequence[Stage]) -> None:
-        """Compute these from the next step on."""
+    def adopt(self, assignment: BatchAssignment) -> None:
+        """Compute this from the next step on."""
         layout, memory, rank = self._layout, self._memory, self._mesh.rank
-        if layout.replicas == 1 and len(stages) > 1:  # It sums in place: see `Buckets.in_place`.
-            raise ValueError(f"A lone replica computes the batch as one stage, not as {stages}.")
-        self.assignment = BatchAssignment(layout, max(each.leaves.hi for each in stages), stages)
+        if layout.replicas == 1 and len(assignment.subtrees[0]) > 1:  # see `Buckets.in_place`
+            raise ValueError("A lone replica sums in place, so its batch must be one subtree.")
+        self.assignment = assignment
         self._micro_batches = self.assignment.micro_batches(rank // layout.tp)
         memory.gradients[rank].will_use(self._micro_batches)
         parts = self.assignment.parts_on(memory.host, rank % layout.tp)
-        self._shipments = Shipments([parts] * len(memory.buckets.buckets), rank)
+        self._shipments = Shipments(parts, len(memory.buckets.buckets), rank)
 
     def _reduce(self, step: int) -> int | None:
         return self._reduce_scatter.run(self._shipments, step, self._steps)

@@ -1,15 +1,15 @@
 """Every rank's part in balancing: what it adds to the totals, and what it takes from the answer."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from functools import partial
 
 from msgspec.structs import replace
 
+from samebits.arithmetic.tree import Span
 from samebits.layout.balancing import LoadBalancer
-from samebits.layout.costs import CostModel
 from samebits.layout.layout import Layout
-from samebits.layout.stages import Stage
 from samebits.layout.timing import Speeds
+from samebits.planning.costs import traffic_of
 from samebits.spec import Spec
 from samebits.training.host_memory import HostMemory
 from samebits.training.totals import Totals, TotalsAllReduce
@@ -17,7 +17,7 @@ from samebits.transport.mesh import Mesh
 
 
 class Rebalancing:
-    """The all-reduce of a start's or a step's totals, whose answer may bring new stages."""
+    """The all-reduce of a start's or a step's totals, whose answer may bring a new assignment."""
 
     def __init__(
         self, spec: Spec, layout: Layout, memory: HostMemory, mesh: Mesh, totals: TotalsAllReduce
@@ -25,14 +25,14 @@ class Rebalancing:
         self._layout, self._memory, self._mesh, self._totals = layout, memory, mesh, totals
         self._speaks = mesh.rank == layout.ranks_on(memory.host).start
         self._held = 0, 0.0
-        balances = layout.replica_bytes and not mesh.rank
-        self._costs = CostModel(spec, layout, memory.buckets) if balances else None
+        balances = layout.stack_levels is not None and mesh.rank == 0
+        self._traffic = traffic_of(spec.graph, layout, memory.buckets) if balances else None
         self.balancer: LoadBalancer | None = None
         self._leaves = 0
-        self._told: Sequence[Stage] = ()
+        self._told: tuple[tuple[Span, ...], ...] = ()
 
     def start(self, part: Totals, leaves: int) -> Totals:
-        """Here and in `step`, `leaves` are the next step's, which any new stages are for."""
+        """Here and in `step`, `leaves` are the next step's, which any new assignment is for."""
         pace, byte = self._memory.speeds.tolist()
         if self._speaks and pace:
             part = replace(part, paces={self._memory.host: pace / self._layout.tp}, byte=byte)
@@ -47,10 +47,10 @@ class Rebalancing:
         return total
 
     def _begin(self, leaves: int, paces: Mapping[int, float], byte: float) -> None:
-        """For a batch of a new size, all ranks take even stages unless they are told others."""
-        if costs := self._costs:
-            self.balancer = LoadBalancer(costs.workload(leaves), costs.room())
-            self._leaves, self._told = leaves, self.balancer.stages
+        """For a batch of a new size, all ranks take the even assignment unless told another."""
+        if self._traffic:
+            self.balancer = LoadBalancer(self._layout, leaves, self._traffic)
+            self._leaves, self._told = leaves, self.balancer.assignment.subtrees
             self.balancer.remember(paces, byte)
 
     def _after_start(self, leaves: int, total: Totals) -> Totals:
@@ -73,5 +73,5 @@ class Rebalancing:
             return total
         if speeds := self.balancer.speeds():
             total = replace(total, paces=dict(enumerate(speeds.paces)), byte=speeds.byte)
-        before, self._told = self._told, self.balancer.stages
-        return total if before == self._told else replace(total, stages=tuple(self._told))
+        before, self._told = self._told, self.balancer.assignment.subtrees
+        return total if before == self._told else replace(total, stages=self._told)

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from samebits.arithmetic import tree
 from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.layout.assignment import leaves_in
-from samebits.layout.costs import leaf_seconds, least_traffic, slowdown
 from samebits.layout.layout import HostShape, Layout
+from samebits.planning.costs import leaf_seconds, least_traffic, slowdown
 from samebits.spec import Spec
 from samebits.zero.buckets import dense_sizes
 
@@ -26,10 +26,6 @@ PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # between cores, and waiting for the slowest rank in calls that are too small to steal from.
 COST_OF_DOUBLING_TP = 36
 COST_OF_SPANNING_HOSTS = 3.0
-# A replica that holds one leaf at a time is idle while another host computes some of its layers. So
-# hosts can't be evened out. That counts if a pass takes this long: short ones aren't worth moving.
-COST_OF_ONE_LEAF = 1.1
-LONG_PASS_SECONDS = 1.0
 
 
 def rough_seconds(
@@ -62,8 +58,6 @@ def rough_seconds(
         if used
     ]
     seconds *= slowdown(layout, min(cores))
-    if len(cores) > 1 and layout.micro_batch == 1 and seconds > passes * LONG_PASS_SECONDS:
-        seconds *= COST_OF_ONE_LEAF
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
     link = LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8

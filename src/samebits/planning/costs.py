@@ -1,20 +1,21 @@
 """The cost model: a layout's memory, traffic, balance and time, from the spec alone."""
 
 import math
+import random
 from collections.abc import Callable, Sequence
 from functools import cached_property
+from statistics import NormalDist, fmean
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.assignment import BatchAssignment
+from samebits.layout.balancing import fastest
 from samebits.layout.layout import Layout
-from samebits.layout.overhead import PROGRAM_BYTES_A_NODE, process_bytes
-from samebits.layout.search import PIPELINE_PASSES, Room, even_stages, fastest
-from samebits.layout.stages import by_replica
-from samebits.layout.timing import Speeds, Workload, expected, predict
+from samebits.layout.timing import CORE_SECONDS_A_BYTE, Speeds, Traffic, step_seconds
 from samebits.optim import newton_schulz, optimizer
+from samebits.planning.overhead import process_bytes
 from samebits.runtime.program import activation_bytes
 from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
@@ -26,13 +27,7 @@ from samebits.zero.snapshot import shards_at_once
 # An embedding's gradient has a row for each token. Summing and sending it makes so many copies.
 SPARSE_COPIES = 3
 POOL_ROUNDING = 9 / 8  # an owner's pool rounds sizes up by this much at most
-# Backward's own values take about as much as this many segments' activations, in a stage of any
-# length. With recomputation, they take this fraction of a whole pass's.
-FIXED_SEGMENTS = 4
-FIXED_WHEN_RECOMPUTING = 0.6
-# Of a host's cores, for each byte that it sends, with the one that it receives and adds. Fitted on
-# virtual machines whose network runs on their own cores.
-CORE_SECONDS_A_BYTE = 3.5e-9
+DRAWS = 8  # of the hosts' speeds, for the mean step
 COST_OF_RECOMPUTING = 4 / 3
 THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 
@@ -76,11 +71,8 @@ class CostModel:
     def __init__(self, spec: Spec, layout: Layout, buckets: Buckets | None = None) -> None:
         self.spec, self.layout = spec, layout
         self._buckets = buckets or Buckets(spec.graph, layout)
-        self.assignment = BatchAssignment.even(layout, spec.graph.leaves, self._buckets.segments)
-        self._ramp = [
-            BatchAssignment.even(layout, leaves, self._buckets.segments)
-            for leaves in spec.ramp_leaves
-        ]
+        self.assignment = BatchAssignment.even(layout, spec.graph.leaves)
+        self._ramp = [BatchAssignment.even(layout, leaves) for leaves in spec.ramp_leaves]
         self._homes = whole_matrices.homes(spec, layout)
         self._matrix_bytes = [2 * sum(map(_size, each)) for each in self._homes]
         hosts = range(len(layout.ranks))
@@ -152,7 +144,7 @@ class CostModel:
         for rank in layout.ranks_on(host):
             passes = assignment.micro_batches(rank // layout.tp)
             written = self._buckets.written_by(passes)
-            gradients += self._buckets.dtype.itemsize * sum(map(len, written.values()))
+            gradients += self._buckets.dtype.itemsize * sum(written.values())
             if passes:
                 leaves = max(each.leaves.size for each in passes)
                 kinds = {(each.leaves.size, self._buckets.lent_to(each)) for each in passes}
@@ -186,34 +178,27 @@ class CostModel:
         """What one more stack level for every replica would take."""
         return self._buckets.dtype.itemsize * self._buckets.dense_size * self.layout.ranks[host]
 
-    def replica_bytes(self, host: int, spare: int) -> int:
-        """What each replica's stages may take, if the host gives them `spare` bytes more."""
-        memory = self.memory(host)
-        now = memory.activations + memory.gradients - self._beside_stages(host)
-        return max(0, (now + spare) * self.layout.tp // self.layout.ranks[host])
+    def moving_bytes(self, host: int, levels: int) -> int:
+        """What the host takes more, if each replica gets a full micro-batch and so many levels."""
+        layout, memory, buckets = self.layout, self.memory(host), self._buckets
+        leaves = min(layout.micro_batch, self.spec.graph.leaves)
+        rank = self._pass_bytes(leaves, layout.groups_fit_on(host))
+        rank += buckets.ring_size * buckets.dtype.itemsize
+        rank += self._sparse_bytes(leaves) * (1 + levels + SPARSE_COPIES)
+        needed = rank * layout.ranks[host] + levels * self.level_bytes(host)
+        return max(0, needed - memory.activations - memory.gradients)
 
     def most_memory(self, host: int) -> int:
-        """With all that moving work between hosts may take, and a slow save's copies."""
-        layout, memory = self.layout, self.memory(host)
-        stages = layout.replica_bytes * layout.ranks[host] // layout.tp + self._beside_stages(host)
-        more = stages - memory.activations - memory.gradients
+        """With all that moving rows between hosts may take, and a slow save's copies."""
+        layout = self.layout
+        moving = 0 if layout.stack_levels is None else self.moving_bytes(host, layout.stack_levels)
         copies = self.save_bytes(host) if layout.save_bytes is None else layout.save_bytes
-        return memory.total + max(0, more) * bool(layout.replica_bytes) + copies
+        return self.memory(host).total + moving + copies
 
     def save_bytes(self, host: int) -> int:
         """What a copy of the host's whole part of a checkpoint would add."""
         part = checkpoint_part(self.spec, self.layout, host)
         return max(0, part - self.memory(host).snapshot)
-
-    def _beside_stages(self, host: int) -> int:
-        ring = self._buckets.ring_size * self._buckets.dtype.itemsize
-        sparse = self._sparse_bytes(self.layout.micro_batch) * (1 + SPARSE_COPIES)
-        return (ring + sparse) * self.layout.ranks[host] + self.program_bytes(host)
-
-    def program_bytes(self, host: int) -> int:
-        """What the lanes of a pipeline add, which each have a program."""
-        nodes = len(self.spec.graph.nodes) * self.layout.ranks[host]
-        return PIPELINE_PASSES * PROGRAM_BYTES_A_NODE * nodes
 
     def traffic(self, host: int) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
@@ -234,54 +219,29 @@ class CostModel:
         most = max(map(self.assignment.leaves_of, range(replicas)))
         return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
 
-    def step(self, speeds: Speeds, cores: int, leaves: int | None = None) -> StepSeconds:
-        """With the stages that balancing settles on, for hosts that have `speeds` when alone."""
-        work = self.workload(leaves)
-        network = (work.weights + work.gradients[-1]) * CORE_SECONDS_A_BYTE / cores
-        more = network * min(1, self.layout.replicas / work.leaves)
+    def step(
+        self, speeds: Speeds, jitter: float, cores: int, leaves: int | None = None
+    ) -> StepSeconds:
+        """With the rows that balancing settles on, for hosts that have `speeds` when alone.
+
+        `jitter` is the standard deviation of a pace from step to step, as a fraction.
+        """
+        layout, leaves = self.layout, leaves or self.spec.graph.leaves
+        traffic = traffic_of(self.spec.graph, layout, self._buckets)
+        network = (traffic.weights + traffic.gradient) * CORE_SECONDS_A_BYTE / cores
+        more = network * min(1, layout.replicas / leaves)
         beside = speeds._replace(paces=tuple(pace + more for pace in speeds.paces))
-        options = [even_stages(work)]
-        options += [fastest(work, self.room(), beside)[0]] if len(self.hosts) > 1 else []
-        seconds, stages = min((expected(work, each, beside), each) for each in options)
-        paces, own = work.replica_paces(speeds), by_replica(stages)
-        compute = max(work.load(each) * paces[replica] for replica, each in own.items())
-        link = max(predict(work, stages, beside).sent.values()) * speeds.byte
+        assignment = fastest(BatchAssignment.even(layout, leaves), traffic, beside)
+        compute = max(
+            assignment.leaves_of(replica) * speeds.paces[host]
+            for replica, hosts in enumerate(layout.replica_hosts())
+            for host in hosts
+        )
+        subtrees = max(len(assignment.shipped_by(host, 0)) for host in self.hosts)
+        link = (traffic.weights + subtrees * traffic.gradient) * speeds.byte
         muon = max(self._muon_seconds(host, speeds) for host in self.hosts)
+        seconds = _mean_step(assignment, traffic, beside, jitter)
         return StepSeconds(compute, link, seconds + muon, muon)
-
-    def workload(self, leaves: int | None = None) -> Workload:
-        """For simulating a step. Nothing hides the embeddings, or one bucket of weights."""
-        graph, buckets = self.spec.graph, self._buckets
-        away = 1 - 1 / len(self.hosts)
-        copies = {info.name: sent_bytes(info) * away for info in graph.parameters if info.trainable}
-        weights, count = sum(copies.values()), max(1, len(buckets.buckets))
-        embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
-        element = buckets.dtype.itemsize * self.layout.tp * away
-        total, last = buckets.cuts[-1].flops, buckets.segments
-        return Workload(
-            layout=self.layout,
-            leaves=leaves or graph.leaves,
-            uses=len(graph.uses),
-            compute=[
-                cut.flops / total if total else at / last for at, cut in enumerate(buckets.cuts)
-            ],
-            gradients=[buckets.offsets[cut.use] * element for cut in buckets.cuts],
-            crossing=[cut.nbytes * graph.leaf_rows for cut in buckets.cuts],
-            bucket=buckets.dense_size * element / count,
-            weights=weights,
-            first_weights=embeddings + weights / count,
-            forward=1 / 3 / slowdown(self.layout, cores=1),
-        )
-
-    def room(self) -> Room:
-        layout, buckets = self.layout, self._buckets
-        leaves = min(layout.micro_batch, self.spec.graph.leaves)
-        pooled = all(map(layout.groups_fit_on, self.hosts))
-        return Room(
-            leaf=self._pass_bytes(leaves, pooled) * layout.tp / leaves,
-            fixed=FIXED_WHEN_RECOMPUTING if layout.recompute else FIXED_SEGMENTS / buckets.segments,
-            level=buckets.dtype.itemsize * buckets.dense_size * layout.tp,
-        )
 
     def _most_waiting(self, tp_rank: int) -> int:
         """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
@@ -305,6 +265,37 @@ class CostModel:
             for info in self.spec.graph.parameters
             if tp_ranks
         )
+
+
+def traffic_of(graph: Graph, layout: Layout, buckets: Buckets) -> Traffic:
+    """Nothing hides the embeddings, or one bucket of weights."""
+    away = 1 - 1 / sum(map(bool, layout.ranks))
+    copies = {info.name: sent_bytes(info) * away for info in graph.parameters if info.trainable}
+    weights, count = sum(copies.values()), max(1, len(buckets.buckets))
+    embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
+    gradient = buckets.dense_size * buckets.dtype.itemsize * layout.tp * away
+    return Traffic(
+        gradient=gradient,
+        last_bucket=gradient / count,
+        weights=weights,
+        first_weights=embeddings + weights / count,
+        forward=1 / 3 / slowdown(layout, cores=1),
+    )
+
+
+def _mean_step(
+    assignment: BatchAssignment, traffic: Traffic, speeds: Speeds, jitter: float
+) -> float:
+    """It is longer than with steady speeds, since some host or other is late in each step."""
+    hosts, chance = len(speeds.paces), random.Random(0)
+    spread = [NormalDist().inv_cdf((at + 0.5) / hosts) * jitter for at in range(hosts)]
+
+    def draw() -> float:
+        pairs = zip(speeds.paces, chance.sample(spread, hosts), strict=True)
+        paces = tuple(pace * math.exp(by) for pace, by in pairs)
+        return step_seconds(assignment, traffic, speeds._replace(paces=paces))
+
+    return fmean(draw() for _ in range(DRAWS if jitter else 1))
 
 
 def _most_waiting(assignment: BatchAssignment, hosts: Sequence[int], tp_rank: int) -> int:

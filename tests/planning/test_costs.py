@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from samebits.config import Optimizer
-from samebits.layout.costs import CostModel, least_traffic
-from samebits.layout.overhead import AGENT_BYTES
+from samebits.planning.costs import CostModel, least_traffic
+from samebits.planning.overhead import AGENT_BYTES
 from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers
 

@@ -36,7 +36,7 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
 
 
 def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass(monkeypatch):
-    monkeypatch.setattr("samebits.layout.costs.CORE_SECONDS_A_BYTE", 0)
+    monkeypatch.setattr("samebits.planning.costs.CORE_SECONDS_A_BYTE", 0)
     fast = plan(batch=8, rates={"link_gbit": 1e12, "jitter": 0}).now
     slow = plan(batch=8, rates={"link_gbit": 1e-3}).now
     flops = jobs.small_job().graph.flops
@@ -51,7 +51,7 @@ def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pa
 )
 def test_weights_hide_only_behind_the_forward_pass(precision, least, most, monkeypatch):
     """In float32 they are half of the bytes, and forward is a third of the compute."""
-    monkeypatch.setattr("samebits.layout.costs.CORE_SECONDS_A_BYTE", 0)
+    monkeypatch.setattr("samebits.planning.costs.CORE_SECONDS_A_BYTE", 0)
     monkeypatch.setattr("samebits.zero.all_gather.WEIGHT_DIFFERENCES", 1)
     shape = {"hosts": 64, "ranks": 1024, "memory": 1000, "tp": 16}
     shape["overrides"] = {"train.batch": 64, "train.precision": precision}

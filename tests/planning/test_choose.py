@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
 from samebits.job import resolve
-from samebits.layout.choose import choose_layout
-from samebits.layout.costs import CostModel
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
+from samebits.planning.costs import CostModel
 from tests.training.harness import job_of, llama
 
 GIB = 1 << 30

@@ -1,0 +1,199 @@
+"""The layout as a pure function of the spec, the hosts and the user's wishes."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from samebits.arithmetic import tree
+from samebits.config import LayoutWishes
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.layout.assignment import MOST_SUBTREES, BatchAssignment, evenly, leaves_in
+from samebits.layout.layout import HostShape, Layout
+from samebits.planning.costs import CostModel, checkpoint_part
+from samebits.planning.ranking import rough_seconds
+from samebits.spec import Spec
+
+# Less work than this for each weight of a pass, and waking a thread costs more than it gains.
+FLOPS_A_THREAD = 2e7
+# Among layouts this close in speed, 1% of the speed is given up for 10% less memory.
+TIE = 1.03
+WORTH_OF_MEMORY = 0.1
+# This fraction of a host's memory is left for the estimate's errors, which would get a rank killed.
+HEADROOM = 0.05
+# More stack levels than this, above an even assignment's, are of no use in moving rows.
+SPARE_LEVELS = 2
+
+
+def choose_layout(
+    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, *, resizing: bool = False
+) -> Layout:
+    """The fastest layout that fits in every host's memory.
+
+    A wish for a TP degree that can't work is refused, unless the job is `resizing`: a running job
+    must go on with whichever hosts are left.
+    """
+    total = sum(host.ranks for host in hosts)
+    if wishes.tp is not None:
+        spec.graph.check_degree(wishes.tp)
+        if total % wishes.tp and not resizing:
+            works = ", ".join(str(tp) for tp in spec.graph.degrees if total % tp == 0)
+            raise Refused(
+                f"{total} ranks can't form groups of {wishes.tp} for tensor parallelism. "
+                f"Use a multiple of {wishes.tp} ranks, or a degree that works here: {works}."
+            )
+    if not total:
+        raise Refused("A job needs at least one rank.")
+    attempts = [wishes, replace(wishes, tp=None, micro_batch=None, recompute=None)][: 1 + resizing]
+    tried: list[_Fit] = []
+    for attempt in attempts:
+        for ties in _ranked(spec, hosts, attempt, resizing):
+            tried += [_fit(spec, layout, seconds, hosts) for layout, seconds in ties]
+            if fitting := [fit for fit in tried if fit.room >= 0]:
+                return _best(fitting)
+    best = max(tried, key=lambda fit: fit.room)
+    has = _usable(hosts[best.host])
+    raise Refused(
+        f"The job doesn't fit in memory. Even as {best.layout.describe()}, host {best.host} needs "
+        f"{(has - best.room) / 2**30:.2f} GiB and can use {has / 2**30:.2f} GiB. Add hosts or "
+        "memory, use shorter sequences or a smaller model, or leave [layout] to samebits."
+    )
+
+
+class _Fit(NamedTuple):
+    layout: Layout
+    host: int  # the one with least room
+    room: int  # the bytes that it has left, negative if the layout doesn't fit
+    seconds: float
+    tensors: int  # the bytes of that host's
+
+
+def _best(fitting: Sequence[_Fit]) -> Layout:
+    """Between hosts the pass isn't cut to save memory: it would hide less of the link."""
+    fastest: dict[object, _Fit] = {}
+    for fit in sorted(fitting, key=lambda fit: fit.seconds):
+        layout = fit.layout
+        fastest.setdefault(layout if layout.on_one_host else (layout.ranks, layout.tp), fit)
+    return min(fastest.values(), key=lambda fit: fit.seconds * fit.tensors**WORTH_OF_MEMORY).layout
+
+
+def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
+    """Memory that is left over is for a copy of the host's part of a checkpoint, and without a
+    disk for another to hold. Then it is for slower hosts' rows."""
+    costs = CostModel(spec, layout)
+    used = costs.hosts
+    room = {host: _usable(hosts[host]) - costs.memory(host).total for host in used}
+    spare = {host: _spare(costs, host, room[host], hosts[host]) for host in used}
+    levels = _stack_levels(costs, spare)
+    layout = replace(layout, stack_levels=levels)
+    if any(room[host] < costs.save_bytes(host) for host in used):
+        moving = {host: 0 if levels is None else costs.moving_bytes(host, levels) for host in used}
+        layout = replace(layout, save_bytes=max(0, min(room[x] - moving[x] for x in used)))
+    tightest = min(room, key=room.__getitem__)
+    memory = costs.memory(tightest)
+    return _Fit(layout, tightest, room[tightest], seconds, memory.total - memory.processes)
+
+
+def _spare(costs: CostModel, host: int, room: int, shape: HostShape) -> int:
+    held = checkpoint_part(costs.spec, costs.layout, host)
+    for nbytes in costs.save_bytes(host), held * shape.diskless:
+        room -= nbytes if nbytes <= room else 0
+    return room
+
+
+def _stack_levels(costs: CostModel, spare: dict[int, int]) -> int | None:
+    """The most that fit in every host's `spare` bytes. A lone host's replicas share its cores."""
+    if len(spare) == 1 or costs.spec.graph.integer_sums:
+        return None
+    for levels in reversed(range(costs.assignment.stack_levels() + SPARE_LEVELS + 1)):
+        if all(costs.moving_bytes(host, levels) <= spare[host] for host in spare):
+            return levels
+    return None
+
+
+def _usable(host: HostShape) -> int:
+    return int(host.memory * (1 - HEADROOM))
+
+
+def _ranked(
+    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizing: bool
+) -> Iterator[list[tuple[Layout, float]]]:
+    """Layouts that grant the wishes, in groups that tie for speed, fastest first.
+
+    Those that leave out a host come last, and so at the start do those that leave out any rank.
+    """
+    total = sum(host.ranks for host in hosts)
+    ranked = [
+        (0 in layout.ranks if resizing else layout.size < total, seconds, layout)
+        for layout, seconds in _candidates(spec, hosts, wishes)
+    ]
+    ranked.sort(key=lambda each: each[:2])
+    while ranked:
+        leaves_out, fastest, _ = ranked[0]
+        ties = [(each[2], each[1]) for each in ranked if each[:2] <= (leaves_out, fastest * TIE)]
+        del ranked[: len(ties)]
+        yield ties
+
+
+def _candidates(
+    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes
+) -> Iterator[tuple[Layout, float]]:
+    graph = spec.graph
+    for tp in graph.degrees if wishes.tp is None else (wishes.tp,):
+        for ranks in _placements(hosts, tp, wished=wishes.tp is not None):
+            shape = Layout(ranks, tp, (1,) * len(hosts), 1, isa=wishes.isa)
+            busiest = max(evenly(shape, graph.leaves), key=leaves_in)
+            # Integer sums round each leaf by itself, and replicas claim one at a time.
+            for micro_batch in [1] if graph.integer_sums else _micro_batches(busiest, wishes):
+                threads = tuple(
+                    wishes.threads or _threads(graph, tp, micro_batch, used and host.cores // used)
+                    for host, used in zip(hosts, ranks, strict=True)
+                )
+                for recompute in (False, True) if wishes.recompute is None else (wishes.recompute,):
+                    layout = replace(
+                        shape, threads=threads, micro_batch=micro_batch, recompute=recompute
+                    )
+                    yield layout, rough_seconds(spec, layout, hosts, busiest, wishes.link_gbit)
+                    if _can_wave(spec, waves := replace(layout, waves=True)):
+                        most = max(evenly(waves, graph.leaves), key=leaves_in)
+                        yield waves, rough_seconds(spec, waves, hosts, most, wishes.link_gbit)
+
+
+def _can_wave(spec: Spec, layout: Layout) -> bool:
+    """Between hosts, each wave would cost the link a whole gradient."""
+    if not layout.on_one_host or layout.replicas == 1 or spec.graph.integer_sums:
+        return False
+    if not 1 < spec.graph.leaves / layout.replicas / layout.micro_batch <= MOST_SUBTREES:
+        return False
+    steps = (BatchAssignment.even(layout, each) for each in (spec.graph.leaves, *spec.ramp_leaves))
+    return all(len(each.shipped_by(layout.host_of(0), 0)) <= MOST_SUBTREES for each in steps)
+
+
+def _placements(hosts: Sequence[HostShape], tp: int, wished: bool) -> list[tuple[int, ...]]:
+    """Ranks to use on each host: whole groups inside hosts, or as many groups as there can be."""
+    inside = tuple(host.ranks - host.ranks % tp for host in hosts)
+    spanning = [host.ranks for host in hosts]
+    left_over = sum(spanning) % tp
+    if wished and not left_over:
+        return [tuple(spanning)]
+    for host in reversed(range(len(hosts))):
+        dropped = min(left_over, spanning[host])
+        spanning[host] -= dropped
+        left_over -= dropped
+    return [ranks for ranks in dict.fromkeys((inside, tuple(spanning))) if sum(ranks)]
+
+
+def _micro_batches(busiest: list[tree.Span], wishes: LayoutWishes) -> list[int]:
+    """The sizes of the subtrees on the way down from the largest that a replica has."""
+    sizes = [max(node.size for node in busiest)]
+    if wishes.micro_batch is not None:
+        return [min(sizes[0], wishes.micro_batch)]
+    while sizes[-1] > 1:
+        sizes.append(-(-sizes[-1] // 2))
+    return sizes
+
+
+def _threads(graph: Graph, tp: int, micro_batch: int, cores: int) -> int:
+    flops = graph.flops * graph.leaf_rows * micro_batch / tp / max(1, len(graph.uses))
+    return max(1, min(cores, int(flops / FLOPS_A_THREAD)))

@@ -1,0 +1,283 @@
+"""What a job would need and cost on a cluster, worked out without starting anything.
+
+Layout, memory, traffic and balance are the trainer's own. Times are projections from `Rates`.
+"""
+
+import math
+from collections.abc import Mapping
+from os import PathLike
+from typing import Annotated, cast
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from samebits import config
+from samebits.arithmetic import kernels
+from samebits.config import Count, Decay, LayoutWishes, Overrides, Positive, Section, Settings
+from samebits.errors import Refused
+from samebits.job import Job, resolve
+from samebits.layout.layout import HostShape, Layout
+from samebits.layout.timing import Speeds
+from samebits.planning.choose import choose_layout
+from samebits.planning.costs import (
+    CostModel,
+    checkpoint_bytes,
+    leaf_seconds,
+    least_traffic,
+    slowdown,
+)
+from samebits.spec import Spec
+from samebits.store.entries import Retention, RunState
+from samebits.store.retention import MOST_FALLBACKS, retention_for, save_interval
+from samebits.store.shards import SHARD_BYTES
+from samebits.system import machine
+
+PREEMPTIONS_A_DAY = (1, 10)
+USUAL_LINK_GBIT = 10.0
+# A core's GFLOP/s in training, in the ratios of docs/benchmarks.md.
+_GFLOPS = {"fp32": 60.0, "bf16": 60.0, "int8": 75.0}
+_GFLOPS_WITH_BF16_INSTRUCTIONS = {"fp32": 60.0, "bf16": 100.0, "int8": 125.0}
+_MOST_RANKS = 16_384
+_DAY = 86_400
+_COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
+_RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
+_SAVES_A_PREEMPTION = 3  # when the new host joins, and at the start of each of two generations
+
+
+class Rates(Section, frozen=True):
+    """What the hardware sustains."""
+
+    # A rank of one thread, over a whole training step with no other host: one rate, or each host's.
+    # The default is a usual one for the job's precision and this machine's instruction set.
+    core_gflops: Positive | tuple[Positive, ...] | None = None
+    link_gbit: Positive | None = None  # a host, each way; by default layout.link_gbit
+    store_gbytes: Positive = 2.0  # all hosts together, reading or writing
+    jitter: Decay = 0.1  # the standard deviation of a host's speed between steps, as a fraction
+
+
+class _Hosts(Section, frozen=True):
+    hosts: Annotated[int, Meta(ge=1, le=1024)]
+    ranks: Count | None
+    cores: Count | None
+    memory: Positive | None
+
+    def shapes(self) -> list[HostShape]:
+        ranks = self.ranks or self.hosts * (self.cores or machine.core_count())
+        if ranks > _MOST_RANKS:
+            raise Refused(f"A plan can have up to {_MOST_RANKS} ranks, not {ranks}.")
+        each, left_over = divmod(ranks, self.hosts)
+        if left_over:
+            raise Refused(
+                f"{ranks} ranks in all can't be shared equally by {self.hosts} hosts. "
+                f"Try {(each + 1) * self.hosts}."
+            )
+        memory = machine.available_memory() if self.memory is None else int(self.memory * 2**30)
+        return [HostShape(each, self.cores or each, memory)] * self.hosts
+
+
+class RampStage(Struct, frozen=True):
+    """The steps through `last`, which have a smaller batch."""
+
+    last: int
+    rows: int
+    step_seconds: float
+
+
+class Situation(Struct, frozen=True):
+    """The job on a number of hosts. Bytes are those of the host with the most."""
+
+    layout: Layout
+    memory: dict[str, int]  # what it needs
+    most_memory: int  # with what it takes of the rest, to move rows and to copy a slow save
+    traffic: int  # sent in a step
+    least_traffic: int
+    busiest_rows: int  # of the batch, on one replica
+    balance: float  # the fraction of the time that the average replica has work
+    compute_seconds: float
+    transfer_seconds: float
+    step_seconds: float
+    muon_seconds: float  # a part of the step's
+    ramp: tuple[RampStage, ...]
+
+
+class Saving(Struct, frozen=True):
+    """What saves cost, and what they keep, at some number of preemptions a day."""
+
+    interval: float
+    bytes_a_day: int
+    requests_a_day: int  # to write shards
+    seconds_a_preemption: float
+    kept: float
+
+
+class Plan(Struct, frozen=True):
+    """`after_loss` is the job on one host fewer, or why it couldn't go on; None for one host.
+
+    `spare_hosts` can be lost before any replica gets more rows. `batches_with_slack` are the
+    nearest batch sizes for which that is at least one. `kept` maps preemptions a day to the
+    fraction of the time that is left for training, and `saving` to the rest of that estimate.
+    `checkpoint_interval` and `seconds_a_preemption` are those of the most preemptions.
+    `stored_bytes` is the most that the store will hold. `epochs` are those of each source of a
+    mixture, or of all the "data".
+    """
+
+    parameters: int
+    batch: int
+    host: HostShape
+    rates: Rates
+    checkpoint_bytes: int
+    checkpoint_interval: float
+    now: Situation
+    after_loss: Situation | str | None
+    spare_hosts: int
+    batches_with_slack: tuple[int, ...]
+    seconds_a_preemption: float
+    kept: dict[int, float]
+    saving: dict[int, Saving]
+    stored_bytes: int
+    epochs: dict[str, float]
+
+
+def plan(
+    job: Job | str | PathLike[str],
+    *,
+    hosts: int = 1,
+    ranks: int | None = None,
+    cores: int | None = None,
+    memory: float | None = None,
+    tp: int | None = None,
+    rates: Rates | Mapping[str, float] | None = None,
+    overrides: Overrides = (),
+) -> Plan:
+    """Plan `job`, a Job or a config file, on `ranks` processes in all, over equal `hosts`.
+
+    Each host has `cores` cores, by default one a rank, and `memory` GiB, by default what this
+    machine has free. A job that can't fit is refused, as it would be at its start.
+    A `link_gbit` rate stands for `layout.link_gbit`, so it bears on the layout too.
+    """
+    shapes = config.convert(_Hosts(hosts, ranks, cores, memory), _Hosts).shapes()
+    rates = config.convert(rates or {}, Rates, "rates")
+    if isinstance(rates.core_gflops, tuple) and len(rates.core_gflops) != hosts:
+        raise Refused(
+            f"core_gflops has {len(rates.core_gflops)} rates, and the plan is for {hosts} hosts. "
+            "Give one rate for all of them, or one for each."
+        )
+    job, settings = resolve(job, overrides)
+    wishes = settings.layout if tp is None else replace(settings.layout, tp=tp)
+    link = rates.link_gbit or wishes.link_gbit
+    wishes = config.convert(replace(wishes, link_gbit=link), LayoutWishes, "layout")
+    spec = job.draft
+    gflops = rates.core_gflops or _usual_gflops(spec, wishes)
+    rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
+    now = _situation(spec, choose_layout(spec, shapes, wishes), shapes[0], rates)
+    after_loss: Situation | str | None = None
+    if hosts > 1:
+        try:
+            smaller = choose_layout(spec, shapes[:-1], wishes, resizing=True)
+            after_loss = _situation(spec, smaller, shapes[0], rates)
+        except Refused as refusal:
+            after_loss = str(refusal)
+    saving = {count: _saving(spec, settings, now, rates, count) for count in PREEMPTIONS_A_DAY}
+    worst = saving[max(saving)]
+    return Plan(
+        sum(info.real_size for info in spec.graph.parameters),
+        spec.train.batch,
+        shapes[0],
+        rates,
+        checkpoint_bytes(spec),
+        worst.interval,
+        now,
+        after_loss,
+        *_slack(spec, now),
+        worst.seconds_a_preemption,
+        {count: each.kept for count, each in saving.items()},
+        saving,
+        _most_checkpoints(spec, settings) * checkpoint_bytes(spec),
+        spec.epochs(job.data),
+    )
+
+
+def _usual_gflops(spec: Spec, wishes: LayoutWishes) -> float:
+    if (wishes.isa or kernels.instruction_sets()[0]) == "avx512bf16":
+        return _GFLOPS_WITH_BF16_INSTRUCTIONS[spec.train.precision]
+    return _GFLOPS[spec.train.precision]
+
+
+def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Situation:
+    costs = CostModel(spec, layout)
+    balance = costs.balance()
+    cores = min(max(layout.threads), host.cores / max(layout.ranks))
+    hosts, given = len(layout.ranks), cast(float | tuple[float, ...], rates.core_gflops)
+    gflops = given[:hosts] if isinstance(given, tuple) else (given,) * hosts
+    leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
+    byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
+    speeds = Speeds(tuple(leaf / rate for rate in gflops), byte)
+    step = costs.step(speeds, rates.jitter, host.cores)
+    seconds = {x: costs.step(speeds, rates.jitter, host.cores, x).total for x in spec.ramp_leaves}
+    traffic = max(map(costs.traffic, costs.hosts))
+    return Situation(
+        layout,
+        max(map(costs.memory, costs.hosts), key=sum)._asdict(),
+        max(map(costs.most_memory, costs.hosts)),
+        traffic,
+        least_traffic(spec, len(costs.hosts)),
+        balance.most * spec.graph.leaf_rows,
+        balance.efficiency,
+        *step,
+        tuple(RampStage(last, rows, seconds[spec.leaves(last)]) for last, rows in spec.train.ramp),
+    )
+
+
+def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
+    layout, graph = now.layout, spec.graph
+    hosts, most = len(layout.ranks), now.busiest_rows // graph.leaf_rows
+    ranks_needed = -(-graph.leaves // most) * layout.tp
+    spare = hosts - -(-ranks_needed // max(layout.ranks))
+    left = (layout.size - max(layout.ranks)) // layout.tp
+    batches = [
+        rounds * left * graph.leaf_rows
+        for rounds in range(max(1, most - 1), most + 2)
+        if rounds * left > (rounds - 1) * layout.replicas
+    ]
+    return spare, tuple(batches)
+
+
+def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day: int) -> Saving:
+    """At each preemption the host vanishes without a word, and a new one joins later."""
+    policy, step, size = settings.checkpoint, now.step_seconds, checkpoint_bytes(spec)
+    move = size / (rates.store_gbytes * 1e9)
+    # Only what is still unwritten at the next update has to be copied.
+    stall = size / len(now.layout.ranks) * max(0, 1 - step / move) / _COPY_BYTES_A_SECOND
+    intervals = [] if policy.every is None else [policy.every * step]
+    if policy.seconds is not None or policy.every is None:  # counted from the last save's end
+        intervals.append(move + (policy.seconds or save_interval(move, stall, _DAY / a_day)))
+    if keep_every := _retention(settings).keep_every:
+        intervals.append(keep_every * step)
+    interval = max(min(intervals), step, move)
+    hosts, load = len(now.layout.ranks), move
+    if hosts > 1:
+        # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
+        link = (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
+        load = max(move, size / link) / hosts
+    restart = _RESTART_SECONDS + load
+    leaving = settings.cluster.timeout + restart + move + interval / 2
+    lost = leaving + move + restart
+    saves = _DAY / interval + _SAVES_A_PREEMPTION * a_day
+    shards = now.layout.size * math.ceil(size / now.layout.size / SHARD_BYTES)
+    kept = interval / (interval + stall) * max(0, 1 - a_day * lost / _DAY)
+    return Saving(interval, int(saves * size), int(saves * shards), lost, kept)
+
+
+def _retention(settings: Settings) -> Retention:
+    return retention_for(RunState(), settings.checkpoint, until=0)
+
+
+def _most_checkpoints(spec: Spec, settings: Settings) -> int:
+    """Those kept for good before the last step, the newest, and one that is being written.
+
+    Spot checks keep some more, to go back to.
+    """
+    retention = _retention(settings)
+    lasting = (spec.train.steps - 1) // retention.keep_every if retention.keep_every else 0
+    fallbacks = MOST_FALLBACKS if settings.cluster.spot_checks else 0
+    return min(spec.train.steps, lasting + retention.keep + 1 + fallbacks)
