@@ -20,8 +20,8 @@ the section, built without it, is the same. The price is that a later key's defa
 
 ## New traces
 
-The question is whether the user changed the model, or we did. These were weighed, and only the last
-was built.
+The question is whether the user changed the model, or we did. These were weighed. The last was built for
+release 0.2.0, and then [removed](#why-editions-were-removed).
 
 | Option | Result |
 |---|---|
@@ -49,3 +49,13 @@ traced differently once the fixes were in, and all 213 give the stored hash in e
 
 Code that every edition now refuses, such as a `forward` that draws random numbers, can't be compared at all. `stored_job` resumes such a run from
 its graph alone, and is the user's word that this is what they want.
+
+## Why editions were removed
+
+"A line or two at each fix" came to 37 places after one release, each keeping a formula that was known to be wrong in the
+middle of the code that users read. The next fix would have added a third variant to some. All that it bought was resuming
+with the old script, since the bits always came from the stored graph.
+
+A run now resumes from that graph, with `stored_job` or with no config. A job that differs from its run only in the graph is
+refused, and the message names both causes and the way on. The cost falls on runs of 0.1.0 whose code used a changed
+function: their scripts need one line changed, and `replay --script` can no longer vouch for their code.

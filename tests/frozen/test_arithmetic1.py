@@ -57,8 +57,8 @@ def test_a_stored_spec_gives_its_stored_steps(name, each_instruction_set):
 @pytest.mark.parametrize("name", JOBS)
 def test_the_same_code_still_traces_to_the_stored_spec_and_trains_equally(name, tmp_path):
     job, stored = JOBS[name](), stored_spec(name)
-    traced = job.resuming(stored, dict) if name.startswith("everything") else job  # of edition 1
-    assert differences(stored, traced.spec) == []
+    if not name.startswith("everything"):  # It has had other nodes since 0.2.0, with equal bits.
+        assert differences(stored, job.spec) == []
     tp = job.graph.degrees[2]
     samebits.train(job, tmp_path, ranks=2 * tp, tp=tp, hosts=2)
     assert list(map(line, samebits.committed_steps(tmp_path))) == stored_lines(name)

@@ -1,20 +1,19 @@
-"""Runs of release 0.1.0 go on with the same script. If a test here fails, fix the code.
+"""Runs of earlier releases go on from their stored graphs. If a test here fails, fix the code.
 
-A change to what a function traces to needs a new edition: see samebits/nn/editions.py.
+second_release_traces.txt has the hash that release 0.2.0 gave each expression's spec. A change to
+one makes the users of such code resume from the run alone, so it belongs in the changelog.
 """
 
 import shutil
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 import samebits
-from samebits.cluster.events import Notice
 from tests.frozen.edition1 import CHANGED, DATA, REFUSED, job_of, steps_of
 
 STORED = Path(__file__).parent / "first_release"
-LINES = (STORED / "traces.txt").read_text() + (STORED / "refused.txt").read_text()
+LINES = (STORED.parent / "second_release_traces.txt").read_text()
 TRACES = [line.split(" ", 1) for line in LINES.splitlines()]
 SAME = CHANGED.format(2.0)  # Its shapes no longer fit, as var's second argument has changed.
 MENDED = SAME.replace("True", "keepdim=True")  # This one traces, but to other nodes than it did.
@@ -31,25 +30,31 @@ def run(tmp_path):
 
 
 @pytest.mark.parametrize(("hash", "expression"), TRACES, ids=[each for _, each in TRACES])
-def test_the_first_edition_traces_as_the_first_release_did(hash, expression):
-    job = job_of(expression)
-    assert bool(job.outdated) == (expression in REFUSED)
-    assert replace(job.seal(), graph=job._graphs[1]).hash[:16] == hash
+def test_code_traces_as_in_the_second_release(hash, expression):
+    assert job_of(expression).spec.hash[:16] == hash
+
+
+@pytest.mark.parametrize("expression", [*REFUSED, SAME])
+def test_code_that_only_the_first_release_took_is_refused(expression):
+    with pytest.raises(samebits.Refused):
+        job_of(expression)
 
 
 @pytest.mark.parametrize("train", TRAINERS.values(), ids=TRAINERS)
 @pytest.mark.parametrize(("name", "batch"), [("run", 4), ("fork", 3)])
-@pytest.mark.parametrize("code", [SAME, MENDED])
-def test_a_stored_run_keeps_its_bits(tmp_path, train, name, batch, code):
-    run, job, events = shutil.copytree(STORED / name, tmp_path / name), job_of(code, batch), []
-    train(job, run, on_event=events.append)
+def test_a_run_that_traces_differently_now_goes_on_as_it_is_told(tmp_path, train, name, batch):
+    run = shutil.copytree(STORED / name, tmp_path / name)
+    with pytest.raises(samebits.Refused, match=r"traced operations.*samebits\.stored_job"):
+        train(job_of(MENDED, batch), run)
+    assert samebits.replay(run, job=job_of(MENDED, batch), ranks=1).difference.kind == "model code"
+    train(samebits.stored_job(run, DATA, held_out=DATA), run)
     assert steps_of(run) == (STORED / f"{name}.txt").read_text()
-    assert any(isinstance(each, Notice) and "stored graph" in each.text for each in events)
-    assert samebits.replay(run, job=job, ranks=1).ok and samebits.verify(run).ok
+    assert samebits.committed_steps(run)[-1].eval_loss is not None
+    assert samebits.replay(run, data=DATA, ranks=1).ok and samebits.verify(run).ok
 
 
 def test_a_new_run_and_a_fork_take_the_fixes(run, tmp_path):
-    samebits.train_reference(job_of(SAME), run)
+    samebits.train_reference(samebits.stored_job(run, DATA), run)
     job = job_of(MENDED)
     samebits.train_reference(job, tmp_path / "new")
     (change,) = samebits.fork(run, job, tmp_path / "fork", step=3)[1]
@@ -58,41 +63,7 @@ def test_a_new_run_and_a_fork_take_the_fixes(run, tmp_path):
     assert len({steps_of(tmp_path / name)[-64:] for name in ("run", "new", "fork")}) == 3
 
 
-@pytest.mark.parametrize("train", TRAINERS.values(), ids=TRAINERS)
-@pytest.mark.parametrize("edited", [CHANGED.format(2.000001), SAME.replace("softplus", "silu")])
-def test_a_model_that_was_edited_is_refused(run, train, edited):
-    with pytest.raises(samebits.Refused, match="traced operations"):
-        train(job_of(edited), run)
-    assert samebits.replay(run, job=job_of(edited), ranks=1).difference.kind == "model code"
-
-
-def test_code_that_only_an_earlier_edition_traces_begins_nothing_new(run, tmp_path):
-    job, new = job_of(SAME, batch=3), tmp_path / "new"
-    samebits.train_reference(job_of(MENDED, batch=3), tmp_path / "later", until=1)
-    for use in (
-        lambda: samebits.train(job, new, ranks=1),
-        lambda: samebits.train(job, tmp_path / "later", ranks=1),
-        lambda: samebits.fork(run, job, new),
-        lambda: samebits.plan(job),
-    ):
-        with pytest.raises(samebits.Refused, match="don't broadcast"):
-            use()
-    assert not (new / "log").exists()
-
-
-def test_an_edit_that_only_the_first_edition_would_miss_is_refused(tmp_path):
-    """var's second argument was keepdim, so these two were once the same model."""
-    samebits.train_reference(job_of("x.var(-1)"), tmp_path, until=1)
-    with pytest.raises(samebits.Refused, match="traced operations"):
-        samebits.train_reference(job_of("x.var(-1, False)"), tmp_path)
-
-
-@pytest.mark.parametrize("name", ["run", "fork"])
-def test_a_stored_run_resumes_without_its_code(tmp_path, name):
-    run = shutil.copytree(STORED / name, tmp_path / name)
-    samebits.train(samebits.stored_job(run, DATA, held_out=DATA), run, ranks=2)
-    assert steps_of(run) == (STORED / f"{name}.txt").read_text()
-    assert samebits.committed_steps(run)[-1].eval_loss is not None
+def test_a_stored_job_needs_the_data_of_its_run(run):
     with pytest.raises(samebits.Refused, match="data is not the run's"):
         samebits.stored_job(run, DATA | {"x": DATA["x"] + 1})
     with pytest.raises(samebits.Refused, match="pass it as `data`"):

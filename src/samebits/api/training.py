@@ -13,11 +13,11 @@ from samebits import config
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.config import Overrides, Settings
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
-from samebits.spec import Spec
+from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
 from samebits.store import RunLog, Store, open_store
 from samebits.store.memo import StoreMemo
@@ -29,8 +29,9 @@ OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]
 
 _RETRACED = (
-    "This release traces the model differently from the one that began the run. The run goes on "
-    "with its stored graph, and keeps its bits. To take the changelog's fixes, fork it."
+    "If you edited the model, undo that, or fork the run. If you upgraded samebits, it now traces "
+    "this code differently. The run keeps its bits if you go on from the run alone: leave the "
+    "config out of the command, or in Python train samebits.stored_job(run, data)."
 )
 _RECAPTURED = (
     "The module gives other operations than when the run began, and samebits, PyTorch or "
@@ -181,12 +182,21 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         job.require_targets(evaluation=settings.eval)
         require_as_in_pytorch(job)
         return _with_kept_weights(store, job)
-    resumed = job.resuming(Spec.decode(log.spec()), log.sources)
-    retraced = job.outdated or resumed.graph != job.graph
-    if resumed.spec.hash == log.state.start.spec and retraced and on_event:
-        on_event(Notice(_RECAPTURED if "captured_with" in job.sources else _RETRACED))
+    first = Spec.decode(log.spec())
+    resumed = job.resuming(first, log.sources)
+    _require_same_graph(first, resumed.seal())
+    recaptured = resumed.graph != job.graph and "captured_with" in job.sources
+    if resumed.spec.hash == first.hash and recaptured and on_event:
+        on_event(Notice(_RECAPTURED))
     same = resumed.seal().hash == log.state.start.spec
     return _with_kept_weights(store, resumed) if same else resumed
+
+
+def _require_same_graph(stored: Spec, own: Spec) -> None:
+    """Where nothing else differs, the cause may be an upgrade, which has its own way on."""
+    if own != stored and replace(own, graph=stored.graph) == stored:
+        found = "; ".join(differences(stored, own))
+        raise Refused(f"The run has another graph than this job: {found}. {_RETRACED}")
 
 
 def _with_kept_weights(store: Store, job: Job) -> Job:

@@ -2,7 +2,7 @@
 
 import copy
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from fnmatch import fnmatchcase
 from os import PathLike, fspath
 from pathlib import Path
@@ -27,12 +27,12 @@ from samebits.models.hf.load import PublishedWeights
 from samebits.models.lora import chosen, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.pytorch.model import Imported
-from samebits.nn import editions
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 from samebits.text import first_few
 from samebits.trained.naming import starting_arrays
 
+_SOURCES_EDITION = 2  # Sources without it are those of release 0.1.0, and are read by its rules.
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
 Recorded = Callable[[], config.Table]
@@ -58,9 +58,9 @@ class Job:
     """
 
     held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
-    # Why this release refuses a model that an earlier one took. Only a stored run can still use it.
+    # Why this release refuses a job that an earlier one took. Only a stored run can still use it.
     outdated: str | None = None
-    _frozen_graphs: Sequence[Graph] = ()  # of stored runs, in which LoRA left new tokens frozen
+    _frozen_graph: Graph | None = None  # of a stored run, in which LoRA left new tokens frozen
 
     def __init__(
         self,
@@ -91,15 +91,13 @@ class Job:
         captured = model.prepare(self.data.fields, train.batch) if isinstance(model, Placed) else {}
         weights = weights and weights.meant_for(model)
         sources = sources or ({"model": weights.origin} if weights else {})
-        self.sources: dict[str, Any] = sources | captured | {"edition": editions.LATEST}
-        self._graphs, refusal = editions.in_each(lambda: nn.trace(model, self.data.fields, train))
-        self.outdated = str(refusal) if refusal else None
+        self.sources: dict[str, Any] = sources | captured | {"edition": _SOURCES_EDITION}
         self._spec = Spec(
             ARITHMETIC,
             train,
             config.convert(optimizer or {}, Optimizer, "optimizer"),
             config.convert(schedule or {}, Schedule, "schedule"),
-            self._graphs[max(self._graphs)],
+            nn.trace(model, self.data.fields, train),
             data="",
             model=model_table(model),
             mixture=self.data.shares,
@@ -116,7 +114,7 @@ class Job:
             self.weights = self.weights.placed(self.graph, self._spec.lora)
         self._check(model)
         self.hold_out(held_out_sets or {})
-        self.outdated = self.outdated or unread_boundaries(self.data, self._held_out().values())
+        self.outdated = unread_boundaries(self.data, self._held_out().values())
         if isinstance(self.weights, PublishedWeights):
             self.outdated = self.outdated or self.weights.ambiguity
         if self.weights and (unused := self.weights.unused):
@@ -129,17 +127,16 @@ class Job:
 
     def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
         names = {name: part.tensor for name, part in source_places(model).items()}
-        weights, plain = self.weights, self._graphs
+        weights, plain = self.weights, self.graph
         absent = chosen(self.graph, lora, names, lambda n: weights is not None and n not in weights)
         # A layer that lora.layers names learns its new values through its adapter.
         named = absent[0] if lora.layers else ()
         layers = chosen(
             self.graph, lora, names, lambda n: bool(weights and weights.lacks(n)) and n not in named
         )
-        self._graphs = {n: with_adapters(graph, lora, *layers) for n, graph in plain.items()}
         if layers != absent:
-            self._frozen_graphs = [with_adapters(graph, lora, *absent) for graph in plain.values()]
-        graph = self._graphs[max(self._graphs)]
+            self._frozen_graph = with_adapters(plain, lora, *absent)
+        graph = with_adapters(plain, lora, *layers)
         self._spec = msgspec.structs.replace(self._spec, graph=graph, lora=lora)
 
     @classmethod
@@ -159,32 +156,25 @@ class Job:
         job.data, job.held_out, job.sources = data, None, {}
         job.held_out_sets, job.unchecked = {}, Unchecked()
         job.weights = weights and weights.fitted(spec.graph.parameters)
-        job._spec, job._sealed, job._graphs = spec, sealed, {}
+        job._spec, job._sealed = spec, sealed
         return job
 
     def resuming(self, stored: Spec, sources: Callable[[], Mapping[str, Any]]) -> "Job":
         """This job as a run with the `stored` spec would have it, if it is that run's job.
 
-        It takes the run's place in the data, and the graph that its own model traces to in the
-        edition that began the run. The caller compares the specs.
+        It takes the run's place in the data. The caller compares the specs.
         """
         spec = msgspec.structs.replace(self.seal(), start=stored.start)
-        if stored.graph in self._frozen_graphs:
-            job = self.with_spec(msgspec.structs.replace(spec, graph=stored.graph))
-            job.outdated = None
-            return job
-        if self.outdated or self.graph != stored.graph:
-            edition, libraries = sources().get("edition", 1), sources().get("captured_with")
-            upgraded = libraries and libraries != self.sources.get("captured_with", libraries)
-            if upgraded and self.graph.parameters == stored.graph.parameters:
-                # Another PyTorch captures other operations, and an edit can't be told from that.
-                return self.with_spec(msgspec.structs.replace(spec, graph=stored.graph))
-            for number, graph in self._graphs.items():
-                if number == edition:
-                    job = self.with_spec(msgspec.structs.replace(spec, graph=graph))
-                    job.outdated = None
-                    return job
-        return self.with_spec(spec)
+        same = stored.graph in (self.graph, self._frozen_graph)
+        if not same and self.graph.parameters == stored.graph.parameters:
+            # Another PyTorch captures other operations, and an edit can't be told from that.
+            libraries = sources().get("captured_with")
+            same = bool(libraries) and libraries != self.sources.get("captured_with", libraries)
+        if not same:
+            return self.with_spec(spec)
+        job = self.with_spec(msgspec.structs.replace(spec, graph=stored.graph))
+        job.outdated = None
+        return job
 
     def hold_out(self, sets: Mapping[str, Any]) -> None:
         """Take these as the named held-out sets."""

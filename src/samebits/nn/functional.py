@@ -12,7 +12,7 @@ from samebits.arithmetic.floats import Array
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
 from samebits.graph.ops.elementwise import Elementwise
-from samebits.nn import editions, tape
+from samebits.nn import tape
 from samebits.nn.loss import Loss
 from samebits.nn.parameter import Parameter
 from samebits.nn.statistics import shifted_logits
@@ -50,8 +50,7 @@ def one_hot(ids: Tensor, classes: int) -> Tensor:
 
 
 def zeros_like(x: Tensor) -> Tensor:
-    dtype = "float32" if x.dtype == "float32" or editions.before(2) else x.dtype
-    return constant(np.zeros((), dtype)).expand_as(x)
+    return constant(np.zeros((), x.dtype)).expand_as(x)
 
 
 def cat(tensors: Sequence[Operand], dim: int = 0) -> Tensor:
@@ -69,7 +68,7 @@ def stack(tensors: Sequence[Operand], dim: int = 0) -> Tensor:
 def _chosen(x: Tensor, y: Operand, takes_y: Tensor) -> Tensor:
     """Equal numbers share the gradient, and a NaN on either side is the result."""
     other = as_tensor(y)
-    if "float32" not in (x.dtype, other.dtype) or editions.before(2):
+    if "float32" not in (x.dtype, other.dtype):
         return where(takes_y, y, x)
     share = where(x == y, 0.5, 1.0)
     return where((x < y) | (x > y), where(takes_y, y, x), x * share + other * share)
@@ -84,8 +83,7 @@ def minimum(x: Tensor, y: Operand) -> Tensor:
 
 
 def _softmax_axis(x: Tensor, dim: int | None) -> int:
-    editions.require_since(
-        2,
+    require(
         dim is not None or x.ndim <= 2,
         f"Give the softmax of shape {x.shape} its dim, such as -1. PyTorch's default isn't that.",
     )
@@ -113,7 +111,7 @@ def softplus(x: Tensor) -> Tensor:
     """log(1 + exp(x)), without overflow."""
     positive = x > 0
     large, small = where(positive, x, 0.0), where(positive, -x, x).exp()
-    return large + ((1 + small).log() if editions.before(2) else small.log1p())
+    return large + small.log1p()
 
 
 def logsigmoid(x: Tensor) -> Tensor:
@@ -261,8 +259,7 @@ def cross_entropy(
 ) -> Loss:
     """Classes are on the last axis of the logits. Targets outside the mask may be anything."""
     _require_mask("cross_entropy", mask)
-    editions.require_since(
-        2,
+    require(
         logits.ndim <= 2 or len(set(logits.shape[1:])) > 1 or _ends_in_classes(logits),
         f"In logits of shape {logits.shape}, the classes could be on axis 1, as in PyTorch, or on "
         "the last, as here. Put them last, and pass logits.flatten(0, -2) and targets.flatten().",
@@ -274,11 +271,8 @@ def cross_entropy(
     losses = record("cross_entropy", logits, targets)
     if label_smoothing:
         require(0 < label_smoothing <= 1, f"label_smoothing is 0 to 1, not {label_smoothing}.")
-        if editions.before(2):
-            uniform = logits.logsumexp(-1) - logits.mean(-1)
-        else:
-            shifted, total = shifted_logits(logits, -1)
-            uniform = total.squeeze(-1) - shifted.mean(-1)
+        shifted, total = shifted_logits(logits, -1)
+        uniform = total.squeeze(-1) - shifted.mean(-1)
         losses = (1 - label_smoothing) * losses + label_smoothing * uniform
     return Loss(losses, mask)
 
@@ -298,8 +292,6 @@ def binary_cross_entropy_with_logits(
 ) -> Loss:
     _note_prediction("binary_cross_entropy_with_logits", logits, target, mask)
     target = target if mask is None else where(mask, target, 0.0)
-    if editions.before(2):
-        return Loss(softplus(logits) - logits * target, mask)
     return Loss((1.0 - target) * logits + softplus(-logits), mask)
 
 

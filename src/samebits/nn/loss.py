@@ -2,7 +2,7 @@
 
 from samebits.errors import Refused
 from samebits.graph.ops.base import require
-from samebits.nn import editions, tape
+from samebits.nn import tape
 from samebits.nn.tensor import Operand, Tensor, as_tensor, where
 from samebits.nn.traced import MEAN_USED, BatchMean
 
@@ -35,7 +35,7 @@ class Loss(BatchMean):
     @property
     def values(self) -> Tensor:
         """Each element's loss, and 0 outside the mask, as with PyTorch's reduction="none"."""
-        if self.mask is None or editions.before(2):
+        if self.mask is None:
             return self.unmasked.clone()
         return where(self.mask, self.unmasked, 0.0)
 

@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from samebits.graph.ops.base import require
-from samebits.nn import editions
 from samebits.nn.traced import Traced
 
 if TYPE_CHECKING:
@@ -95,10 +94,8 @@ class Shaped(Traced):
     @property
     def T(self) -> "Tensor":
         """With all axes in reverse order."""
-        editions.require_since(
-            2, not self.type.batch or self.ndim == 1, "x.T would mix rows of the batch. Try x.mT."
-        )
-        if self.ndim == 2 or (self.ndim > 2 and editions.before(2)):
+        require(not self.type.batch or self.ndim == 1, "x.T would mix rows of the batch. Try x.mT.")
+        if self.ndim == 2:
             return self.mT
         return self.permute(range(self.ndim)[::-1])
 

@@ -5,8 +5,6 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from samebits.nn import editions
-
 if TYPE_CHECKING:
     from samebits.nn.tensor import Tensor
 
@@ -23,9 +21,6 @@ def var(
     *,
     correction: int | None = None,
 ) -> "Tensor":
-    if unbiased is not None and editions.before(2):  # The order was dim, keepdim, correction.
-        correction = correction if keepdim is False else keepdim
-        return var(x, dim, keepdim=unbiased, correction=correction)
     squares = (x - x.mean(x._axes(dim), keepdim=True)).square().sum(dim, keepdim)
     lost = int(unbiased is None or unbiased) if correction is None else correction
     return squares / max(x.numel() // squares.numel() - lost, 0)
@@ -41,8 +36,6 @@ def std(
 ) -> "Tensor":
     """Where all elements are equal it is 0, and so is its gradient."""
     variance = var(x, dim, unbiased, keepdim, correction=correction)
-    if editions.before(2):
-        return variance.sqrt()
     fixed = x.float().detach()  # A rounded mean leaves equal elements a tiny variance.
     spread = fixed.amax(dim, keepdim) + (-fixed).amax(dim, keepdim)
     zero = ((spread == 0) & (variance < np.inf)) | (variance == 0)
@@ -59,15 +52,12 @@ def norm(x: "Tensor", *, dim: Axes = None, keepdim: bool = False) -> "Tensor":
 def logsumexp(x: "Tensor", dim: Axes = -1, keepdim: bool = False) -> "Tensor":
     x = _floats(x)
     top = x.detach().amax(dim, keepdim=True)
-    if not editions.before(2):
-        top = top.masked_fill(top.abs() == np.inf, 0.0)
+    top = top.masked_fill(top.abs() == np.inf, 0.0)
     total = (x - top).exp().sum(dim, keepdim=True).log() + top
     return total if keepdim else total._without(x._axes(dim))
 
 
 def log_softmax(x: "Tensor", dim: int = -1) -> "Tensor":
-    if editions.before(2):
-        return x - x.logsumexp(dim, keepdim=True)
     shifted, total = shifted_logits(x.float(), dim)
     return shifted - total
 
@@ -81,4 +71,4 @@ def shifted_logits(x: "Tensor", dim: int) -> tuple["Tensor", "Tensor"]:
 
 
 def _floats(x: "Tensor") -> "Tensor":
-    return x if x.dtype == "float32" or editions.before(2) else x.float()
+    return x if x.dtype == "float32" else x.float()

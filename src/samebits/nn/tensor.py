@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 from samebits.graph import ops
 from samebits.graph.nodes import DTYPES, Constant, Node, Type
 from samebits.graph.ops.base import require
-from samebits.nn import ambient, editions, statistics, tape
+from samebits.nn import ambient, statistics, tape
 from samebits.nn.shaping import Shaped, whole
 from samebits.nn.statistics import Axes
 from samebits.nn.tape import Tape
@@ -23,8 +23,7 @@ _Operator = Callable[["Tensor", "Operand"], "Tensor"]
 
 def _in_place(operator: _Operator) -> _Operator:
     def assign(x: "Tensor", other: "Operand") -> "Tensor":
-        editions.require_since(
-            2,
+        require(
             ambient.gradients_on() or not x.type.learns,
             "Under torch.no_grad(), PyTorch hides `+=`, `*=` and the like from the gradient. "
             "Write `x = x + (y - x).detach()` to change x to y in that way.",
@@ -44,7 +43,7 @@ class Tensor(Shaped):
 
     def _view(self, op: str | None = None, ints: Sequence[int] = ()) -> "Tensor":
         if op is None:
-            return self if ambient.gradients_on() or editions.before(2) else self.detach()
+            return self if ambient.gradients_on() else self.detach()
         return self._viewed_by(record(op, self, ints=ints))
 
     def _viewed_by(self, view: "Tensor") -> "Tensor":
@@ -82,18 +81,14 @@ class Tensor(Shaped):
         if not isinstance(exponent, int | float | np.number):
             return _power(self, exponent)
         x, count = self, float(exponent)
-        if x.dtype != "float32" and not editions.before(2):
+        if x.dtype != "float32":
             x = x * 1 if isinstance(exponent, int | np.integer) else x.float()
         if count == 0:
-            exact = x.dtype == "int32" and not editions.before(2)
-            return Fixed(1 if exact else 1.0).expand_as(x).clone()
+            return Fixed(1 if x.dtype == "int32" else 1.0).expand_as(x).clone()
         if count == 0.5:
             return x.sqrt()
-        if count in (-0.5, -1) or (count < 0 and editions.before(2)):
+        if count in (-0.5, -1):
             return 1 / x**-exponent
-        if count % 1 and editions.before(2):
-            zero = x == 0
-            return where(zero, 0.0, (where(zero, 1.0, x).log() * exponent).exp())
         if count % 1 or count < 0:
             return _power(x.float(), count)
         if count > 16:
@@ -104,7 +99,7 @@ class Tensor(Shaped):
         return result
 
     def __rpow__(self, base: "Operand") -> "Tensor":
-        return (as_tensor(base).log() * self).exp() if editions.before(2) else _power(base, self)
+        return _power(base, self)
 
     def __matmul__(self, other: "Operand") -> "Tensor":
         left, right = as_tensor(self).float(), as_tensor(other).float()
@@ -155,7 +150,7 @@ class Tensor(Shaped):
             f"gather needs integers of shape {self.shape}, but for any size on axis {dim}.",
         )
         chosen = chosen_by("gather", index, x.size(-1))
-        rest = 0.0 if x.dtype == "float32" or editions.before(2) else 0
+        rest = 0.0 if x.dtype == "float32" else 0
         return self._keeping_bool(where(chosen, x.unsqueeze(-2), rest).sum(-1).transpose(dim, -1))
 
     def contiguous(self) -> Self:
@@ -195,8 +190,8 @@ class Tensor(Shaped):
         return self.reshape(*(size for axis, size in enumerate(self.shape) if axis not in axes))
 
     def _reduce(self, op: str, dim: Axes, keepdim: Flag) -> "Tensor":
-        exact = self.dtype != "float32" and not editions.before(2)
-        x, axes = self._counted() if exact else self.float(), self._axes(dim)
+        x = self.float() if self.dtype == "float32" else self._counted()
+        axes = self._axes(dim)
         for axis in axes:
             x = record(op, x, ints=(axis,))
         return x if keepdim else x._without(axes)
@@ -205,7 +200,7 @@ class Tensor(Shaped):
         return where(self, 1, 0) if self.dtype == "bool" else self
 
     def _keeping_bool(self, result: "Tensor") -> "Tensor":
-        return result.bool() if self.dtype == "bool" and not editions.before(2) else result
+        return result.bool() if self.dtype == "bool" else result
 
     def sum(self, dim: Axes = None, keepdim: Flag = False) -> "Tensor":
         return self._reduce("sum", dim, keepdim)
@@ -244,7 +239,7 @@ class Tensor(Shaped):
         return record("activation", self.float(), name="sigmoid")
 
     def relu(self) -> "Tensor":
-        if self.dtype == "int32" and not editions.before(2):
+        if self.dtype == "int32":
             return self.clamp(0)
         return record("activation", self.float(), name="relu")
 
@@ -272,10 +267,10 @@ class Tensor(Shaped):
     pow = __pow__
 
     def abs(self) -> "Tensor":
-        if self.dtype == "int32" and not editions.before(2):
+        if self.dtype == "int32":
             return where(self < 0, -self, self)
         size = self * ((self > 0).float() - (self < 0).float())
-        return size if editions.before(2) else size + 0.0  # which turns -0 into 0
+        return size + 0.0  # which turns -0 into 0
 
     __abs__ = abs
 
@@ -283,7 +278,7 @@ class Tensor(Shaped):
         x = self._view() if min is None else where(self < min, min, self)
         x = x if max is None else where(x > max, max, x)
         for bound in (min, max):
-            if _may_be_nan(bound) and not editions.before(2):
+            if _may_be_nan(bound):
                 x = where(as_tensor(bound) == bound, x, np.nan)
         return x
 
@@ -291,7 +286,7 @@ class Tensor(Shaped):
         """A number is converted to this tensor's dtype, as in PyTorch."""
         if isinstance(value, int | float) and self.dtype != "float32":
             possible = self.dtype == "bool" or -(2**31) <= value < 2**31
-            if possible and not editions.before(2):
+            if possible:
                 value = np.array(value).astype(self.dtype)
         return where(mask, value, self)
 
@@ -354,7 +349,7 @@ def as_tensor(value: Operand) -> Tensor:
 def _alike(x: Operand, y: Operand) -> tuple[Tensor, Tensor]:
     left, right = as_tensor(x), as_tensor(y)
     dtypes = {left.dtype, right.dtype}
-    if dtypes == {"bool", "int32"} and not editions.before(2):
+    if dtypes == {"bool", "int32"}:
         left, right = left._counted(), right._counted()
     return (left, right) if left.dtype == right.dtype else (left.float(), right.float())
 
@@ -364,12 +359,8 @@ def _binary(op: str, x: Operand, y: Operand) -> Tensor:
     if left.dtype == "float32" or op not in ("add", "subtract", "multiply"):
         return record(op, left, right)
     if left.dtype == "int32":
-        return (
-            record(op, left, right)
-            if editions.before(2)
-            else record("integer", left, right, name=op)
-        )
-    if op == "subtract" or editions.before(2):
+        return record("integer", left, right, name=op)
+    if op == "subtract":
         return record(op, left.float(), right.float())
     return left | right if op == "add" else left & right
 
@@ -398,7 +389,7 @@ def _power(x: Operand, y: Operand) -> Tensor:
 
 def chosen_by(what: str, index: Tensor, count: int) -> Tensor:
     """A mask with a new last axis of length `count`, which is true at `index` alone."""
-    index = index if editions.before(2) else record("index", index, ints=(count,), name=what)
+    index = record("index", index, ints=(count,), name=what)
     return index.unsqueeze(-1) == np.arange(count)
 
 
@@ -428,4 +419,4 @@ def record(
     node = Node(op, tuple(x.node(on) for x in tensors), *settings)
     result = Tensor(on, on.append(node, ops.infer(node, [on.types[i] for i in node.inputs])))
     detached = result.type.learns and op not in ("gather", "split") and not ambient.gradients_on()
-    return record("detach", result) if detached and not editions.before(2) else result
+    return record("detach", result) if detached else result

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, overload
 from samebits.errors import Refused
 from samebits.graph.nodes import DType, Shape, Type
 from samebits.graph.ops.base import require
-from samebits.nn import editions, hints, tape
+from samebits.nn import hints, tape
 from samebits.nn.tape import Tape
 
 MEAN_USED = (
@@ -27,14 +27,13 @@ class Aliased:
     _lasting = True  # it was made outside forward, so a change would carry over to the next step
 
     def _require_fresh(self) -> None:
-        editions.require_since(2, id(self._memory()) not in tape.current().overwritten, _STALE)
+        require(id(self._memory()) not in tape.current().overwritten, _STALE)
 
     def _memory(self) -> "Aliased":
         return self if self._base is None else self._base
 
     def _overwrite(self) -> None:
-        editions.require_since(
-            2,
+        require(
             not self._memory()._lasting,
             "`+=`, `*=` and the like can't change a parameter or a constant of the model, or a "
             "view of one. Write `y = x + ...`, which leaves x as it is.",

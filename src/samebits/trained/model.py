@@ -22,7 +22,6 @@ from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import adapted, factors, with_adapters
 from samebits.models.pytorch.model import Imported
-from samebits.nn import editions
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 from samebits.store import RunLog
@@ -233,11 +232,11 @@ def _built_in(spec: Spec) -> Table | None:
         return None
     try:
         model = models.from_table(spec.model, Path())[0]
-        plain, _ = editions.in_each(lambda: nn.trace(model, spec.graph.fields, spec.train))
+        plain = nn.trace(model, spec.graph.fields, spec.train)
     except Refused:
         return None
-    graphs = (_adapted_like(spec.graph, spec.lora, graph) for graph in plain.values())
-    return spec.model if _structure(spec.graph) in map(_structure, graphs) else None
+    graph = _adapted_like(spec.graph, spec.lora, plain)
+    return spec.model if _structure(spec.graph) == _structure(graph) else None
 
 
 def _structure(graph: Graph) -> object:
