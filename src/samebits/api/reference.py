@@ -21,9 +21,11 @@ from samebits.api.training import (
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome, require_counts
-from samebits.config import Checkpoints, Overrides
+from samebits.cluster.protocol.terms import with_given
+from samebits.config import Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
+from samebits.job.amended import change_for
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
@@ -39,7 +41,7 @@ _SAVE_SECONDS = 300.0
 
 @fatal_by_default()
 def train_reference(
-    job: Job | str | PathLike[str],
+    job: Job | str | PathLike[str] | None,
     run: str | PathLike[str],
     *,
     threads: int | None = None,
@@ -59,29 +61,21 @@ def train_reference(
     place, deliver = store.open_store(run), listener(on_step, on_event)
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event)
-    spec = job.spec
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
-    writer = _Writer(job, place, settings.checkpoint, plain)
-    reference, last = writer.reference, min(until or spec.train.steps, spec.train.steps)
     stop = _Stop()
     guard = Guard(deliver, stop.ask)
-    if reference.steps < last:
-        with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
-            guard(writer.begin(last))
-            steps = range(reference.steps + 1, last + 1)
-            parts = take_steps(
-                job,
-                steps,
-                lambda step: StepPart(reference.step(settings.eval.has_norms(step))),
-                reference.evaluate,
-                settings.eval,
-            )
-            for event in writer.keep(parts, lambda step: stop.asked or step == last):
-                guard(event)
-            writer.end("finished" if reference.steps == spec.train.steps else "stopped")
+    while True:  # one generation for each amendment
+        writer = _Writer(job, place, settings, plain)
+        reference, last = writer.reference, min(until or writer.steps, writer.steps)
+        if reference.steps < last:
+            with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
+                for event in writer.train(last, lambda: stop.asked):
+                    guard(event)
+        if stop.asked or reference.steps >= last:
+            break
     outcome = Outcome(reference.steps, reference.steps, "until")
-    if reference.steps == spec.train.steps or reference.steps < last:
+    if reference.steps >= writer.steps or reference.steps < last:
         outcome = replace(outcome, reason="stopped" if reference.steps < last else "finished")
     guard.reraise()
     if stop.signal == signal.SIGINT:
@@ -110,8 +104,8 @@ class _Stop:
 class _Writer:
     """One generation of one process, from the run's last whole checkpoint."""
 
-    def __init__(self, job: Job, place: store.Store, policy: Checkpoints, plain: bool) -> None:
-        self._store, self._policy = place, policy
+    def __init__(self, job: Job, place: store.Store, settings: Settings, plain: bool) -> None:
+        self._store = place
         store.probe(self._store)
         self._log = store.RunLog(self._store)
         self._log.start(job.spec.encode(), job.sources)
@@ -120,13 +114,31 @@ class _Writer:
                 f"The run in {self._store.url} has another spec than this job: "
                 f"{'; '.join(lines)}. Use another --run, or fork the run."
             )
-        self.reference = Reference(job, plain)
+        state = self._log.state
+        self.steps = state.amendments[-1].steps if state.amendments else job.spec.train.steps
+        settings = with_given(settings, state.settings)
+        self._policy, self._evaluation = settings.checkpoint, settings.eval
         self._damaged: dict[store.Checkpoint, str] = {}
-        self._checkpoint = self._resume()
+        self.reference, self._checkpoint = self._resume(job, plain)
         self._logged = self._log.steps_after(self.reference.steps)
         self._generation = self._log.state.generation + 1
         self._pending: list[StepRecord] = []
         self._logged_at = self._saved_at = time.monotonic()
+
+    def train(self, until: int, stopped: Callable[[], bool]) -> Iterator[events.Event]:
+        """Takes the steps up to `until`, or to the next amendment."""
+        reference, evaluation = self.reference, self._evaluation
+        last = min(until, self._log.state.boundary(reference.steps) or until)
+        yield self.begin(last)
+        parts = take_steps(
+            reference.job,
+            range(reference.steps + 1, last + 1),
+            lambda step: StepPart(reference.step(evaluation.has_norms(step))),
+            reference.evaluate,
+            evaluation,
+        )
+        yield from self.keep(parts, lambda step: stopped() or step == last)
+        self.end("finished" if reference.steps == self.steps else "stopped")
 
     def begin(self, last: int) -> events.Started:
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
@@ -203,16 +215,21 @@ class _Writer:
         store.commit_checkpoint(self._log, manifest, self._append)
         self._saved_at = time.monotonic()
 
-    def _resume(self) -> store.Checkpoint | None:
+    def _resume(self, job: Job, plain: bool) -> tuple[Reference, store.Checkpoint | None]:
+        def after(step: int) -> Reference:
+            amendments = self._log.state.amendments_through(step)
+            return Reference(change_for(job, self._log, amendments).applied(job), plain)
+
         for checkpoint in reversed(self._log.state.checkpoints):
+            reference = after(checkpoint.step)
             try:
-                self.reference.load(self._store, store.read_manifest(self._store, checkpoint))
-                return checkpoint
+                reference.load(self._store, store.read_manifest(self._store, checkpoint))
+                return reference, checkpoint
             except Damaged as error:
                 self._damaged[checkpoint] = str(error)
         if self._damaged:
             raise none_whole(self._damaged.values())
-        return None
+        return after(0), None
 
     def _append(self, entry: store.Entry) -> None:
         if not self._log.append(entry):

@@ -10,11 +10,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samebits import config
+from samebits.audit.inputs import dotted, stored_job
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.config import Overrides, Settings
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
+from samebits.job.amended import as_at_the_start, open_data, spec_once_had
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.spec import Spec, differences
@@ -42,7 +44,7 @@ _RECAPTURED = (
 
 @fatal_by_default()
 def train(
-    job: Job | str | PathLike[str],
+    job: Job | str | PathLike[str] | None,
     run: str | PathLike[str],
     *,
     ranks: int | None = None,
@@ -54,7 +56,8 @@ def train(
     on_step: OnStep | None = None,
     on_event: OnEvent | None = None,
 ) -> Outcome:
-    """Start or resume `job`, a Job or a config file, in the store `run`.
+    """Start or resume `job`, a Job or a config file, in the store `run`. With None, the run
+    resumes from its stored graph and the sources that it recorded.
 
     `ranks` processes in all, by default one for each core, are spread over `hosts` agents on this
     machine. `on_step` gets each committed step, and again if a recovery redoes it. `on_event`
@@ -78,7 +81,7 @@ def train(
 
 @fatal_by_default()
 def join(
-    job: Job | str | PathLike[str],
+    job: Job | str | PathLike[str] | None,
     run: str | PathLike[str],
     *,
     ranks: int | None = None,
@@ -127,9 +130,11 @@ def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Even
 
 
 def resolve_for(
-    run: str | PathLike[str], job: Job | str | PathLike[str], overrides: Overrides
+    run: str | PathLike[str], job: Job | str | PathLike[str] | None, overrides: Overrides
 ) -> tuple[Job, Settings]:
     """A job and its settings, with whatever the run has fixed since it began."""
+    if job is None:
+        return _from_the_run(run, overrides)
 
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run)
@@ -137,6 +142,26 @@ def resolve_for(
         return spec, stored_weights(log.store, spec.weights)
 
     return resolve(job, overrides, partial(recorded_sources, run), stored)
+
+
+def _from_the_run(run: str | PathLike[str], overrides: Overrides) -> tuple[Job, Settings]:
+    """Only settings can be set, and where the data is now."""
+    log, tables = RunLog.open(run), config.override({}, overrides)
+    moved = dotted({"data": tables.pop("data", {})})
+    if fixed := tables.keys() & {"model", "train", "optimizer", "schedule", "lora"}:
+        raise Refused(f"Without a config, {min(fixed)} can't be set here. Use samebits amend.")
+    settings = config.convert(tables, Settings)
+    if "data" not in (sources := log.sources()):
+        raise Refused(
+            f"The data of {log.store.url} came from a script. Run that script, with "
+            "samebits.stored_job(run, data) as its job if the model's code has changed."
+        )
+    data = open_data(log.spec_after(()), config.override(sources, moved))
+    memo = StoreMemo(log.store)
+    job = stored_job(
+        run, data.training, held_out=data.held_out, held_out_sets=data.held_out_sets, memo=memo
+    )
+    return job, settings
 
 
 def recorded_sources(run: str | PathLike[str]) -> config.Table:
@@ -160,7 +185,7 @@ def _named_keys(job: object, overrides: Overrides) -> frozenset[str]:
 
 
 def _prepare(
-    job: Job | str | PathLike[str],
+    job: Job | str | PathLike[str] | None,
     run: str | PathLike[str],
     overrides: Overrides,
     on_event: OnEvent | None,
@@ -175,21 +200,32 @@ def _prepare(
 
 
 def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None) -> Job:
-    """`job` as the run in `store` computes it. The caller refuses any difference that is left."""
+    """The job that the run in `store` began with, if `job` is one that it has had.
+
+    The caller refuses any difference that is left.
+    """
     job.seal(StoreMemo(store))
     log = RunLog(store)
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
         require_as_in_pytorch(job)
         return _with_kept_weights(store, job)
-    first = Spec.decode(log.spec())
-    resumed = job.resuming(first, log.sources)
-    _require_same_graph(first, resumed.seal())
-    recaptured = resumed.graph != job.graph and "captured_with" in job.sources
-    if resumed.spec.hash == first.hash and recaptured and on_event:
-        on_event(Notice(_RECAPTURED))
-    same = resumed.seal().hash == log.state.start.spec
-    return _with_kept_weights(store, resumed) if same else resumed
+    had = log.spec_after(())
+    resumed = job.resuming(had, log.sources)
+    if resumed.seal().hash == had.hash:
+        if resumed.graph != job.graph and "captured_with" in job.sources and on_event:
+            on_event(Notice(_RECAPTURED))
+    elif later := spec_once_had(job, log):
+        had, resumed = later, as_at_the_start(job.resuming(later, log.sources), log)
+    else:
+        _require_same_graph(had, resumed.seal())
+        return resumed
+    if (amendments := log.state.all_amendments) and on_event:
+        lines = differences(had, replace(log.spec_after(amendments), start=had.start))
+        lines += [f"{key}: {value}" for key, value in amendments[-1].settings.items()]
+        if lines:
+            on_event(Notice(f"This host follows the run's amendments: {'; '.join(lines)}."))
+    return _with_kept_weights(store, resumed)
 
 
 def _require_same_graph(stored: Spec, own: Spec) -> None:

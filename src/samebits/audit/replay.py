@@ -13,7 +13,7 @@ from samebits import config
 from samebits import data as datasets
 from samebits import job as jobs
 from samebits.arithmetic import kernels, selftest
-from samebits.audit.inputs import Inputs, Mismatch, compare_specs
+from samebits.audit.inputs import Inputs, Mismatch, compare_specs, dotted
 from samebits.audit.receipts import Difference, Replay, spans
 from samebits.audit.scratch import Hosts, Request, agree_on_head
 from samebits.audit.status import Run
@@ -200,9 +200,9 @@ def _split_settings(
         name: tables.pop(name) for name in ("cluster", "checkpoint") if name in tables
     }
     defaults = {"checkpoint": {"keep": 2, "keep_every": 0}, "eval": {"norms_every": 0}}
-    given = _dotted(own) | ({"cluster.min_hosts": min_hosts} if min_hosts else {})
+    given = dotted(own) | ({"cluster.min_hosts": min_hosts} if min_hosts else {})
     settings = config.convert(config.override(defaults, given), config.Settings)
-    return replace(settings, layout=wishes), _dotted(tables)
+    return replace(settings, layout=wishes), dotted(tables)
 
 
 def brought_inputs(
@@ -226,18 +226,7 @@ def split_layout(
     tables = config.override({}, overrides)
     wishes = config.convert(tables.pop("layout", {}), config.LayoutWishes, "layout")
     given = {name: value for name, value in options.items() if value is not None}
-    return config.convert(replace(wishes, **given), config.LayoutWishes, "layout"), _dotted(tables)
-
-
-def _dotted(tables: config.Table) -> config.Table:
-    """Each value by its whole key, so that setting it leaves its neighbours alone."""
-    flat: config.Table = {}
-    for name, value in tables.items():
-        if isinstance(value, dict):
-            flat |= {f"{name}.{key}": inner for key, inner in _dotted(value).items()}
-        else:
-            flat[name] = value
-    return flat
+    return config.convert(replace(wishes, **given), config.LayoutWishes, "layout"), dotted(tables)
 
 
 def recompute(

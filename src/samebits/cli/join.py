@@ -11,7 +11,7 @@ from samebits.system.signals import last_job
 
 
 @click.command("join")
-@options.config
+@options.optional_config
 @options.run
 @click.option("--ranks", type=options.COUNT, help="Processes on this host. [default: one a core]")
 @click.option("--min-hosts", type=options.COUNT, help="Train only while this many hosts are up.")
@@ -26,7 +26,7 @@ from samebits.system.signals import last_job
 @options.until
 @options.overrides
 @options.tensorboard
-def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
-    """Add this host to a job. Run the same line on every host."""
+def command(config: Path | None, tensorboard: Path | None, **arguments: Any) -> None:
+    """Add this host to a job. Run the same line on every host. An existing run needs no CONFIG."""
     with last_job():
         show(partial(join, config, **arguments), tensorboard, arguments["run"])

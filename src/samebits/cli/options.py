@@ -7,6 +7,9 @@ import click
 COUNT = click.IntRange(min=1)
 
 config = click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+optional_config = click.argument(
+    "config", type=click.Path(dir_okay=False, path_type=Path), required=False
+)
 run = click.option(
     "--run", required=True, metavar="STORE", help="The run's directory, or an s3:// or az:// URL."
 )

@@ -11,13 +11,13 @@ from samebits.system.signals import last_job
 
 
 @click.command("reference")
-@options.config
+@options.optional_config
 @options.run
 @options.threads
 @options.until
 @options.plain
 @options.overrides
-def command(config: Path, **arguments: Any) -> None:
+def command(config: Path | None, **arguments: Any) -> None:
     """Train in one process, with no sharding code."""
     with last_job():
         show(partial(train_reference, config, **arguments))

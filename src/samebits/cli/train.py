@@ -11,7 +11,7 @@ from samebits.system.signals import last_job
 
 
 @click.command("train")
-@options.config
+@options.optional_config
 @options.run
 @click.option("--ranks", type=options.COUNT, help="Processes in all. [default: one a core]")
 @options.tp
@@ -20,7 +20,7 @@ from samebits.system.signals import last_job
 @options.until
 @options.overrides
 @options.tensorboard
-def command(config: Path, tensorboard: Path | None, **arguments: Any) -> None:
-    """Train on this machine. The same command resumes the run."""
+def command(config: Path | None, tensorboard: Path | None, **arguments: Any) -> None:
+    """Train on this machine. The same command resumes the run, and so does one without CONFIG."""
     with last_job():
         show(partial(train, config, **arguments), tensorboard, arguments["run"])
