@@ -75,6 +75,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     start: Place = Place()
     mixture: tuple[Share, ...] = ()
     lora: LoRA | None = None  # what added the adapters that the graph has
+    amends: str = ""  # the hash of the run's first spec, if this one took its place
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":
@@ -199,7 +200,8 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @cached_property
     def hash(self) -> str:
-        return blake3(self.encode()).hexdigest()
+        """What names the run, and its checkpoints. No amendment changes what those hold."""
+        return self.amends or blake3(self.encode()).hexdigest()
 
 
 def _in_use(shares: tuple[Share, ...], weights: tuple[int, ...]) -> list[tuple[str, int]]:
@@ -248,30 +250,32 @@ _LABELS = {
 }
 
 
-def differences(a: Spec, b: Spec) -> list[str]:
+def differences(a: Spec, b: Spec, form: str = "{} against {}") -> list[str]:
     """A line such as `train.seed: 0 against 1` for each field that differs."""
     left, right = (msgspec.json.decode(spec.encode()) for spec in (a, b))
     graphs = left.pop("graph"), right.pop("graph")
-    lines = list(_differing("", left, right))
+    left["amends"] = right["amends"] = ""
+    lines = list(_differing("", left, right, form))
     # Most settings change the graph too. Name it only where nothing else explains the change.
     if not any(line.startswith(("model", "lora", "train.")) for line in lines):
-        first = next(_differing("graph", *graphs), None)
+        first = next(_differing("graph", graphs[0], graphs[1], form), None)
         if first:
             lines.append(f"the model's traced operations, first at {first}")
     return lines
 
 
-def _differing(path: str, a: Any, b: Any) -> Iterator[str]:
+def _differing(path: str, a: Any, b: Any, form: str) -> Iterator[str]:
     if isinstance(a, dict) and isinstance(b, dict):
         for key in sorted(a.keys() | b.keys()):
-            yield from _differing(f"{path}.{key}".lstrip("."), a.get(key, ...), b.get(key, ...))
+            inner = f"{path}.{key}".lstrip(".")
+            yield from _differing(inner, a.get(key, ...), b.get(key, ...), form)
     elif isinstance(a, list) and isinstance(b, list):
-        for index, pair in enumerate(zip(a, b, strict=False)):
-            yield from _differing(f"{path}[{index}]", *pair)
+        for index, (left, right) in enumerate(zip(a, b, strict=False)):
+            yield from _differing(f"{path}[{index}]", left, right, form)
         if len(a) != len(b):
-            yield f"{path}: {len(a)} items against {len(b)}"
+            yield f"{path}: {form.format(f'{len(a)} items', len(b))}"
     elif repr(a) != repr(b):  # by repr, since 0.0 == -0.0
-        yield f"{_LABELS.get(path, path)}: {_brief(a)} against {_brief(b)}"
+        yield f"{_LABELS.get(path, path)}: {form.format(_brief(a), _brief(b))}"
 
 
 def _brief(value: Any) -> str:

@@ -221,7 +221,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         _require_same_graph(had, resumed.seal())
         return resumed
     if (amendments := log.state.all_amendments) and on_event:
-        lines = differences(had, replace(log.spec_after(amendments), start=had.start))
+        lines = differences(had, replace(log.spec_after(amendments), start=had.start), "{} to {}")
         lines += [f"{key}: {value}" for key, value in amendments[-1].settings.items()]
         if lines:
             on_event(Notice(f"This host follows the run's amendments: {'; '.join(lines)}."))

@@ -9,7 +9,7 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
-from samebits.store import RunLog
+from samebits.store import Amended, RunLog
 from samebits.store.contents import CheckpointReader
 from samebits.store.reading import was_retired
 
@@ -32,6 +32,7 @@ class Diff(Struct, frozen=True):
     """`first` is both runs' record of the first step that differs, of the `common` that both have.
 
     `tensors` differ after step `checkpoint`, the first from there on that both runs have kept.
+    `spec` compares the specs of the step that differs, or else of the last in common.
     """
 
     spec: tuple[str, ...]
@@ -40,6 +41,7 @@ class Diff(Struct, frozen=True):
     first: tuple[StepRecord, StepRecord] | None
     checkpoint: int | None
     tensors: tuple[TensorDifference, ...]
+    amendments: tuple[tuple[Amended, ...], tuple[Amended, ...]] = ((), ())
 
     @property
     def equal(self) -> bool:
@@ -49,13 +51,19 @@ class Diff(Struct, frozen=True):
 def diff(a: Run, b: Run) -> Diff:
     """Compares two runs. One that is merely longer doesn't differ."""
     logs = RunLog.open(a), RunLog.open(b)
-    specs = [Spec.decode(log.spec()) for log in logs]
     right = {record.step: record for record in logs[1].steps()}
     pairs = [(record, right[record.step]) for record in logs[0].steps() if record.step in right]
     first = next((pair for pair in pairs if _bits(pair[0]) != _bits(pair[1])), None)
+    compared = first or (pairs[-1] if pairs else None)
+    at = [compared[0].step if compared else log.state.step + 1 for log in logs]
+    specs = [
+        log.spec_after(log.state.amendments_before(n)) for log, n in zip(logs, at, strict=True)
+    ]
     step, tensors = _first_kept(logs, specs, first[0].step) if first else (None, [])
     lengths = logs[0].state.step, logs[1].state.step
-    return Diff(tuple(differences(*specs)), lengths, len(pairs), first, step, tuple(tensors))
+    amended = logs[0].state.amendments, logs[1].state.amendments
+    lines = tuple(differences(specs[0], specs[1]))
+    return Diff(lines, lengths, len(pairs), first, step, tuple(tensors), amended)
 
 
 def _first_kept(

@@ -23,6 +23,8 @@ def command(a: str, b: str, as_json: bool) -> None:
 
 
 def _lines(found: Diff) -> Iterator[str]:
+    for side, amendments in zip("AB", found.amendments, strict=True):
+        yield from (f"{side}: {each.describe()}" for each in amendments)
     yield "The specs differ:" if found.spec else "The specs are equal."
     yield from (f"  {line}" for line in found.spec)
     if found.first is None:

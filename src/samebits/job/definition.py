@@ -164,7 +164,7 @@ class Job:
 
         It takes the run's place in the data. The caller compares the specs.
         """
-        spec = msgspec.structs.replace(self.seal(), start=stored.start)
+        spec = msgspec.structs.replace(self.seal(), start=stored.start, amends=stored.amends)
         same = stored.graph in (self.graph, self._frozen_graph)
         if not same and self.graph.parameters == stored.graph.parameters:
             # Another PyTorch captures other operations, and an edit can't be told from that.

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 from samebits.data.tokenizer import BYTES
 from samebits.errors import Damaged, Refused
@@ -31,7 +32,7 @@ def spec_after(store: Store, start: Start, amendments: Sequence[Amended]) -> Spe
     spec = Spec.decode(read_spec(store, start))
     for amendment in amendments:
         new = Spec.decode(read_spec(store, amendment))
-        spec = new.after(spec, amendment.after or 0)
+        spec = replace(new.after(spec, amendment.after or 0), amends=start.spec)
     return spec
 
 
