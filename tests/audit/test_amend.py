@@ -176,3 +176,31 @@ def test_a_script_follows_new_weights_for_its_mixture():
     samebits.train(job(1), "script", ranks=1)
     assert bits("script", 2) == bits("fork")
     assert samebits.replay("script", job=job(5), ranks=1).equal == 4
+
+
+def test_a_replay_of_an_amended_run_still_checks_the_data_that_is_brought():
+    samebits.amend("run", CHANGES["source"])
+    samebits.train_reference(None, "run")
+    assert samebits.replay("run", data=samebits.stored_job("run").data, ranks=1).ok
+    other = samebits.Tokens("c.npy", seq=4, vocab=64)
+    assert samebits.replay("run", data=other, ranks=1).difference.kind == "data"
+
+
+def test_a_host_with_the_old_line_does_not_train_a_superseded_parent():
+    command("fork run job.toml --run child --set train.precision=bf16 --supersede")
+    assert "child" in command("train job.toml --run run --ranks 1")
+    assert samebits.status("run").step == 3
+    samebits.amend("run", {"train.steps": 8})
+    samebits.train_reference("job.toml", "run")
+    assert bits("run") == forks()
+
+
+def test_late_integer_sums_are_amended_as_they_are_forked():
+    late = {"train.gradients": "integer", "train.delay": 1, "optimizer.kind": "muon"}
+    change = CHANGES["rate"] | CHANGES["batch"]
+    samebits.train_reference("job.toml", "late", until=4, overrides=late)
+    samebits.fork("late", "job.toml", "child", overrides=late | change)
+    samebits.train_reference("job.toml", "child", overrides=late | change)
+    samebits.amend("late", change)
+    samebits.train_reference(None, "late")
+    assert bits("late", 4) == bits("child")

@@ -223,6 +223,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     if (amendments := log.state.all_amendments) and on_event:
         lines = differences(had, replace(log.spec_after(amendments), start=had.start), "{} to {}")
         lines += [f"{key}: {value}" for key, value in amendments[-1].settings.items()]
+        lines += [f"reason: {amendments[-1].reason}"] if lines and amendments[-1].reason else []
         if lines:
             on_event(Notice(f"This host follows the run's amendments: {'; '.join(lines)}."))
     return _with_kept_weights(store, resumed)

@@ -25,7 +25,7 @@ from samebits.job.amended import open_data
 from samebits.job.definition import check_recipe
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
-from samebits.store.description import write_by_hash
+from samebits.store.description import describe
 from samebits.store.memo import StoreMemo
 from samebits.text import printable
 
@@ -107,9 +107,8 @@ def _draft(
         raise Refused("That would change nothing, since the run has those values already.")
     if after and (jump := next(rate_jumps(old, new, after), None)) and "optimizer" not in recipe:
         warnings.warn(jump, stacklevel=5)
-    spec = write_by_hash(log.store, "specs", new.encode())
-    found = write_by_hash(log.store, "sources", msgspec.json.encode(sources))
-    return Amended(after, spec, found, new.train.steps, settings, tuple(map(printable, lines)))
+    files = describe(log.store, new, sources)
+    return Amended(after, *files, new.train.steps, settings, tuple(map(printable, lines)))
 
 
 def _checked_settings(tables: Table, spec: Spec) -> Table:
@@ -167,9 +166,19 @@ def _with_batch(graph: Graph, batch: int) -> Graph:
 def _with_data(
     log: RunLog, old: Spec, new: Spec, sources: Table, keys: Table, after: int, reshuffle: bool
 ) -> tuple[Spec, Table]:
+    shares = {f"sources.{share.name}.weight": share for share in new.mixture}
+    table = config.override(copy.deepcopy(sources.get("data", {})), dotted(keys))
+    if dotted(keys).keys() <= shares.keys():  # They are in the spec, so no file need be read.
+        for key, value in dotted(keys).items():
+            shares[key] = replace(shares[key], weights=checked_weights(shares[key].name, value))
+        require_a_weight(mixture := tuple(shares.values()))
+        recorded = sources | {"data": table} if "data" in sources else sources
+        return replace(new, mixture=mixture), recorded
     if "data" not in sources:
-        return _with_weights(new, keys), sources
-    table = config.override(copy.deepcopy(sources["data"]), dotted(keys))
+        raise Refused(
+            "The run's data came from a script, so only the weights of a mixture's sources can be "
+            "amended. Fork the run."
+        )
     table = datasets.pin(datasets.resolve(table, Path.cwd()), sources["model"], sources["data"])
     data = open_data(new, sources | {"data": table})
     if any(data.training.fields.get(name) != field for name, field in new.graph.fields.items()):
@@ -182,17 +191,3 @@ def _with_data(
     recorded = checked_sources(old, sources, after, job, reshuffle)
     job.with_spec(new.after(old, after)).require_targets(after)
     return new, recorded
-
-
-def _with_weights(spec: Spec, keys: Table) -> Spec:
-    """A script's data can't be opened here, but its mixture's weights are in the spec."""
-    shares = {f"sources.{share.name}.weight": share for share in spec.mixture}
-    for key, value in dotted(keys).items():
-        if key not in shares:
-            raise Refused(
-                f"The run's data came from a script, so data.{key} can't be amended. Only the "
-                "weights of a mixture's sources can. Fork the run."
-            )
-        shares[key] = replace(shares[key], weights=checked_weights(shares[key].name, value))
-    require_a_weight(tuple(shares.values()))
-    return replace(spec, mixture=tuple(shares.values()))

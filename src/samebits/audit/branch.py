@@ -23,6 +23,7 @@ from samebits.optim.optimizer import Floats, peak_rate, slots
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.spec import Spec, differences
 from samebits.store import (
+    Amended,
     Checkpoint,
     Manifest,
     Parent,
@@ -41,6 +42,7 @@ from samebits.store import (
 )
 from samebits.store.checkpoints import manifest_name
 from samebits.store.contents import CheckpointReader
+from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
 from samebits.store.reading import read_whole
 from samebits.store.starting import keep_weights
@@ -125,11 +127,13 @@ def fork(
     step: int | None = None,
     overrides: config.Overrides = (),
     reshuffle: bool = False,
+    supersede: bool = False,
 ) -> tuple[Parent, list[str]]:
     """Starts `run` from a copy of `parent`'s checkpoint of `step`, or of its last, with a new job.
 
     Training `job` in `run` then goes on from the next step. Returns the recorded parentage and the
     fields of the spec that changed. `reshuffle` accepts data that repeats rows of the parent's.
+    `supersede` ends the parent at that step, so that no host goes on training it.
     """
     source = RunLog.open(parent)
     voided = _voided(source, step)
@@ -176,9 +180,27 @@ def fork(
 
     with _remains(target.store):
         commit_checkpoint(target, manifest, start)
+    if supersede:
+        _end_at(source.store, manifest.step, f"superseded by the fork {target.store.url}")
     if jump := next(rate_jumps(old, new, manifest.step), None):
         warnings.warn(jump, stacklevel=2)
     return parentage, differences(old, replace(new, start=old.start))
+
+
+def _end_at(store: Store, step: int, reason: str) -> None:
+    """Amends a run's length to a step that it has saved, which its hosts take for its end."""
+
+    def entry(log: RunLog) -> Amended:
+        state = log.state
+        earlier = state.amendments_through(state.step)
+        old = log.spec_after(earlier)
+        steps = min(step, state.latest.step) if state.latest else step
+        new = replace(old, train=replace(old.train, steps=steps))
+        after, changes = None if state.live else state.step, differences(old, new, "{} to {}")
+        files = describe(store, new, log.sources(earlier))
+        return Amended(after, *files, steps, state.settings, tuple(changes), printable(reason))
+
+    interject(store, entry)
 
 
 def rate_jumps(old: Spec, new: Spec, step: int) -> Iterator[str]:

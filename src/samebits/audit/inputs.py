@@ -16,6 +16,7 @@ from samebits import config, models
 from samebits import data as datasets
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
+from samebits.job.amended import later_specs
 from samebits.spec import Place, Spec, differences
 from samebits.store import Amended, RunLog
 from samebits.store.starting import stored_weights
@@ -65,7 +66,7 @@ class Inputs:
         """A job that computes `spec`. Every byte of its data is hashed anew, once a run."""
         build = partial(_training_set, vocab_of(spec))
         if (data := self._data.get(spec.data)) is None:
-            wanted = spec.data if ancestor or log.state.amendments else None
+            wanted = spec.data if ancestor or self._may_be_for_other_steps(log) else None
             data = self._find(log, "data", self.data, build, wanted, amendments)
             self._data[spec.data] = data
         if (found := data.seal(self.memo)) != spec.data:
@@ -79,6 +80,13 @@ class Inputs:
             detail = f"The starting weights have fingerprint {found}, not {spec.weights}."
             raise Mismatch("state", detail)
         return Job.stored(spec, data, weights)
+
+    def _may_be_for_other_steps(self, log: RunLog) -> bool:
+        """Whether amendments changed the data, and what was brought is some of the run's."""
+        if not (later := later_specs(log)):
+            return False
+        known = {spec.data for spec in (log.spec_after(()), *later)}
+        return len(known) > 1 and (self.data is None or self.data.seal(self.memo) in known)
 
     def _find(
         self,
@@ -97,8 +105,6 @@ class Inputs:
             return given
         sources = log.sources(amendments)
         if not isinstance(sources.get(section), dict):
-            if given is not None:
-                return given
             raise Refused(
                 f"The {section} of {log.store.url} came from a script, so it must be brought: "
                 "pass --script FILE, which sets `job`, or call replay(job=...)."

@@ -2,6 +2,7 @@
 
 import shlex
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -17,18 +18,10 @@ from samebits.text import printable
 @click.option("--step", type=options.COUNT, help="The checkpoint's step. [default: the last]")
 @options.overrides
 @options.reshuffle
-def command(
-    parent: str,
-    config: Path,
-    run: str,
-    step: int | None,
-    overrides: tuple[str, ...],
-    reshuffle: bool,
-) -> None:
+@click.option("--supersede", is_flag=True, help="End PARENT, so that no host trains it further.")
+def command(parent: str, config: Path, run: str, overrides: tuple[str, ...], **rest: Any) -> None:
     """Start a new run from a checkpoint of PARENT, with CONFIG's spec."""
-    parentage, changes = fork(
-        parent, config, run, step=step, overrides=overrides, reshuffle=reshuffle
-    )
+    parentage, changes = fork(parent, config, run, overrides=overrides, **rest)
     click.echo(f"Forked {parent} at step {parentage.step}.")
     for change in changes:
         click.echo(f"  {printable(change)}")

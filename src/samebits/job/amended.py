@@ -17,6 +17,7 @@ from samebits.job.config_file import vocab_of
 from samebits.job.definition import Job
 from samebits.spec import Spec
 from samebits.store import Amended, RunLog
+from samebits.store.description import specs_of
 from samebits.store.memo import StoreMemo
 
 
@@ -44,7 +45,7 @@ def open_data(spec: Spec, sources: Table) -> Datasets:
     """The datasets that a run's recorded tables name."""
     table, vocab = sources["data"], vocab_of(spec)
     sets = named_sets(sources.get("held_out_tables", {}), table, Path.cwd(), vocab)[0]
-    return Datasets(*datasets.from_table(table, Path.cwd(), vocab), sets)
+    return Datasets(*datasets.from_record(table, vocab), sets)
 
 
 def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change:
@@ -63,11 +64,16 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
     return Change(spec, data)
 
 
+def later_specs(log: RunLog) -> list[Spec]:
+    """Those that amendments gave the run."""
+    start, amendments = log.state.start, log.state.all_amendments
+    return specs_of(log.store, start, amendments)[1:] if start and amendments else []
+
+
 def spec_once_had(job: Job, log: RunLog) -> Spec | None:
     """The spec that an amendment gave the run, if `job` is that of a config with its values."""
-    amendments, first = log.state.all_amendments, log.spec_after(())
-    for count in range(len(amendments), 0, -1):
-        spec = log.spec_after(amendments[:count])
+    first = log.spec_after(())
+    for spec in reversed(later_specs(log)):
         own = job.resuming(spec, log.sources).spec
         # A config that takes its model from the run has the run's first graph.
         if own.graph in (first.graph, spec.graph) and replace(own, graph=spec.graph) == spec:

@@ -23,17 +23,27 @@ def write_by_hash(store: Store, folder: str, data: bytes) -> str:
     return hash
 
 
+def describe(store: Store, spec: Spec, sources: dict[str, Any]) -> tuple[str, str]:
+    """Stores the files that an amendment names, and returns their hashes."""
+    encoded = msgspec.json.encode(sources)
+    return write_by_hash(store, "specs", spec.encode()), write_by_hash(store, "sources", encoded)
+
+
 def read_spec(store: Store, start: Start | Amended) -> bytes:
     return _read_by_hash(store, "specs", start.spec)
 
 
-def spec_after(store: Store, start: Start, amendments: Sequence[Amended]) -> Spec:
-    """The spec of the steps after these amendments: each is placed in the data as a fork is."""
-    spec = Spec.decode(read_spec(store, start))
+def specs_of(store: Store, start: Start, amendments: Sequence[Amended]) -> list[Spec]:
+    """The first spec, and that of each amendment, which is placed in the data as a fork is."""
+    specs = [Spec.decode(read_spec(store, start))]
     for amendment in amendments:
-        new = Spec.decode(read_spec(store, amendment))
-        spec = replace(new.after(spec, amendment.after or 0), amends=start.spec)
-    return spec
+        placed = Spec.decode(read_spec(store, amendment)).after(specs[-1], amendment.after or 0)
+        specs.append(replace(placed, amends=start.spec))
+    return specs
+
+
+def spec_after(store: Store, start: Start, amendments: Sequence[Amended]) -> Spec:
+    return specs_of(store, start, amendments)[-1]
 
 
 def read_sources(store: Store, start: Start | Amended) -> dict[str, Any]:
