@@ -20,8 +20,7 @@ from samebits.config import Settings, Table
 from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.job import Job
-from samebits.job.amended import open_data
+from samebits.job import Job, vocab_of
 from samebits.job.definition import check_recipe
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
@@ -180,11 +179,11 @@ def _with_data(
             "amended. Fork the run."
         )
     table = datasets.pin(datasets.resolve(table, Path.cwd()), sources["model"], sources["data"])
-    data = open_data(new, sources | {"data": table})
-    if any(data.training.fields.get(name) != field for name, field in new.graph.fields.items()):
+    data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
+    if any(data.fields.get(name) != field for name, field in new.graph.fields.items()):
         raise Refused("An amendment can't change the length or fields of the rows. Fork the run.")
-    job = Job.stored(new, data.training, sealed=False)
-    job.held_out, job.sources = data.held_out, sources | {"data": table}
+    job = Job.stored(new, data, sealed=False)
+    job.held_out, job.sources = held_out, sources | {"data": table}
     new = replace(job.seal(StoreMemo(log.store)), weights=old.weights)
     if new.data == old.data and job.sources.get("held_out") != sources.get("held_out"):
         raise Refused("To change only the held-out data, start all hosts again with the new files.")

@@ -101,7 +101,7 @@ class Inputs:
 
         A fork or an amendment may have changed the data, so what was brought may not suit a step.
         """
-        if given is not None and inherited in (None, given.seal()):
+        if given is not None and inherited in (None, given.seal(self.memo)):
             return given
         sources = log.sources(amendments)
         if not isinstance(sources.get(section), dict):
