@@ -52,14 +52,19 @@ def run(world):
                 step = rng.randint(0, world.promises.step)
                 commands.command(world, branch.rewind, step, distance)
             ahead = rng.choice([None, None, 8] if gentle else [None, None, 0, 1, 2, 8])
-            if gentle and ahead:  # While a distant command holds the log, ranks may run past it.
-                distance = 0
+            if gentle and ahead:  # Only a step that ranks have begun may cost a redo.
+                computed = max((host.ranks.step for host in world.hosts if host.ranks), default=0)
+                ahead += max(computed - len(world.promises.digests), 0)
+                distance = 0  # A distant command holds the log while they run on.
             amend(world, ahead, rng.choice([None, 40, 45, 50]), distance=distance)
     (wrong if world.sweep else schedules).see_it_through(world)
     require(not (gentle and world.promises.redone), "an amendment lost a step")
     state = RunLog(world.store).state
-    if state.ended and state.ended.outcome == "finished":
-        require(state.step == world.steps, "the run didn't take its amended length")
+    amended_last = isinstance(world.promises.entries[-1], Amended)  # after the hosts had left
+    if state.ended and state.ended.outcome == "finished" and not amended_last:
+        # An amendment that shortens the run can't take back the steps before it.
+        length = max([world.steps, *(each.after for each in state.amendments[-1:])])
+        require(state.step == length, "the run didn't take its amended length")
         kept = {0, *(checkpoint.step for checkpoint in state.checkpoints)}
         lost = {each.after for each in state.amendments} - kept
         require(not lost or world.promises.damaged, "no checkpoint is kept at an amendment")
