@@ -5,7 +5,6 @@ import tempfile
 import warnings
 from collections.abc import Callable
 from functools import partial
-from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -20,8 +19,8 @@ from samebits.data.formats import Paths, documents_beside, find_anywhere
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.ranks import Arrangement, RankState, micro_batch
-from samebits.inference.runner import Runner, counting, runner_for
+from samebits.inference.ranks import RankState
+from samebits.inference.runner import Runner, runner_for
 from samebits.state import held_out, metrics
 from samebits.text import first_few
 from samebits.trained.model import Trained
@@ -112,8 +111,8 @@ def _score(
     dataset.seal()
     graph = runner.graph_for(dataset.fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
-    layout = runner.arrange(graph, -(-rows // graph.leaf_rows))
-    loss, *rest = _totals(runner, graph, dataset, rows, layout, on_progress)
+    parts = runner.over_rows(graph, rows, partial(_totals, graph, dataset), on_progress)
+    loss, *rest = map(metrics.add, zip(*parts, strict=True))
     if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")
     cut = len(rest) - len(graph.metrics)
@@ -125,31 +124,11 @@ def _score(
 
 
 def _totals(
-    runner: Runner,
-    graph: Graph,
-    dataset: datasets.Dataset,
-    rows: int,
-    layout: Arrangement,
-    on_progress: Callable[[int, int], None],
+    graph: Graph, dataset: datasets.Dataset, rank: RankState, rows: Span
 ) -> list[metrics.Total]:
-    """The loss of the first `rows` rows, their cross-entropy if any, and the model's metrics."""
-    most = graph.leaf_rows * micro_batch(graph, -(-rows // graph.leaf_rows), layout)
-    spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
-    by_replica = [spans[i :: layout.replicas] for i in range(layout.replicas)]
-    work = partial(_work, graph, dataset, by_replica)
-    parts = chain.from_iterable(runner.run(graph, layout, work, counting(on_progress, rows)))
-    return [metrics.add(totals) for totals in zip(*parts, strict=True)]
-
-
-def _work(
-    graph: Graph, dataset: datasets.Dataset, by_replica: list[list[Span]], rank: RankState
-) -> list[list[metrics.Total]]:
+    """The loss of some rows, their cross-entropy if any, and the model's metrics."""
     scorer_for = partial(rank.scorer, graph, metrics=True)
-    parts = []
-    for span in by_replica[rank.replica]:
-        parts.append(held_out.score(scorer_for, dataset, span, graph.leaf_rows))
-        rank.tell(span.size)
-    return parts
+    return held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
 
 
 def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]:

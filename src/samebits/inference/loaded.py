@@ -1,19 +1,70 @@
 """A model that stays loaded between calls."""
 
-from typing import Self
+from collections.abc import Callable, Mapping
+from typing import Any, Self
 
+from samebits.arithmetic import selftest
+from samebits.arithmetic.machine import using_threads
 from samebits.config import PrecisionName
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
 from samebits.inference import evaluation, generation, prediction, scoring
-from samebits.inference.runner import Resident, StrPath
+from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange, load_weights
+from samebits.inference.runner import Runner, StrPath
+from samebits.tensor_parallel.group import Alone
 
 
-class LoadedModel(Resident):
-    """Its methods are the functions of the same names, and give the same bits."""
+class LoadedModel(Runner):
+    """Holds the weights, and the programs that it last used, in this process.
+
+    Its methods are the functions of the same names, and give the same bits.
+    """
 
     generate = generation.generate
     score = scoring.score
     evaluate = evaluation.evaluate
     predict = prediction.predict
+
+    def __init__(
+        self,
+        source: StrPath,
+        step: int | None,
+        tokenizer: StrPath | None,
+        precision: PrecisionName | None,
+        threads: int | None,
+    ) -> None:
+        super().__init__(source, step, tokenizer, precision)
+        self._layout = arrange(self.trained.graph, 1, 1, threads, 1)
+        weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
+        self._held: tuple[Mapping[str, Any], Programs] | None = weights, Programs()
+        self._busy = False
+
+    def arrange(self, graph: Graph, tasks: int) -> Arrangement:
+        return self._layout
+
+    def run(
+        self,
+        graph: Graph,
+        layout: Arrangement,
+        work: Callable[[RankState], Result],
+        on_message: Callable[[Any], None] = lambda _: None,
+    ) -> list[Result]:
+        with using_threads(layout.threads):  # Calls from other threads wait here.
+            if self._held is None:
+                raise Refused(f"{self.trained.name} was closed. Load it again.")
+            if self._busy:
+                raise Refused("A loaded model can't be called from its own callback.")
+            selftest.check()
+            weights, programs = self._held
+            self._busy = True
+            try:
+                return [work(RankState(0, Alone(), weights, on_message, programs))]
+            finally:
+                self._busy = False
+
+    def close(self) -> None:
+        """Frees the weights."""
+        self._held = None
 
     def __enter__(self) -> Self:
         return self

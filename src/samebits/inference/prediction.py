@@ -7,9 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits import data as datasets
+from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.inference.ranks import RankState, micro_batch
+from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.runtime.program import Predictor
 from samebits.system import shared
@@ -44,28 +45,17 @@ def predict(
     row_bytes = 4 * graph.types[graph.output].size // graph.batch
     shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
     dataset.seal()
-    leaves = math.ceil(len(dataset) / graph.leaf_rows)
-    layout = runner.arrange(graph, leaves)
-    rows = graph.leaf_rows * micro_batch(graph, leaves, layout)
-    by_replica = np.array_split(np.arange(0, len(dataset), rows), layout.replicas)
-    work = partial(_work, graph, dataset, rows, [starts.tolist() for starts in by_replica])
-    parts = runner.run(graph, layout, work)
-    return np.concatenate([output for part in parts for output in part])
+    return np.concatenate(runner.over_rows(graph, len(dataset), partial(_outputs, graph, dataset)))
 
 
-def _work(
-    graph: Graph,
-    dataset: datasets.Dataset,
-    rows: int,
-    by_replica: list[list[int]],
-    rank: RankState,
-) -> list[NDArray[np.float32]]:
-    make = partial(Predictor, graph, rows, rank.group, rank.weights)
-    predictor, outputs = rank.programs.get(("predict", id(graph), rows), make), []
-    for first in by_replica[rank.replica]:
-        # The last micro-batch is filled out with copies of the last row.
-        indices = np.minimum(np.arange(first, first + rows), len(dataset) - 1)
-        output = predictor.run(dataset.read(indices))
-        if rank.group.index == 0:
-            outputs.append(output[: (len(dataset) - first) * len(output) // rows].copy())
-    return outputs
+def _outputs(
+    graph: Graph, dataset: datasets.Dataset, rank: RankState, rows: Span
+) -> NDArray[np.float32]:
+    # A program takes whole leaves. Copies of the last row fill them out.
+    size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
+    make = partial(Predictor, graph, size, rank.group, rank.weights)
+    predictor = rank.programs.get(("predict", id(graph), size), make)
+    output = predictor.run(dataset.read(np.arange(rows.lo, rows.lo + size).clip(max=rows.hi - 1)))
+    if rank.group.index:  # The group's first rank has the same.
+        return np.empty(0, np.float32)
+    return output[: rows.size * len(output) // size].copy()

@@ -1,7 +1,8 @@
-"""Where a model computes: on ranks that one call starts, or in this process, where it stays."""
+"""Where a model computes: on ranks that one call starts."""
 
 import dataclasses
 import os
+from collections import ChainMap
 from collections.abc import Callable, Mapping
 from functools import cached_property
 from typing import Any
@@ -9,7 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from samebits.arithmetic import selftest
-from samebits.arithmetic.machine import using_threads
+from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
@@ -18,14 +19,12 @@ from samebits.graph.nodes import Field
 from samebits.inference.opening import open_model
 from samebits.inference.ranks import (
     Arrangement,
-    Programs,
     RankState,
     Result,
     arrange,
-    load_weights,
+    micro_batch,
     run_on_ranks,
 )
-from samebits.tensor_parallel.group import Alone
 
 StrPath = str | os.PathLike[str]
 
@@ -79,50 +78,28 @@ class Runner:
         """What `work` returns for each replica."""
         return run_on_ranks(graph, self.trained.weights, layout, work, on_message)
 
-
-class Resident(Runner):
-    """Holds the weights, and the programs that it last used, in this process."""
-
-    def __init__(
-        self,
-        source: StrPath,
-        step: int | None,
-        tokenizer: StrPath | None,
-        precision: PrecisionName | None,
-        threads: int | None,
-    ) -> None:
-        super().__init__(source, step, tokenizer, precision)
-        self._layout = arrange(self.trained.graph, 1, 1, threads, 1)
-        weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
-        self._held: tuple[Mapping[str, Any], Programs] | None = weights, Programs()
-        self._busy = False
-
-    def arrange(self, graph: Graph, tasks: int) -> Arrangement:
-        return self._layout
-
-    def run(
+    def over_rows(
         self,
         graph: Graph,
-        layout: Arrangement,
-        work: Callable[[RankState], Result],
-        on_message: Callable[[Any], None] = lambda _: None,
+        rows: int,
+        work: Callable[[RankState, Span], Result],
+        on_progress: Callable[[int, int], None] = lambda done, total: None,
     ) -> list[Result]:
-        with using_threads(layout.threads):  # Calls from other threads wait here.
-            if self._held is None:
-                raise Refused(f"{self.trained.name} was closed. Load it again.")
-            if self._busy:
-                raise Refused("A loaded model can't be called from its own callback.")
-            selftest.check()
-            weights, programs = self._held
-            self._busy = True
-            try:
-                return [work(RankState(0, Alone(), weights, on_message, programs))]
-            finally:
-                self._busy = False
+        """What `work` returns for each micro-batch of the first `rows` rows, in order."""
+        leaves = -(-rows // graph.leaf_rows)
+        layout = self.arrange(graph, leaves)
+        most = graph.leaf_rows * micro_batch(graph, leaves, layout)
+        spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
 
-    def close(self) -> None:
-        """Frees the weights."""
-        self._held = None
+        def own_share(rank: RankState) -> dict[Span, Result]:
+            found = {}
+            for span in spans[rank.replica :: layout.replicas]:
+                found[span] = work(rank, span)
+                rank.tell(span.size)
+            return found
+
+        found = ChainMap(*self.run(graph, layout, own_share, counting(on_progress, rows)))
+        return [found[span] for span in spans]
 
 
 def runner_for(source: StrPath | Runner, **options: Any) -> Runner:
