@@ -102,6 +102,31 @@ def test_a_model_from_pytorch_takes_adapters(tmp_path):
     assert logits(loaded(tmp_path / "merged")) == pytest.approx(ours, abs=1e-4)
     adapted = peft.PeftModel.from_pretrained(module, tmp_path / "adapter").eval()
     assert logits(adapted) == pytest.approx(ours, abs=1e-4)
+    assert isinstance(adapted, peft.PeftModelForCausalLM)
+
+
+@pytest.mark.parametrize("kind", ["bert", "llama"])
+@pytest.mark.filterwarnings("ignore")
+def test_an_adapter_holds_a_classifiers_new_head(tmp_path, kind):
+    torch, transformers, peft = map(needs.module, ("torch", "transformers", "peft"))
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 32, "intermediate_size": 64, "num_attention_heads": 4}
+    keys = sizes | {"num_hidden_layers": 1, "vocab_size": 64, "pad_token_id": 0}
+    settings = transformers.AutoConfig.for_model(kind, initializer_range=0.2, **keys)
+    transformers.AutoModel.from_config(settings).save_pretrained(tmp_path / "base")
+    model, weights = samebits.pretrained(tmp_path / "base", num_labels=2)
+    ids = np.random.default_rng(0).integers(1, 64, (8, 12))
+    ids[::2, 9:] = 0
+    data = {"input_ids": ids, "attention_mask": ids.clip(max=1), "labels": np.arange(8) % 2}
+    recipe = samebits.Train(3, 8), samebits.Optimizer(lr=0.05)
+    job = samebits.Job(model, data, *recipe, weights=weights, lora=LoRA(rank=2))
+    samebits.train_reference(job, run := tmp_path / "run")
+    samebits.export(run, tmp_path / "adapter", adapter=True)
+    adapted = peft.AutoPeftModel.from_pretrained(tmp_path / "adapter").eval()
+    theirs = adapted(**{name: torch.tensor(values) for name, values in data.items()})
+    ours = samebits.predict(run, job.data, ranks=1)
+    assert theirs.logits.detach().numpy() == pytest.approx(ours, abs=1e-4)
+    assert float(theirs.loss) < samebits.committed_steps(run)[0].loss
 
 
 def test_a_layer_without_starting_weights_trains_in_full():

@@ -58,7 +58,7 @@ def contents_of(checkpoints: Sequence[Trained], adapter: bool, notes: list[str])
         if len(checkpoints) > 1:
             raise Refused("A mean of adapters is no adapter. Average the merged model.")
         named, config = for_peft(trained, places or naming.source_places(trained))
-        return ExportContents(named, config=config | {"task_type": "CAUSAL_LM" if found else None})
+        return ExportContents(named, config=config | _task(trained, bool(found)))
     if found:
         return ExportContents(naming.tensors_at(trained, places), model=found[1])
     if trained.starting:
@@ -68,3 +68,12 @@ def contents_of(checkpoints: Sequence[Trained], adapter: bool, notes: list[str])
     notes.append("This is a user's own model, so its tensors keep their names and shapes.")
     named = naming.tensors_at(trained, {name: SourceRows(name) for name in trained.base_parameters})
     return ExportContents(named, by_inputs=tuple(sorted(trained.by_inputs & named.keys())))
+
+
+def _task(trained: Trained, built_in: bool) -> Table:
+    """What tells PEFT's `AutoPeftModel` which class to load the base with."""
+    (kind,) = trained.sources.get("transformers", {}).get("architectures", [""])
+    if built_in or kind.endswith("ForCausalLM"):
+        return {"task_type": "CAUSAL_LM"}
+    mapping = {"base_model_class": kind, "parent_library": "transformers"}
+    return {"task_type": None, "auto_mapping": mapping if kind else None}

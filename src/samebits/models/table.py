@@ -57,6 +57,8 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Wei
         origin["commits"] = commits
     folder = load.Folder(source, hub.pinned(source, revision, commits))
     try:
+        if "num_labels" in keys:
+            raise load.NotNative("Our own models are language models, with no num_labels.")
         table = folder.table(ignore)
     except load.NotNative as refusal:
         return published.load(*published.libraries(refusal), folder.download(), origin, keys)
