@@ -165,3 +165,15 @@ def test_another_process_gives_the_same_answer(tmp_path, monkeypatch):
     monkeypatch.delitem(sys.modules, "transformers")
     assert load_tokenizer(tmp_path).built == here
     assert "transformers" not in sys.modules
+
+
+def test_a_run_keeps_no_copy_of_a_unigram_vocabulary(tmp_path):
+    library = needs.module("tokenizers")
+    scores = -np.random.default_rng(0).uniform(1, 15, 2000).astype(np.float32)
+    words = ["<pad>", "</s>", "<unk>", "\u2581", *(f"w{number}" for number in range(1996))]
+    model = library.models.Unigram(list(zip(words, scores.tolist(), strict=True)), unk_id=2)
+    library.Tokenizer(model).save(str(tmp_path / "tokenizer.json"))
+    configure(tmp_path, tokenizer_class="T5Tokenizer", extra_ids=0)
+    ours, text = load_tokenizer(tmp_path), "w12w7 w1995"
+    assert tokens(ours, text) == auto(tmp_path)(text, add_special_tokens=False).input_ids
+    assert len(ours.built) < 2000

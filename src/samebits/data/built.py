@@ -50,8 +50,10 @@ def build(path: Path, backend: Any, settings: Mapping[str, Table], kept: str | N
             answer = auto_tokenizer.ask(folder, None)
     if "error" in answer:
         raise ValueError(answer["error"])
-    before, after = map(msgspec.json.decode, (backend.to_str(), answer["backend"]))
-    model = _changes(before.pop("model"), after.pop("model"))
+    texts = path.read_bytes(), backend.to_str(), answer["backend"]
+    written, before, after = map(msgspec.json.decode, texts)
+    # The library reads some of a Unigram vocabulary's scores one bit off, which is no change.
+    model = _changes(written["model"], _changes(before.pop("model"), after.pop("model")))
     return Built(files, _changes(before, after), model, answer["keys"])
 
 
