@@ -27,6 +27,7 @@ from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
 from samebits.system import shared
+from samebits.trained.model import Trained
 
 DEFAULT_TOKENS = 100
 MAX_POSITIONS = 1 << 20
@@ -113,7 +114,7 @@ def generate(
     loaded = runner.tokenizer if needs_text else runner.known_tokenizer
     if loaded and (stop is None or strings):
         stop_tokens |= loaded.stops
-    limit = position_limit(graph) or MAX_POSITIONS
+    limit = min(position_limit(graph) or MAX_POSITIONS, _captured_limit(runner.trained))
     tasks = _tasks(encode(given, loaded), vocab, max_tokens, limit)
 
     layout = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
@@ -134,6 +135,19 @@ def generate(
     parts = runner.run(graph, layout, partial(_work, request), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
     return [done[task.number] for task in tasks]
+
+
+def _captured_limit(trained: Trained) -> int:
+    """A PyTorch module's graph shows no window that is as long as its rows, or longer.
+
+    Only a transformers model says if it has one. Its graph has the config's `sliding_window`.
+    """
+    if "captured_with" not in trained.sources:
+        return MAX_POSITIONS
+    keys = trained.sources.get("transformers", {"window_size": 1})
+    graph = trained.graph
+    rows = (graph.types[node.inputs[0]].shape[1] for node in graph.nodes if node.op == "attention")
+    return max(min(rows, default=MAX_POSITIONS), int(keys.get("window_size") or MAX_POSITIONS))
 
 
 def _work(request: _Request, rank: RankState) -> dict[int, Completion]:

@@ -111,6 +111,8 @@ def decide(
 
     `count` is that of the targets, or the sum of their weights.
     """
+    if not count and abs(float(loss_sum)) > 0:  # A sum over no weight is infinite.
+        count = math.nan
     targets = count or 1
     loss = _single(float(loss_sum) / targets) if math.isfinite(float(loss_sum) + count) else None
     finite = squares is not None and math.isfinite(count)

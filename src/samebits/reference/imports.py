@@ -1,8 +1,8 @@
 """Checks a model from `from_torch` against PyTorch, before a run's first step.
 
-Both compute in float32 and without dropout: the loss and every gradient in the module's own mode,
-and the loss and the output after `eval()`. No whole gradient is kept, only its product with a few
-random vectors, so the check needs little more memory than the module has.
+Both compute in float32 and without dropout: the loss, the metrics and every gradient in the
+module's own mode, and the loss, the metrics and the output after `eval()`. No whole gradient is
+kept, only its product with a few random vectors. The numbers are from journal/import-check.md.
 """
 
 import copy
@@ -30,16 +30,15 @@ from samebits.state import metrics
 from samebits.system import machine
 from samebits.tensor_parallel.group import Alone
 
-Results = dict[str, Array]  # by what a message calls them
+Results = dict[str, Array]  # by their names in the log, or by what a message calls them
 
-_LOSS, _EVAL_LOSS, _OUTPUT = "the loss", "the loss after eval()", "the output after eval()"
-# Relative differences that always pass. See journal/import-check.md.
-_TOLERANCES = {_LOSS: 1e-4, _EVAL_LOSS: 1e-4, _OUTPUT: 1e-3}
-_GRADIENT_TOLERANCE, _DEAR_GRADIENT_TOLERANCE = 3e-3, 2e-2
-_TIMES_ROUNDING = 20  # and so does this multiple of what rounding alone changes in PyTorch
+_GRADIENT, _EVAL = "gradient of ", " after eval()"
+# Relative differences that always pass. For gradients and metrics it depends on the model's size.
+_TOLERANCES = {"loss": 1e-4, "output": 1e-3}
+_SMALL_FLOPS, _SMALL_TOLERANCE, _LARGE_TOLERANCE = 1e9, 3e-3, 2e-2
+_TIMES_ROUNDING = 20  # This multiple of what rounding alone changes in PyTorch passes too.
 _VECTORS = 4
-_CHEAP_FLOPS = 1e9  # for a row. A dearer model's gradients are compared on only one batch.
-_MORE_ROWS = 16
+_MOST_ROWS, _MOST_FLOPS = 16, 2.5e11  # for a batch, which has at least one row
 _ROWS_SEARCHED = 256  # for one with a target
 
 
@@ -51,18 +50,16 @@ def require_as_in_pytorch(job: Job) -> None:
     batch = job.graph.batch
     with model.eager.as_captured():
         model.capture.require_any_batch(batch)
-    with model.eager.as_captured(), using_threads(len(machine.cores())):
-        check = partial(_check, job, model, model.eager.set_weights())
-        if job.graph.flops < _CHEAP_FLOPS:
-            for rows in sorted({min(batch, 2), min(batch, _MORE_ROWS)}):
-                check(rows, training=True)
-                check(rows, training=False)
-        else:
+    with model.eager.as_captured(), using_threads(machine.core_count()):
+        check = partial(_check, job, model, model.eager.set_weights(job.draft.train.precision))
+        most = min(batch, _MOST_ROWS, int(_MOST_FLOPS / (job.graph.flops + 1)) or 1)
+        for rows in sorted({min(most, 2), most}):
             try:
-                check(1, training=True)
-            except Refused:  # Code with squeeze(), say, may need more than one row.
-                check(min(batch, 2), training=True)
-            check(min(batch, 2), training=False)
+                check(rows)
+            except Refused:
+                if rows > 1 or batch == 1:
+                    raise
+                check(2)  # Code with squeeze(), say, may need more than one row.
     job.unchecked.model = None
 
 
@@ -80,40 +77,36 @@ def _require_masks_read(job: Job) -> None:
         )
 
 
-def _check(
-    job: Job, model: Imported, weights: Mapping[str, Array], rows: int, training: bool
-) -> None:
+def _check(job: Job, model: Imported, weights: Mapping[str, Array], rows: int) -> None:
     batch, train = _rows_with_a_target(job, rows), job.draft.train
     graph = _plain_graph(job, model, train.batch)
-    ours = _in_samebits(graph, model, weights, batch, training)
-    pytorch = partial(_in_pytorch, graph, model, batch, training)
-    theirs = pytorch(False)
-    if not np.isfinite(next(iter(theirs.values()))):
+    ours = _in_samebits(graph, model, weights, batch)
+    theirs = _in_pytorch(graph, model, batch, jitter=False)
+    if not np.isfinite(theirs["loss"]):
         return  # as for rows without targets. What isn't finite is for the step to report.
-    cheap = graph.flops < _CHEAP_FLOPS
-    difference = partial(_difference, _GRADIENT_TOLERANCE if cheap else _DEAR_GRADIENT_TOLERANCE)
-    fault = difference(ours, theirs, theirs)
-    if fault and rows < train.batch:
+    tolerance = _SMALL_TOLERANCE if graph.flops < _SMALL_FLOPS else _LARGE_TOLERANCE
+    difference = partial(_difference, tolerance, theirs)
+    if (fault := difference(ours, theirs)) and rows < train.batch:
         # A sum over the batch is scaled for the job's batch, so it needs a graph for these rows.
         resized = copy.copy(model)
         resized.read(rows)
-        scaled = _in_samebits(_plain_graph(job, resized, rows), resized, weights, batch, training)
-        if train.ramp and not difference(scaled, theirs, theirs):
+        scaled = _in_samebits(_plain_graph(job, resized, rows), resized, weights, batch)
+        if train.ramp and not difference(scaled, theirs):
             raise Refused(
-                "The module's loss depends on the number of rows, as a sum does, and train.ramp "
-                "changes that number. Use a mean over the batch, or no ramp."
+                "The module's loss or one of its metrics depends on the number of rows, as a sum "
+                "does, and train.ramp changes that number. Use a mean over the batch, or no ramp."
             )
         ours = ours if train.ramp else scaled
-        fault = difference(ours, theirs, theirs)
-    if fault and (fault := difference(ours, theirs, pytorch(True))):
+        fault = difference(ours, theirs)
+    if fault and (fault := difference(ours, _in_pytorch(graph, model, batch, jitter=True))):
         advice = (
-            "Look in forward for what torch.export can't see, such as hooks or changing state, and "
-            "for unusual arguments of operations."
-            if training
-            else "A run evaluates and predicts with its training graph, less dropout. So remove "
-            "any other use of self.training from forward, or call eval() before from_torch."
+            "A run evaluates and predicts with its training graph, less dropout. So remove any "
+            "other use of self.training from forward, or call eval() before from_torch."
+            if _EVAL in fault
+            else "Look in forward for what torch.export can't see, such as hooks or changing "
+            "state, and for unusual arguments of operations."
         )
-        raise Refused(f"The import differs from PyTorch on {rows} rows: {fault}. {advice}")
+        raise Refused(f"The import differs from PyTorch on {rows} rows: the {fault}. {advice}")
 
 
 def _rows_with_a_target(job: Job, count: int) -> dict[str, Array]:
@@ -127,7 +120,7 @@ def _rows_with_a_target(job: Job, count: int) -> dict[str, Array]:
 
 def _plain_graph(job: Job, model: Imported, batch: int) -> Graph:
     """The model's graph in float32, for one row at a time, without dropout or adapters."""
-    plain = {"precision": "fp32", "gradients": "fp32", "leaf_rows": 1, "ramp": ()}
+    plain = {"precision": "fp32", "gradients": "fp32", "delay": 0, "leaf_rows": 1, "ramp": ()}
     graph = nn.trace(model, job.data.fields, replace(job.draft.train, batch=batch, **plain))
     nodes = [
         replace(node, floats=(*node.floats[:-1], 0.0))
@@ -172,12 +165,9 @@ class _Sketches:
 
 
 def _in_samebits(
-    graph: Graph,
-    model: Imported,
-    weights: Mapping[str, Array],
-    batch: Mapping[str, Array],
-    training: bool,
+    graph: Graph, model: Imported, weights: Mapping[str, Array], batch: Mapping[str, Array]
 ) -> Results:
+    """Without dropout, one pass gives the results of both modes."""
     working = {}
     for info in graph.parameters:
         rows = _as_stored(model, info, weights[model.places[info.name].tensor])
@@ -187,70 +177,66 @@ def _in_samebits(
     count = len(next(iter(batch.values())))
     each = [{name: batch[name][at : at + 1] for name in batch} for at in range(count)]
     sketches = _Sketches(graph)
-    program = Program(graph, 1, Alone(), working, recompute=training, training=training)
+    program = Program(graph, 1, Alone(), working, recompute=True)
     totals, named = [], []
     for row in each:
         totals.append(program.run(row, 0, 0, sketches))
         named += metrics.of_pass(program.metrics())
     del program
-    counted = sum(count for _, count in totals)
-    targets = metrics.divisor(graph, metrics.add_by_name(named), counted) or 1
-    loss = np.array(sum(float(loss) for loss, _ in totals))
-    if training:
-        trained = [info for info in graph.parameters if info.trainable]
-        sums = {_gradient(x.name): sketches.sums[x.name][: x.rows] / targets for x in trained}
-        return {_LOSS: loss / targets} | sums
-    if model.predicted is None or graph.output is None:
-        return {_EVAL_LOSS: loss / targets}
-    output = Predictor(graph, 1, Alone(), working).run(each[0])
-    return {_EVAL_LOSS: loss / targets, _OUTPUT: output.reshape(-1).copy()}
+    sums = metrics.add_by_name(named)
+    targets = metrics.divisor(graph, sums, sum(count for _, count in totals)) or 1
+    results = {"loss": np.array(sum(float(loss) for loss, _ in totals) / targets)}
+    results |= {name: np.array(x.mean if x.targets else 0.0) for name, x in sums.items()}
+    if model.predicted and graph.output is not None:
+        from samebits.models.pytorch.eager import sample
+
+        predictor = Predictor(graph, 1, Alone(), working)
+        results["output"] = sample(np.stack([predictor.run(row).copy() for row in each]))
+    trained = (x for x in graph.parameters if x.trainable)
+    return results | {
+        _GRADIENT + x.name: sketches.sums[x.name][: x.rows] / targets for x in trained
+    }
 
 
-def _gradient(name: str) -> str:
-    return f"the gradient of {name}"
-
-
-def _in_pytorch(
-    graph: Graph, model: Imported, batch: Mapping[str, Array], training: bool, jitter: bool
-) -> Results:
-    if not training:
-        function, operand = model.predicted or (None, 0)
-        loss, output = model.eager.evaluate(batch, function, operand, jitter)
-        if output is None or graph.output is None:
-            return {_EVAL_LOSS: np.array(loss)}
-        first_row = output.reshape(len(next(iter(batch.values()))), -1)[0]
-        return {_EVAL_LOSS: np.array(loss), _OUTPUT: first_row.copy()}
-    sketches: Results = {}
+def _in_pytorch(graph: Graph, model: Imported, batch: Mapping[str, Array], jitter: bool) -> Results:
+    sketches: Results = {_GRADIENT + x.name: np.zeros(()) for x in graph.parameters if x.trainable}
 
     def take(name: str, gradient: Array) -> None:
         parts = [info for info in graph.parameters if model.places[info.name].tensor == name]
         for info in parts:
-            key = _gradient(info.name)
+            key = _GRADIENT + info.name
             sketches[key] = sketches.get(key, 0) + _sketch(_as_stored(model, info, gradient))
         if not parts:
-            sketches[_gradient(name)] = _sketch(np.atleast_1d(gradient))
+            sketches[_GRADIENT + name] = _sketch(np.atleast_1d(gradient))
 
-    return {_LOSS: np.array(model.eager.train(batch, take, jitter))} | sketches
+    trained = model.eager.train(batch, take, jitter)
+    predicted = model.predicted if graph.output is not None else None
+    evaluated = model.eager.evaluate(batch, predicted, jitter)
+    return trained | sketches | {name + _EVAL: x for name, x in evaluated.items()}
 
 
 def _norm(array: Any) -> float:
     return math.sqrt(np.square(array, dtype=np.float64).sum())
 
 
-def _difference(tolerance: float, ours: Results, theirs: Results, jittered: Results) -> str | None:
-    """What is further from PyTorch's than rounding explains. A missing gradient is zero."""
-    norms = [_norm(x) for name, x in theirs.items() if name not in _TOLERANCES]
+def _difference(tolerance: float, theirs: Results, ours: Results, jittered: Results) -> str | None:
+    """What is further from PyTorch's than rounding explains. What we don't have counts as zero."""
+    norms = [_norm(x) for name, x in theirs.items() if name.startswith(_GRADIENT)]
     largest = max(filter(math.isfinite, norms), default=0)
-    for name in theirs | {name: x for name, x in ours.items() if name != _OUTPUT}:
-        sides = (each.get(name, 0.0) for each in (ours, theirs, jittered))
+    for name in theirs:
+        kind = name.removesuffix(_EVAL)
+        sides = ours.get(kind, 0.0), theirs[name], jittered.get(name, 0.0)
         found, wanted, other = np.broadcast_arrays(*sides)
         known = np.isfinite(wanted)
         size, gap = _norm(wanted[known]), _norm((found - wanted)[known])
-        if name in _TOLERANCES:
-            allowed = _TOLERANCES[name] * size + 1e-6
-        else:  # Some gradients, such as that of the keys' bias, are nothing but rounding.
+        if kind in _TOLERANCES:
+            allowed = _TOLERANCES[kind] * size + 1e-6
+        elif kind.startswith(_GRADIENT):  # Some, as of the keys' bias, are nothing but rounding.
             allowed = tolerance * size + 1e-5 * largest + 1e-7
-        if not gap <= allowed + _TIMES_ROUNDING * _norm((other - wanted)[known]):
+        else:  # A metric such as an accuracy jumps where rounding breaks a tie.
+            allowed = tolerance * max(size, 1)
+        if not gap <= allowed + _TIMES_ROUNDING * _norm(np.nan_to_num(other - wanted)[known]):
+            name = name.replace("train/", "metric ", 1)
             if wanted.ndim == 0:
                 return f"{name} is {found:.6g}, where PyTorch has {wanted:.6g}"
             return f"{name} is off by {gap / max(size, _norm(found[known])):.1%}"

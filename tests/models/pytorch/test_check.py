@@ -36,9 +36,9 @@ class Net(torch.nn.Module):
         return self.loss(self.output(x), y)
 
 
-def job_of(module, data=None, batch=8, **train):
+def job_of(module, data=None, batch=8, steps=1, **train):
     model, weights = samebits.from_torch(module)
-    train = samebits.Train(1, batch, **train)
+    train = samebits.Train(steps, batch, **train)
     optimizer = samebits.Optimizer(lr=0.01)
     return samebits.Job(model, data or points(), train, optimizer, weights=weights)
 
@@ -105,6 +105,12 @@ REFUSED = {
     "Net.centre changes": {"between": averages},
     "Python's random": {"between": lambda m, h: h * (2 if random.random() < 1e-9 else 1)},
     "asks is_compiling": {"between": lambda m, h: h * (1 if torch.compiler.is_compiling() else 2)},
+    "stays on after eval": {"between": lambda m, h: F.dropout(h, 1e-4)},
+    "rounds to torch.float8": {"between": lambda m, h: h.to(torch.float8_e5m2).float()},
+    "change of `.data`": {"between": lambda m, h: setattr(h, "data", h.data.sign()) or h},
+    "import vmap": {"between": lambda m, h: torch.vmap(torch.sin)(h)},
+    "lazy layers": {"setup": lambda m: setattr(m, "down", torch.nn.LazyLinear(4))},
+    "axis 1 the channels": {"between": lambda m, h: F.avg_pool1d(h, 1)},
     "the loss after eval": {"between": lambda m, h: h * 2 if m.training else h},
     "depends on the size of the batch": {"loss": lambda x, y: summed(x, y) / max(len(x), 32)},
     r"size of the batch, at .*:32": {"loss": lambda x, y: F.mse_loss(x[:32], y[:32])},
@@ -112,6 +118,10 @@ REFUSED = {
 }
 ACCEPTED = {
     "dropout": {"between": lambda m, h: F.dropout(h, 0.5, m.training)},
+    "a tensor's data": {"between": lambda m, h: h * m.up.bias.data},
+    "relu6 at its bound": {"between": lambda m, h: F.relu6(h - h.detach() + 6) + h},
+    "a negative divisor": {"loss": lambda x, y: (x * (y - 2)).sum() / ((y - 2).sum() + 1e-8)},
+    "a small divisor": {"loss": lambda x, y: (x * y).sum() / ((y.abs() / 1e9).sum() + 1e-7)},
     "a cache": {"between": caches},
     "a sum": {"loss": summed},
     "a sum over the rows' count": {"loss": lambda x, y: summed(x, y) / len(x)},
@@ -138,6 +148,37 @@ def test_ordinary_code_passes_and_the_module_is_left_alone(name):
     require_as_in_pytorch(job)
     assert job.unchecked.model is None and module.training
     assert before == {k: (p.data_ptr(), p.dtype, p.grad) for k, p in module.named_parameters()}
+
+
+def test_only_a_run_in_16_bits_takes_a_cast_to_them():
+    module = Net(lambda m, h: h.bfloat16().float())
+    require_as_in_pytorch(job_of(module, precision="bf16"))
+    with pytest.raises(Refused, match=r"rounds to torch\.bfloat16 at .*test_check"):
+        require_as_in_pytorch(job_of(module))
+    require_as_in_pytorch(job_of(Net(lambda m, h: h.float().bfloat16()).bfloat16()))
+
+
+def test_a_metric_is_compared_too():
+    def loss(x, y):
+        doubled = 2 if torch.is_grad_enabled() else 1
+        return {"loss": F.mse_loss(x, y), "metrics": {"error": F.l1_loss(x, y) * doubled}}
+
+    with pytest.raises(Refused, match="the metric error after eval"):
+        require_as_in_pytorch(job_of(Net(loss=loss)))
+
+
+def test_a_fork_is_checked(tmp_path):
+    samebits.train_reference(job_of(Net()), tmp_path / "parent")
+    with pytest.raises(Refused, match="gradient of up"):
+        samebits.fork(tmp_path / "parent", job_of(Net(hooks_a_node), steps=2), tmp_path / "child")
+    assert not list(tmp_path.glob("child/log/*"))
+    samebits.fork(tmp_path / "parent", job_of(Net(), steps=2), tmp_path / "child")
+
+
+def test_a_sum_over_no_weight_is_not_finite(tmp_path):
+    job = job_of(Net(loss=lambda x, y: x.square().sum() / (y > 100).float().sum()))
+    with pytest.raises(samebits.NonFinite):
+        samebits.train_reference(job, tmp_path)
 
 
 def test_a_global_hook_is_refused():
@@ -168,7 +209,7 @@ def test_a_resume_does_not_check_again(tmp_path):
 
 
 def test_activations_that_wait_in_files_give_the_same_gradients(monkeypatch):
-    monkeypatch.setattr("samebits.models.pytorch.eager._HELD_BYTES", 0)
+    monkeypatch.setattr("samebits.system.machine.available_memory", lambda: 0)
     data = points(x=(20_000, 6), y=(20_000, 4))
     require_as_in_pytorch(job_of(Net(lambda m, h: h.mT.sin().mT), data, batch=2))
     with pytest.raises(Refused, match="gradient of up"):
@@ -211,3 +252,23 @@ def test_generate_keeps_a_window_that_training_did_not_reach(tmp_path, kind):
     theirs = module(input_ids=torch.tensor([[5, *ours.tokens]])).logits[0, :-1]
     assert len(ours.tokens) > 10
     np.testing.assert_allclose(ours.logits, theirs.detach(), atol=1e-4)
+
+
+class Windowed(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embed, self.head = torch.nn.Embedding(VOCAB, 8), torch.nn.Linear(8, VOCAB)
+
+    def forward(self, inputs, targets):
+        h = self.embed(inputs)[:, None]
+        band = torch.ones(h.shape[2], h.shape[2], dtype=torch.bool).tril().triu(-7)
+        h = F.scaled_dot_product_attention(h, h, h, band)[:, 0]
+        return F.cross_entropy(self.head(h).flatten(0, 1), targets.flatten())
+
+
+def test_generate_stops_where_a_window_of_the_users_own_could_begin(tmp_path):
+    ids = np.random.default_rng(0).integers(0, VOCAB, (8, 8))
+    trained(Windowed(), {"inputs": ids, "targets": ids}, tmp_path)
+    assert len(samebits.generate(tmp_path, [[5]], ranks=1)[0].tokens) == 8
+    with pytest.raises(Refused, match="limit of 8 positions"):
+        samebits.generate(tmp_path, [[5]], max_tokens=9, ranks=1)

@@ -24,6 +24,7 @@ def usual(module, logits, y, entropy):
         "masked": (right * mask).sum() / mask.sum(),
         "right": right.sum(),
         "largest": largest,
+        "by_position": F.cross_entropy(logits[:, :4], y[:, :4]),
         "scale": module.scale,
     }
 

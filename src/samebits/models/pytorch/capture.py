@@ -1,12 +1,12 @@
 """Runs torch.export on a module, for two sizes of batch, which shows what grows with the batch."""
 
+import contextlib
 import gc
 import inspect
 import linecache
 import math
 import traceback
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Container, Iterable, Iterator, Mapping
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -22,9 +22,9 @@ from samebits.models.pytorch import gradients
 from samebits.models.pytorch.calls import ROWS, Call
 from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.guards import HOOK, require_capturable
-from samebits.models.pytorch.reading import Reader
+from samebits.models.pytorch.reading import HIDDEN, Reader
 
-_NOT_THE_USERS = (str(Path(torch.__file__).parent), str(Path(__file__).parent), "<")
+_NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__, "<")
 # Whose functions have the backward that their forward implies.
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _INSTALLED = str(Path(torch.__file__).parents[1])
@@ -33,31 +33,26 @@ _ASKS_IF_TRACED = {"is_compiling", "is_exporting", "is_dynamo_compiling"}
 
 
 class WithLoss(torch.nn.Module):  # type: ignore[misc]
-    """The module, as a function from the batch to its loss and then its metrics."""
+    """The module, as a function from the batch to its loss and metrics, by the log's names."""
 
     def __init__(
         self, module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
     ) -> None:
         super().__init__()
         self.module, self.arguments = module, _arguments(module, fields, renamed)
-        # The metrics' names stay in a closure, since export undoes changes to attributes.
-        noted: list[list[str]] = [[]]
-        self.note = noted.append
-        self.metrics: Callable[[], list[str]] = lambda: noted[-1]
 
-    def forward(self, batch: dict[str, Any]) -> Any:
+    def forward(self, batch: dict[str, Any]) -> dict[str, Any]:
         with _Watch(), gradients.without_checkpoints():
             return self.results(batch)
 
-    def results(self, batch: dict[str, Any]) -> Any:
+    def results(self, batch: dict[str, Any]) -> dict[str, Any]:
         if self.arguments is not None:
             output = self.module(**{k: batch[field] for k, field in self.arguments.items()})
-            metrics = _metrics_in(output)
-            self.note(list(metrics))
-            return _loss_in(output), *metrics.values()
+            metrics = {f"train/{name}": x for name, x in _metrics_in(output).items()}
+            return {"loss": _loss_in(output)} | metrics
         logits, targets = self.module(input_ids=batch["inputs"]).logits, batch["targets"]
         targets = targets.masked_fill(~batch["mask"], _IGNORED) if "mask" in batch else targets
-        return (torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten()),)
+        return {"loss": torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())}
 
 
 def _metrics_in(output: Any) -> Mapping[str, Any]:
@@ -117,7 +112,7 @@ def _arguments(
     return arguments
 
 
-@contextmanager
+@contextlib.contextmanager
 def without_caches(module: Any) -> Iterator[None]:
     """A transformers model would fill a cache of keys and values, which training never reads."""
     configs = (getattr(part, "config", None) for part in module.modules())
@@ -169,6 +164,10 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             torch.Tensor.register_post_accumulate_grad_hook,
         ):
             raise Refused(f"Can't import the backward hook at {current_line()}. {HOOK}")
+        if function == torch.Tensor.data.__set__:
+            raise Refused(f"Can't import the change of `.data` at {current_line()}. {HIDDEN}")
+        if function == torch.Tensor.data.__get__:
+            function = torch.Tensor.detach
         for frame, _ in () if torch.is_grad_enabled() else traceback.walk_stack(here):
             own = frame.f_code is torch.autograd.Function.apply.__code__ and frame.f_locals["cls"]
             trusted |= bool(own)
@@ -290,12 +289,12 @@ class Capture:
         small, large = self._programs
         reader = Reader(batch, known, _simpler)
         loss, *metrics = reader.read(small.graph_module, large.graph_module, self._sources)
-        return loss, dict(zip(self._wrapped.metrics(), metrics, strict=False))
+        names = [name.removeprefix("train/") for name in small.call_spec.out_spec.context[1:]]
+        return loss, dict(zip(names, metrics, strict=True))
 
     def require_any_batch(self, batch: int) -> None:
         """Refuses a module that treats this batch otherwise than the two small ones suggest."""
         small, large = self._programs
-        if batch > ROWS + 1:
-            _require_alike(small, large, _export(self._wrapped, self._fields, batch), batch)
-        else:
-            _require_alike(small, large, large, ROWS + 1)
+        rows = max(batch, ROWS + 1)
+        real = large if rows == ROWS + 1 else _export(self._wrapped, self._fields, rows)
+        _require_alike(small, large, real, rows)

@@ -1,15 +1,18 @@
 """Runs a module in PyTorch itself, on real rows, for the check of its import."""
 
 import copy
+import os
 import tempfile
 import warnings
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from typing import Any
+from weakref import WeakSet
 
 import numpy as np
 import torch
+from torch.autograd.graph import saved_tensors_hooks
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from samebits.arithmetic.floats import Array
@@ -17,26 +20,45 @@ from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call
 from samebits.models.pytorch.capture import WithLoss, current_line, without_caches
 from samebits.models.pytorch.guards import without_state
+from samebits.system import machine
 
 _SHORT_FLOATS = (torch.float16, torch.bfloat16)
 _PRODUCTS = ("mm", "addmm", "bmm", "baddbmm", "convolution")
 _JITTER = 1e-6  # relative: about what another order of a long float32 sum changes
-_HELD_BYTES = 2 << 30  # of activations. The rest wait for backward in temporary files.
+
+
+def sample(output: Array) -> Array:
+    """Every element of a small output, and evenly spaced ones of a large one."""
+    return output.reshape(-1)[:: output.size >> 20 | 1].copy()
 
 
 class _Plain(TorchDispatchMode):  # type: ignore[misc]
-    """No dropout and no 16-bit floats. With `jitter`, products are rounded in another way."""
+    """No dropout and no short floats. With `jitter`, products are rounded in another way.
 
-    def __init__(self, jitter: bool) -> None:
+    The short floats that are `ignored` stand for the run's precision. Any other is refused.
+    """
+
+    def __init__(self, training: bool, ignored: Container[Any], jitter: bool) -> None:
         super().__init__()
+        self._training, self._ignored = training, ignored
         self._noise = torch.Generator().manual_seed(0) if jitter else None
 
     def __torch_dispatch__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         if function is torch.ops.aten.bernoulli_.float:  # Dropout divides its draws by this.
+            if not self._training:
+                raise Refused(
+                    f"The dropout at {current_line()} stays on after eval(), but a run evaluates "
+                    "without dropout. Pass training=self.training, or a rate of 0 after eval()."
+                )
             return args[0].fill_(args[1] if len(args) > 1 else 0.5)
-        if kwargs and kwargs.get("dtype") in _SHORT_FLOATS:
+        if kwargs and (dtype := kwargs.get("dtype")) and _is_short(dtype):
+            if dtype not in self._ignored:
+                raise Refused(
+                    f"The module rounds to {dtype} at {current_line()}, which a run doesn't do. "
+                    'Remove the cast. To compute in 16 bits, set train.precision = "bf16".'
+                )
             kwargs = kwargs | {"dtype": torch.float32}
         result = function(*args, **(kwargs or {}))
         if self._noise and function.overloadpacket.__name__ in _PRODUCTS:
@@ -44,48 +66,58 @@ class _Plain(TorchDispatchMode):  # type: ignore[misc]
         return result
 
 
-class _Output(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """Notes an operand of one loss function, with NaN wherever the loss ignores it."""
+def _is_short(dtype: Any) -> bool:
+    return bool(dtype.is_floating_point and dtype.itemsize < 4)
 
-    def __init__(self, loss: Call | None, operand: int) -> None:
+
+class _Output(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Notes some of an operand of one loss function, with NaN wherever the loss ignores it."""
+
+    def __init__(self, predicted: tuple[Call, int]) -> None:
         super().__init__()
-        self._loss, self._operand = loss, operand
+        self._predicted = predicted
         self.found: list[Array] = []
 
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        run, loss = partial(function, **(kwargs or {})), self._loss
-        named = loss and getattr(function, "__name__", "") in (loss.op, loss.op[: -len("_loss")])
-        if loss and named and len(args) > 1 and current_line() == loss.line:
+        run, (loss, at) = partial(function, **(kwargs or {})), self._predicted
+        named = getattr(function, "__name__", "") in (loss.op, loss.op.removesuffix("_loss"))
+        if named and len(args) > 1 and current_line() == loss.line:
             operands = list(args)
-            x = operands[self._operand] = args[self._operand].detach().requires_grad_()
+            x = operands[at] = args[at].detach().requires_grad_()
             with torch.enable_grad():
                 (gradient,) = torch.autograd.grad(run(*operands).sum(), x)
-            self.found.append(x.detach().masked_fill(gradient == 0, torch.nan).numpy())
+            ignored = sample(gradient.numpy()) == 0
+            self.found.append(np.where(ignored, np.nan, sample(x.detach().numpy())))
         return run(*args)
 
 
-def _spilling(parameters: list[Any]) -> Any:
-    """A large model's activations would not fit in memory beside its weights."""
-    weights, held = {p.untyped_storage().data_ptr() for p in parameters}, 0
+@contextmanager
+def _spilling(parameters: Iterable[Any]) -> Iterator[None]:
+    """Activations past a quarter of the free memory wait for backward in a temporary file."""
+    kept, room = WeakSet(p.untyped_storage() for p in parameters), machine.available_memory() // 4
 
-    def pack(x: Any) -> Any:
-        nonlocal held
-        if x.nbytes < 1 << 20 or x.untyped_storage().data_ptr() in weights:
-            return x.detach()
-        held += x.nbytes
-        if held < _HELD_BYTES:
-            return x.detach()
-        like = torch.empty_like(x, device="meta")
-        with tempfile.TemporaryFile() as file:
-            dense = torch.empty_like(x).copy_(x.detach()).as_strided([x.numel()], [1])
-            file.write(dense.view(torch.uint8).numpy())
-            file.flush()
-            stored = torch.from_numpy(np.memmap(file, np.uint8, "r+"))
-        return stored.view(x.dtype).as_strided(like.shape, like.stride())
+    def pack(x: Any) -> Callable[[], Any]:
+        nonlocal room
+        storage = x.untyped_storage()
+        if storage not in kept and storage.nbytes() <= room:
+            kept.add(storage)
+            room -= storage.nbytes()
+        if storage in kept or x.nbytes < 1 << 20:
+            return partial(torch.detach, x.detach())
+        at, size, dtype = file.seek(0, os.SEEK_END), storage.nbytes(), x.dtype
+        view = x.shape, x.stride(), x.storage_offset()
+        file.write(torch.empty(0, dtype=torch.uint8).set_(storage).numpy())
 
-    return torch.autograd.graph.saved_tensors_hooks(pack, lambda x: x)
+        def read() -> Any:
+            file.seek(at)
+            return torch.from_numpy(np.fromfile(file, np.uint8, size)).view(dtype).as_strided(*view)
+
+        return read
+
+    with tempfile.TemporaryFile() as file, saved_tensors_hooks(pack, lambda read: read()):
+        yield
 
 
 def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
@@ -121,8 +153,9 @@ class Eager:
                 p.data = data
                 p.grad, p.requires_grad = gradient, trains
 
-    def set_weights(self) -> dict[str, Array]:
+    def set_weights(self, precision: str) -> dict[str, Array]:
         """Gives the module the weights for the comparison, and returns them."""
+        self._ignored = {p.dtype for p in self._trains if precision == "fp32"} or _SHORT_FLOATS
         draws = torch.Generator().manual_seed(0)
         for part in self._parts:
             for name, buffer in part._buffers.items():
@@ -137,8 +170,8 @@ class Eager:
 
     def train(
         self, batch: Mapping[str, Array], take: Callable[[str, Array], None], jitter: bool
-    ) -> float:
-        """The loss in the module's own mode. `take` gets each gradient, which is then freed."""
+    ) -> dict[str, Array]:
+        """The results in the module's own mode. `take` gets each gradient before it is freed."""
 
         def pass_on(name: str, p: Any) -> None:
             take(name, p.grad.to_dense().numpy())
@@ -151,36 +184,38 @@ class Eager:
             for name, p in trained.items()
         ]
         try:
-            with torch.enable_grad(), _Plain(jitter), _spilling(list(self._trains)):
-                loss = without_state(module, partial(self._loss, batch))
-                if loss.requires_grad:
-                    loss.backward()
+            with torch.enable_grad(), _spilling(self._trains), _Plain(True, self._ignored, jitter):
+                results = without_state(module, partial(self._results, batch))
+                if results["loss"].requires_grad:
+                    results["loss"].backward()
         finally:
             for hook in hooks:
                 hook.remove()
-        return float(loss.detach())
+        return {name: np.array(x.item(), float) for name, x in results.items()}
 
     def evaluate(
-        self, batch: Mapping[str, Array], function: Call | None, operand: int, jitter: bool
-    ) -> tuple[float, Array | None]:
-        """The loss after `eval()`, and an operand of one of its loss functions."""
+        self, batch: Mapping[str, Array], predicted: tuple[Call, int] | None, jitter: bool
+    ) -> dict[str, Array]:
+        """The results after `eval()`, with a sample of an operand of a loss function."""
         for part in self._parts:
             part.training = False
+        output = predicted and _Output(predicted)
         try:
-            with torch.no_grad(), _Plain(jitter), _Output(function, operand) as output:
-                loss = float(self._loss(batch))
-            # Calls from one line can't be told apart.
-            return loss, output.found[0] if len(output.found) == 1 else None
+            with torch.no_grad(), _Plain(False, self._ignored, jitter), output or nullcontext():
+                results = {k: np.array(x.item(), float) for k, x in self._results(batch).items()}
+            if output and len(output.found) == 1:  # Calls from one line can't be told apart.
+                results["output"] = output.found[0]
+            return results
         finally:
             for part, attributes in self._parts.items():
                 part.training = attributes["training"]
 
-    def _loss(self, batch: Mapping[str, Array]) -> Any:
+    def _results(self, batch: Mapping[str, Array]) -> dict[str, Any]:
         floats = next(p.dtype for p in self._trains if p.is_floating_point())
         dtypes = {"f": floats, "i": torch.int64, "b": torch.bool}
         tensors = {k: torch.tensor(x, dtype=dtypes[x.dtype.kind]) for k, x in batch.items()}
         try:
-            return self._wrapped.results(tensors)[0]
+            return self._wrapped.results(tensors)
         except Refused:
             raise
         except Exception as error:  # It runs the user's code, which may raise anything.

@@ -46,6 +46,11 @@ def _elu(c: Call) -> Any:
     return nn.where(c[0] > 0, c[0], below * c["alpha"]) * c["scale"]
 
 
+def _hardtanh(x: nn.Tensor, low: float, high: float) -> nn.Tensor:
+    """Unlike `clamp`, it has no gradient at its bounds."""
+    return nn.where(x <= low, float(low), nn.where(x >= high, float(high), x))
+
+
 def _softplus(c: Call) -> Any:
     smooth = nn.softplus(c[0] * c["beta"]) / c["beta"]
     if c["threshold"] >= 20:  # From there on it rounds to its argument anyway.
@@ -97,8 +102,8 @@ ELEMENTWISE: Mapping[str, Rule] = {
     "clamp": lambda c: c[0].clamp(c["min"], c["max"]),
     "clamp_min": lambda c: c[0].clamp(c[1]),
     "clamp_max": lambda c: c[0].clamp(None, c[1]),
-    "hardtanh": lambda c: c[0].clamp(c[1], c[2]),
-    "relu6": lambda c: c[0].relu().clamp(None, 6.0),
+    "hardtanh": lambda c: _hardtanh(c[0], c[1], c[2]),
+    "relu6": lambda c: _hardtanh(c[0], 0.0, 6.0),
     "lerp": lambda c: c[0] + c[2] * (c[1] - c[0]),
     "addcmul": lambda c: c[0] + c["value"] * c[1] * c[2],
     "isnan": lambda c: c[0] != c[0],

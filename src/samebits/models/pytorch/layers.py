@@ -182,7 +182,8 @@ def _image(s: Scope, c: Call) -> nn.Tensor:
     """The input of a convolution or a pooling, as [rows, channels, height, width]."""
     x = s[c[0]]
     require(
-        x.batch in (0, None) and x.shape[0] == 1, "Axis 0 of its input must be the batch alone."
+        x.batch in (0, None) and x.shape[0] == 1 and len(x.shape) == 2 + int(c.op[-2]),
+        "Axis 0 of its input must be the batch alone, and axis 1 the channels.",
     )
     return x.laid(x.axes, x.shape[1], *(1, *x.shape[2:])[-2:])
 

@@ -12,7 +12,7 @@ from samebits.models.pytorch.values import Value
 from samebits.nn.loss import WeightedLoss
 
 _NONE, _MEAN = 0, 1  # PyTorch's reductions; the other is the sum
-_TINY = 1e-6  # Added to a divisor, so little only keeps it from being 0.
+_TINY = 1e-6  # Added to a count, so little only keeps it from being 0.
 
 
 @dataclass(frozen=True)
@@ -24,6 +24,7 @@ class Terms:
     mask: Value | None
     factor: float = 1.0
     least: float = 0.0  # what the sum was clamped to
+    plus: float = 0.0  # what was added to it, to keep it from being 0
 
 
 @dataclass(frozen=True)
@@ -136,16 +137,18 @@ def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
             "A sum over the batch can be divided by a number, or by a sum of weights that have no "
             "gradient, as in (values * weights).sum() / weights.sum(), and by nothing else."
         )
+    require(not top.is_count and not terms.plus, MIXES_ROWS)
     values, factor = terms.value.laid(terms.value.axes), terms.factor / weights.factor
-    require(not top.is_count, MIXES_ROWS)
     divisor = weights.value.laid(weights.value.axes)
-    if not _vanishes(terms.call, behind(weights.call, "cast", "reshape")):
-        return BatchTotal(WeightedLoss(values, None, divisor, weights.least), factor)
-    if weights.mask:
-        mask = weights.mask.laid(weights.mask.axes).reshape(values.shape)
-        return BatchTotal(nn.Loss(values, mask), factor)
-    divisor = divisor.reshape(values.shape)
-    return BatchTotal(WeightedLoss(values, divisor != 0, divisor, weights.least), factor)
+    mask = None
+    if _vanishes(terms.call, behind(weights.call, "cast", "reshape")):
+        if weights.mask:
+            mask = weights.mask.laid(weights.mask.axes).reshape(values.shape)
+            return BatchTotal(nn.Loss(values, mask), factor)
+        divisor = divisor.reshape(values.shape)
+        mask = divisor != 0
+    divisor = divisor + weights.plus / divisor.numel() if weights.plus else divisor
+    return BatchTotal(WeightedLoss(values, mask, divisor, weights.least), factor)
 
 
 def combined(call: Call, x: Any, y: Any) -> BatchTotal:
@@ -187,5 +190,5 @@ def combined(call: Call, x: Any, y: Any) -> BatchTotal:
     )
     lenient |= isinstance(loss, WeightedLoss)
     guarded = call.op == "add" and isinstance(y, float) and 0 < y <= _TINY and x.terms
-    terms = replace(x.terms, least=y) if guarded and x.terms.factor == 1 else None
+    terms = replace(x.terms, plus=x.terms.plus + y) if guarded and x.terms.factor == 1 else None
     return BatchTotal(loss, 1.0, terms, None if lenient else total(True))

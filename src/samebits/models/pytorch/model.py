@@ -43,6 +43,8 @@ def from_torch(
     torch = sys.modules.get("torch")
     if torch is None or not isinstance(module, torch.nn.Module):
         raise Refused(f"from_torch takes a torch.nn.Module, not a {type(module).__name__}.")
+    lazy = any(map(torch.nn.parameter.is_lazy, module.parameters()))
+    require(not lazy, "The module has lazy layers, with no weights yet. Call it once on a batch.")
     model = Imported(module, splits or {}, arguments or {})
     return model, FromArrays(module.state_dict(), model.aliases)
 
@@ -97,7 +99,7 @@ class Imported(Placed):
         root, self._metrics = self.capture.calls(batch, {*_KNOWN, *patterns.PARTS})
         buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
         fold(root)
-        patterns.recognize(root)
+        patterns.recognize(root, self._metrics.values())
         attention.recognize(root, buffers)
         splits.cut_fused(root)
         self._calls = in_order(root)

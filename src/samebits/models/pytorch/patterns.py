@@ -1,6 +1,7 @@
 """Finds linear layers, norms and activations that were written out of smaller operations."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import replace
 from itertools import product
 
@@ -10,11 +11,13 @@ RMS_NORM_EPS = 2.0**-23  # PyTorch's default: the epsilon of float32
 PARTS = ("nll_loss", "nll_loss_nd", "erf")  # what only a pattern can take
 
 
-def recognize(root: Call) -> None:
-    for call in in_order(root):
-        if not call["flaw"]:
-            for pattern in (_linear, _rms_norm, _gain, _gelu, _exact_gelu, _gated, _log_likelihood):
-                pattern(call)
+def recognize(root: Call, metrics: Iterable[Call]) -> None:
+    """What only metrics read stays as it is written, but for the layout of a cross-entropy."""
+    calls = dict.fromkeys(in_order(root))
+    for call in calls | dict.fromkeys(call for each in metrics for call in in_order(each)):
+        layers = (_linear, _rms_norm, _gain, _gelu, _exact_gelu, _gated) if call in calls else ()
+        for pattern in () if call["flaw"] else (*layers, _log_likelihood):
+            pattern(call)
 
 
 def _is_matrix(value: object) -> bool:

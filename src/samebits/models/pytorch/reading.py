@@ -45,7 +45,7 @@ _IMPLIED = (
     "stable sorted"
 )
 _LASTING = "Only the optimizer carries anything from one step to the next."
-_HIDDEN = "PyTorch hides it from the gradient. Write `x = x + (y - x).detach()` to change x to y."
+HIDDEN = "PyTorch hides it from the gradient. Write `x = x + (y - x).detach()` to change x to y."
 _ALIASED = "It shares its memory with another tensor, in a way that isn't followed. Clone it first."
 
 
@@ -126,6 +126,8 @@ class Reader:
 
     def _function(self, node: Any, twin: Any, given: Callable[[Any, Any], Any]) -> Any:
         name = _name(node)
+        if "vmap" in name:
+            raise self._here.like("vmap").refusal("Write it with operations on whole tensors.")
         if not hasattr(node.target, "_schema"):
             return self._python(name, given(node.args, twin.args))
         args, others = _by_name(node), _by_name(twin)
@@ -283,7 +285,7 @@ class Reader:
         if op == "cast":
             return self._plain(op, {"x": x}, out)
         if op in ("detach", "expand"):
-            reason = _root(slot).fixed or (_HIDDEN if op == "detach" else _ALIASED)
+            reason = _root(slot).fixed or (HIDDEN if op == "detach" else _ALIASED)
             return _Slot(out.like(op, x=x), slot, x, reason)
         if op == "reshape":
             return self._viewed(slot if shared else _Slot(x), out.like(op))

@@ -1,0 +1,44 @@
+"""One host checks for all, and its failure or its death leaves none unchecked."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from samebits.errors import Refused
+from samebits.store import open_store
+from samebits.store.once import check_once
+
+
+def test_hosts_wait_for_the_first_even_past_the_time_out(tmp_path):
+    checked, store = [], open_store(tmp_path)
+
+    def check():
+        threading.Event().wait(3)
+        checked.append(True)
+
+    def host(_):
+        check_once(store, "check", 2.0, check)
+        return len(checked)
+
+    with ThreadPoolExecutor(4) as hosts:
+        assert list(hosts.map(host, range(4))) == [1] * 4
+
+
+def test_a_failure_is_found_again_by_each_host_until_it_is_mended(tmp_path):
+    def check():
+        raise Refused("It differs.")
+
+    store = open_store(tmp_path)
+    for _ in range(2):
+        with pytest.raises(Refused, match="It differs"):
+            check_once(store, "check", 60.0, check)
+    check_once(store, "check", 60.0, lambda: None)
+    check_once(store, "check", 60.0, check)
+
+
+def test_a_host_that_died_in_its_check_is_not_waited_for(tmp_path):
+    checked, store = [], open_store(tmp_path)
+    store.create("check", [b"3"])
+    check_once(store, "check", 0.05, lambda: checked.append(True))
+    assert checked
