@@ -23,6 +23,7 @@ from samebits.spec import Spec, differences
 from samebits.state.record import StepRecord
 from samebits.store import RunLog, Store, open_store
 from samebits.store.memo import StoreMemo
+from samebits.store.once import check_once
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
@@ -208,7 +209,9 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     log = RunLog(store)
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
-        require_as_in_pytorch(job)
+        if job.unchecked.model:
+            check = partial(require_as_in_pytorch, job)
+            check_once(store, f"cluster/imports/{job.spec.hash}", settings.cluster.timeout, check)
         return _with_kept_weights(store, job)
     had = log.spec_after(())
     resumed = job.resuming(had, log.sources)

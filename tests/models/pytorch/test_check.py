@@ -7,8 +7,11 @@ import numpy as np
 import pytest
 
 import samebits
+from samebits.api.training import job_for
+from samebits.config import Settings
 from samebits.errors import Refused
 from samebits.reference.imports import require_as_in_pytorch
+from samebits.store import open_store
 from tests.models.pytorch import modules
 from tests.models.pytorch.modules import VOCAB, torch
 
@@ -200,6 +203,13 @@ def test_a_module_is_checked_as_it_was_when_its_job_was_made():
     assert pickle.loads(pickle.dumps(job)).unchecked.model is None
     require_as_in_pytorch(job)
     assert module.calls == 3 and not module.up.weight.requires_grad
+
+
+def test_a_host_takes_the_check_that_another_has_passed(tmp_path):
+    first, second = job_of(Net()), job_of(Net())
+    for job in (first, second):
+        job_for(open_store(tmp_path), job, Settings(), None)
+    assert first.unchecked.model is None and second.unchecked.model is not None
 
 
 def test_a_resume_does_not_check_again(tmp_path):
