@@ -16,7 +16,7 @@ from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spr
 from samebits.config import Overrides, Settings
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
-from samebits.job.amended import as_at_the_start, open_data, spec_once_had
+from samebits.job.amended import as_at_the_start, later_specs, open_data, spec_once_had
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.spec import Spec, differences
@@ -223,12 +223,10 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     else:
         _require_same_graph(had, resumed.seal())
         return resumed
-    if (amendments := log.state.all_amendments) and on_event:
-        lines = differences(had, replace(log.spec_after(amendments), start=had.start), "{} to {}")
-        lines += [f"{key}: {value}" for key, value in amendments[-1].settings.items()]
-        lines += [f"reason: {amendments[-1].reason}"] if lines and amendments[-1].reason else []
-        if lines:
-            on_event(Notice(f"This host follows the run's amendments: {'; '.join(lines)}."))
+    known = later_specs(log).index(had) + 1 if had.amends else 0
+    if (since := log.state.amendments[known:]) and on_event:
+        changes = " ".join(each.describe() for each in since)
+        on_event(Notice(f"This host follows the amendments since its config. {changes}"))
     return _with_kept_weights(store, resumed)
 
 

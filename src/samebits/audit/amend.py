@@ -96,9 +96,11 @@ def _draft(
     was = earlier[-1].settings if earlier else {}
     settings = was | _checked_settings(tables, old)
     new = _with_recipe(old, recipe, after)
-    if "data" in recipe:
-        new, sources = _with_data(log, old, new, sources, recipe["data"], after, reshuffle)
     lines = differences(old, new, "{} to {}")
+    if keys := dotted(recipe.get("data", {})):
+        new, sources = _with_data(log, old, new, sources, keys, after, reshuffle)
+        if (new.data, new.mixture) != (old.data, old.mixture):
+            lines += [f"data.{key}: {value!s:.80}" for key, value in keys.items()]
     lines += [
         f"{key}: {value}" for key, value in settings.items() if (key, value) not in was.items()
     ]
@@ -166,9 +168,9 @@ def _with_data(
     log: RunLog, old: Spec, new: Spec, sources: Table, keys: Table, after: int, reshuffle: bool
 ) -> tuple[Spec, Table]:
     shares = {f"sources.{share.name}.weight": share for share in new.mixture}
-    table = config.override(copy.deepcopy(sources.get("data", {})), dotted(keys))
-    if dotted(keys).keys() <= shares.keys():  # They are in the spec, so no file need be read.
-        for key, value in dotted(keys).items():
+    table = config.override(copy.deepcopy(sources.get("data", {})), keys)
+    if keys.keys() <= shares.keys():  # They are in the spec, so no file need be read.
+        for key, value in keys.items():
             shares[key] = replace(shares[key], weights=checked_weights(shares[key].name, value))
         require_a_weight(mixture := tuple(shares.values()))
         recorded = sources | {"data": table} if "data" in sources else sources
