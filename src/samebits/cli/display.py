@@ -14,6 +14,7 @@ from samebits.cluster.host.launch import Interrupted, Outcome
 from samebits.errors import SamebitsError, Unavailable
 from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import RunLog
+from samebits.text import first_few, printable
 
 if TYPE_CHECKING:
     from rich.progress import Progress
@@ -101,6 +102,9 @@ class _Display:
             self._draw(record.step, facts)
             if record.skipped:
                 self.say(f"step {record.step}  {loss}")
+        if record.saturated:
+            names = printable(first_few(record.saturated, 3))
+            self.say(f"step {record.step}  integer sums saturated in {names}")
         if record.eval_loss is not None:
             self.say(f"step {record.step}  held-out loss {record.eval_loss:.4f}")
 

@@ -11,6 +11,7 @@ from samebits.graph.graph import Graph
 from samebits.runtime.gradients import Writer
 from samebits.runtime.program import Program, activation_bytes
 from samebits.runtime.scoring import Scorer
+from samebits.state import worst_rows
 from samebits.tensor_parallel.group import Alone
 
 
@@ -21,6 +22,7 @@ class Compiled:
         self._graph, self._masters, self._seed = graph, masters, seed
         self._programs: dict[int, Program] = {}
         self.metrics: list[tuple[str, Array]] = []  # of the last `gradients`
+        self.worst: worst_rows.Worst = ()
         self._working = {
             info.name: np.zeros(info.shape, info.copy_dtype)
             if info.downcast
@@ -45,6 +47,7 @@ class Compiled:
         accumulator = _Dense(zeros)
         loss, count = self._programs[rows].run(batch, step, first_row, accumulator)
         self.metrics = self._programs[rows].metrics()
+        self.worst = worst_rows.of_pass(first_row, *self._programs[rows].by_row())
         return loss, count, accumulator.values
 
     def scorer(self, rows: int) -> Scorer:

@@ -16,8 +16,9 @@ from samebits.job import Job
 from samebits.optim import clipping, muon, optimizer, quanta
 from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
+from samebits.reference.integer_sums import IntegerSums, first_quanta
 from samebits.reference.plain.interpreter import Interpreter
-from samebits.state import digest, held_out, metrics
+from samebits.state import digest, held_out, metrics, worst_rows
 from samebits.state.blocks import Block, blocks_of
 from samebits.state.non_finite import naming_bad_data
 from samebits.state.record import StepRecord
@@ -38,6 +39,7 @@ class Reference:
         self.arrays: dict[str, list[Floats]] = {}
         self._last: StepRecord | None = None
         self._sums: list[tuple[str, metrics.Total]] = []  # of the last `gradients`
+        self._worst: worst_rows.Worst = ()
         for info in self.graph.parameters:
             shapes = optimizer.state_shapes(job.spec, info, info.shape[0])
             state = self.arrays[info.name] = [np.zeros(shape, np.float32) for shape in shapes]
@@ -99,6 +101,7 @@ class Reference:
             not decision.applies,
             metrics=metrics.of_step(self.graph, sums, count)
             | metrics.of_saturation(self.saturated, decision.grad_norm),
+            worst=self._worst,
         )
         return self._last
 
@@ -114,7 +117,7 @@ class Reference:
         """A step's summed loss, its count of targets, and the summed loss's gradients."""
         self._passes.read_weights()
         gradients: dict[str, Floats] = {}
-        self._sums = []
+        self._sums, self._worst = [], ()
         if self.graph.integer_sums:
             return self._integer_sums(step)
         with np.errstate(all="ignore"):
@@ -164,42 +167,30 @@ class Reference:
             return Interpreter(self.graph, weights, self.spec.train.seed)
         return Compiled(self.graph, weights, self.spec.train.seed, _ACTIVATION_BYTES)
 
-    def _leaf(self, step: int, leaf: int) -> tuple[np.float32, int, list[tuple[str, Floats]]]:
-        batch = self.job.batch(step, Span(leaf, leaf + 1))
-        loss, count, by_use = self._passes.gradients(batch, step, leaf * self.graph.leaf_rows)
-        return loss, count, list(zip((x.parameter for x in self.graph.uses), by_use, strict=True))
+    def _pass(self, step: int, leaves: Span) -> tuple[np.float32, int, list[Floats]]:
+        batch = self.job.batch(step, leaves)
+        return self._passes.gradients(batch, step, leaves.lo * self.graph.leaf_rows)
 
-    def _first_quanta(self) -> None:
-        peaks: dict[str, float] = {}
-        for name, gradient in self._leaf(1, 0)[2]:
-            peaks[name] = max(peaks.get(name, 0.0), quanta.peak(gradient))
-        for name, quantum in quanta.first(self.graph, peaks).items():
-            self.arrays[name][-1].fill(quantum)
+    def _note_pass(self) -> None:
+        self._sums += metrics.of_pass(self._passes.metrics)
+        self._worst = worst_rows.merge([self._worst, self._passes.worst])
 
     @np.errstate(all="ignore")
     def _integer_sums(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
-        """A parameter's gradient is NaN if some leaf's was not finite."""
         if step == 1:
-            self._first_quanta()
-        caps, leaves = quanta.caps(self.graph), self.spec.leaves(step)
-        sizes = {name: self.arrays[name][-1][:, 0] for name in caps}
-        sums = {name: np.zeros(self._masters[name].shape, np.int32) for name in caps}
-        flags = {name: np.zeros(len(sums[name]), np.int32) for name in caps}
-        losses, targets = {}, 0
+            for name, quantum in first_quanta(self.graph, self._pass(1, Span(0, 1))[2]).items():
+                self.arrays[name][-1].fill(quantum)
+        leaves = self.spec.leaves(step)
+        sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
+        sums, losses, targets = IntegerSums(self.graph, sizes, leaves), {}, 0
         for leaf in range(leaves):
-            losses[Span(leaf, leaf + 1)], count, gradients = self._leaf(step, leaf)
+            span = Span(leaf, leaf + 1)
+            losses[span], count, by_use = self._pass(step, span)
             targets += count
-            self._sums += metrics.of_pass(self._passes.metrics)
-            offset = np.array([quanta.offset(leaf, leaves)], np.float32)
-            for name, gradient in gradients:
-                total, x = (each.reshape(len(each), -1) for each in (sums[name], gradient))
-                kernels.add_rounded(total, flags[name], x, sizes[name], offset, caps[name], False)
-        self.saturated = {name for name in caps if (flags[name] & quanta.SATURATED).any()}
-        found = {name: np.empty(sums[name].shape, np.float32) for name in caps}
-        for name, gradient in found.items():
-            quanta.gradient(gradient, sums[name], sizes[name])
-            gradient[flags[name] & quanta.NOT_FINITE != 0] = np.nan
-        return tree.fold(Span(0, leaves), losses, add), targets, found
+            self._note_pass()
+            sums.add(leaf, by_use)
+        self.saturated = sums.saturated()
+        return tree.fold(Span(0, leaves), losses, add), targets, sums.gradients()
 
     def _tree(self, step: int, span: Span) -> tuple[np.float32, int, list[Floats]]:
         if span.size > self._passes.most_leaves:
@@ -208,9 +199,8 @@ class Reference:
             for total, value in zip(gradients, right[2], strict=True):
                 total += value
         else:
-            batch, first_row = self.job.batch(step, span), span.lo * self.graph.leaf_rows
-            loss, count, gradients = self._passes.gradients(batch, step, first_row)
-            self._sums += metrics.of_pass(self._passes.metrics)
+            loss, count, gradients = self._pass(step, span)
+            self._note_pass()
         for use, value in enumerate(gradients):
             gradients[use] = kernels.rounded(value, self.graph.gradient_format)
         return loss, count, gradients

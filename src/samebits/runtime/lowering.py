@@ -71,17 +71,21 @@ class Lowering:
         self._fresh = range(0)  # the block that was last recomputed
 
     def loss(self) -> None:
-        """Makes the program report the summed loss, and then the mask of what counts in it."""
+        """Makes the program report the summed loss, each row's, and the mask of what counts."""
         self.forward(needed_nodes(self.graph.nodes, self.graph.results))
         self.report_metrics()
         self.report_loss()
 
     def report_loss(self) -> None:
         b, graph = self.b, self.graph
-        by_leaf = b.row_sums(b.packed(self._values[graph.loss]).reshape(b.leaves, -1))
+        losses = b.packed(self._values[graph.loss])
+        by_row = by_leaf = b.row_sums(losses.reshape(b.leaves, -1))
+        if graph.leaf_rows > 1:
+            by_row = b.row_sums(losses.reshape(b.leaves * graph.leaf_rows, -1))
         total = b.new((1,))
         b.call(kernels.column_sums, total.written, by_leaf.reshape(-1, 1), leaves=b.leaves)
         b.call(_report, b.run, total)
+        b.call(_report, b.run, by_row)
         b.call(_report, b.run, self._values[graph.mask])
 
     def report_metrics(self) -> None:

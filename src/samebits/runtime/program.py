@@ -181,8 +181,13 @@ class Program:
     def backward(self, accumulator: Accumulator | None) -> tuple[np.float32, int]:
         self._bound.run.accumulator = accumulator
         _make(self._backward)
-        loss, mask = self._bound.run.results
+        loss, _, mask = self._bound.run.results
         return loss[0], int(np.count_nonzero(mask))
+
+    def by_row(self) -> tuple[Array, Array]:
+        """Each row's summed loss in the last run, and its number of targets."""
+        _, sums, mask = self._bound.run.results
+        return sums, np.count_nonzero(mask.reshape(len(sums), -1), axis=1)
 
     def metrics(self) -> list[tuple[str, Array]]:
         """The last run's value of each metric node."""

@@ -4,6 +4,9 @@ from collections.abc import Collection
 
 import msgspec
 
+from samebits.state.times import Times, against_median
+from samebits.state.worst_rows import Worst
+
 RATE_STEPS = 20  # the last steps that a run's current rate is taken over
 
 
@@ -20,6 +23,8 @@ class StepRecord(msgspec.Struct, frozen=True):
     `metrics` has "train/NAME", "eval/NAME", "eval/SET/NAME", "grad_norm/LAYER" and
     "weight_norm/LAYER", each on the steps where it was measured. None means not finite, or a
     mean of nothing.
+    `worst` has the places in the batch, and the mean losses, of the rows whose loss was highest.
+    `times` says where the run's time has gone so far, in steps that a job's leader logged.
     """
 
     step: int
@@ -35,6 +40,8 @@ class StepRecord(msgspec.Struct, frozen=True):
     tokens_seen: int | None = None
     metrics: dict[str, float | None] = {}
     rows: tuple[int, ...] = ()
+    worst: Worst = ()
+    times: Times | None = None
 
     def __post_init__(self) -> None:
         if not self.tokens and self.loss == 0:  # as release 0.1.0 logged a step without targets
@@ -42,6 +49,12 @@ class StepRecord(msgspec.Struct, frozen=True):
 
     def __hash__(self) -> int:
         return hash((self.step, self.digest))
+
+    @property
+    def saturated(self) -> list[str]:
+        """The parameters whose integer sums were held at their cap."""
+        kinds = (name.partition("/") for name in self.metrics)
+        return [parameter for kind, _, parameter in kinds if kind == "saturated"]
 
     def scalars(self) -> dict[str, float]:
         """Every number that this step has, under its name for a tracker."""
@@ -56,6 +69,11 @@ class StepRecord(msgspec.Struct, frozen=True):
             "speed/step_seconds": self.seconds,
             "speed/tokens_per_second": self.tokens / self.seconds if self.seconds else None,
         }
+        if self.times:
+            scalars |= {f"speed/time_{name}": x for name, x in self.times.shares().items()}
+            scalars["speed/hours_left"] = self.times.left / 3600
+        if speeds := [speed for speed in against_median(rows_a_second([self])) if speed]:
+            scalars |= {"speed/hosts": len(speeds), "speed/slowest_host": min(speeds)}
         return {name: float(value) for name, value in scalars.items() if value is not None}
 
 
@@ -63,3 +81,10 @@ def tokens_a_second(records: Collection[StepRecord]) -> float | None:
     """The rate of some steps together, or None if they took no time."""
     seconds = sum(record.seconds for record in records)
     return sum(record.tokens for record in records) / seconds if seconds > 0 else None
+
+
+def rows_a_second(records: Collection[StepRecord]) -> list[float | None]:
+    """Each host's own speed in some steps of one generation, or None if it computed no row."""
+    rows = map(sum, zip(*(record.rows for record in records), strict=False))
+    seconds = map(sum, zip(*(record.compute for record in records), strict=False))
+    return [n / took if n and took else None for n, took in zip(rows, seconds, strict=False)]

@@ -15,7 +15,7 @@ from samebits.errors import Refused
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
 from samebits.optim.clipping import add_squares
-from samebits.state import digest, metrics
+from samebits.state import digest, metrics, worst_rows
 from samebits.training.host_memory import HostMemory
 from samebits.training.spot_checks import tally
 from samebits.training.spot_checks.tally import Tally
@@ -52,6 +52,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     rows: dict[int, int] = {}  # that each host computed
     peaks: dict[str, float] = {}  # for integer sums: see `optim.quanta`
     saturated: frozenset[str] = frozenset()
+    worst: worst_rows.Worst = ()
 
     @property
     def exact_sum(self) -> int | None:
@@ -124,6 +125,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         rows=dict(rows),
         peaks=_largest(part.peaks for part in parts),
         saturated=frozenset(name for part in parts for name in part.saturated),
+        worst=worst_rows.merge(part.worst for part in parts),
     )
 
 

@@ -296,6 +296,7 @@ class Worker:
             skipped=not decision.applies,
             compute=tuple(round(total.compute.get(host, 0.0), 4) for host in hosts),
             rows=tuple(total.rows.get(host, 0) for host in hosts),
+            worst=total.worst,
             metrics=found | metrics.of_saturation(total.saturated, decision.grad_norm),
         )
 

@@ -21,6 +21,7 @@ from samebits.reference.plain.primitives import (
     weight_as_read,
 )
 from samebits.reference.plain.rule import Backward, ColumnTerm, Context, Rule
+from samebits.state import worst_rows
 
 RULES: Mapping[str, Rule] = MappingProxyType(
     {
@@ -71,6 +72,7 @@ class Interpreter:
     def __init__(self, graph: Graph, masters: Mapping[str, Array], seed: int) -> None:
         self._graph, self._masters, self._seed = graph, masters, seed
         self.metrics: list[tuple[str, Array]] = []  # of the last `gradients`
+        self.worst: worst_rows.Worst = ()
         self.read_weights()
 
     def read_weights(self) -> None:
@@ -91,6 +93,7 @@ class Interpreter:
         """The summed loss, the number of targets, and for each use a gradient of its own memory."""
         leaf = self.leaf(batch, step, first_row)
         self.metrics = leaf.metrics
+        self.worst = worst_rows.of_pass(first_row, *leaf.by_row())
         return leaf.loss, leaf.targets, [gradient.copy() for gradient in leaf.backward()]
 
     def scorer(self, rows: int) -> "Interpreter":

@@ -13,7 +13,7 @@ from samebits.layout.layout import Layout
 from samebits.runtime.gradients import Accumulator
 from samebits.runtime.program import Arena, Loan, Program
 from samebits.runtime.scoring import Scorer
-from samebits.state import held_out, metrics
+from samebits.state import held_out, metrics, worst_rows
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
 from samebits.tensor_parallel.group import Alone, Group
@@ -31,6 +31,7 @@ class PassResult(NamedTuple):
     loss: np.float32  # summed
     targets: int
     sums: list[tuple[str, metrics.Total]]
+    worst: worst_rows.Worst
 
 
 class Replica:
@@ -93,7 +94,8 @@ class Replica:
         self._checks.enter("backward")
         with self._span("backward", step=step):
             loss, count = program.backward(accumulator)
-        return PassResult(leaves, loss, count, metrics.of_pass(program.metrics()))
+        worst = worst_rows.of_pass(leaves.lo * self._job.spec.graph.leaf_rows, *program.by_row())
+        return PassResult(leaves, loss, count, metrics.of_pass(program.metrics()), worst)
 
     def finish(self, step: int, results: Sequence[PassResult]) -> Totals:
         """This rank has run its passes of `step`, since `clock` was restarted."""
@@ -110,6 +112,7 @@ class Replica:
             compute=compute,
             rows={memory.host: sum(each.leaves.size for each in results) * spec.graph.leaf_rows},
             named=named(item for each in results for item in each.sums),
+            worst=worst_rows.merge(each.worst for each in results),
         )
         return merge(Span(0, spec.leaves(step)), [part]) if len(results) > 1 else part
 

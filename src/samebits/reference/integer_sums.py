@@ -1,0 +1,48 @@
+"""A step's integer sums in one process, a leaf at a time."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.graph.graph import Graph
+from samebits.optim import quanta
+from samebits.optim.optimizer import Floats
+
+
+def first_quanta(graph: Graph, by_use: Iterable[Floats]) -> dict[str, float]:
+    """Each parameter's, from the gradients of the run's first leaf."""
+    peaks: dict[str, float] = {}
+    for use, gradient in zip(graph.uses, by_use, strict=True):
+        peaks[use.parameter] = max(peaks.get(use.parameter, 0.0), quanta.peak(gradient))
+    return quanta.first(graph, peaks)
+
+
+class IntegerSums:
+    """Of a batch of so many `leaves`. `sizes` has the quantum of each row of each parameter."""
+
+    def __init__(self, graph: Graph, sizes: Mapping[str, Floats], leaves: int) -> None:
+        self._graph, self._sizes, self._leaves = graph, sizes, leaves
+        self._caps = quanta.caps(graph)
+        shapes = {info.name: info.shape for info in graph.parameters}
+        self._sums = {name: np.zeros(shapes[name], np.int32) for name in self._caps}
+        self._flags = {name: np.zeros(shapes[name][0], np.int32) for name in self._caps}
+
+    def add(self, leaf: int, by_use: Iterable[Floats]) -> None:
+        offset = np.array([quanta.offset(leaf, self._leaves)], np.float32)
+        for use, gradient in zip(self._graph.uses, by_use, strict=True):
+            name = use.parameter
+            total, x = (each.reshape(len(each), -1) for each in (self._sums[name], gradient))
+            flags, cap = self._flags[name], self._caps[name]
+            kernels.add_rounded(total, flags, x, self._sizes[name], offset, cap, False)
+
+    def saturated(self) -> set[str]:
+        return {name for name, flags in self._flags.items() if (flags & quanta.SATURATED).any()}
+
+    def gradients(self) -> dict[str, Floats]:
+        """A row is NaN if some leaf's was not finite."""
+        found = {name: np.empty(sums.shape, np.float32) for name, sums in self._sums.items()}
+        for name, gradient in found.items():
+            quanta.gradient(gradient, self._sums[name], self._sizes[name])
+            gradient[self._flags[name] & quanta.NOT_FINITE != 0] = np.nan
+        return found
