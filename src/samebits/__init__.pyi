@@ -14,11 +14,11 @@ from samebits.audit.branch import readmit as readmit
 from samebits.audit.branch import rewind as rewind
 from samebits.audit.branch import skip_damaged as skip_damaged
 from samebits.audit.diff import diff as diff
+from samebits.audit.history import committed_steps as committed_steps
 from samebits.audit.inputs import stored_job as stored_job
 from samebits.audit.inspect import inspect as inspect
 from samebits.audit.replay import replay as replay
 from samebits.audit.report import report as report
-from samebits.audit.status import committed_steps as committed_steps
 from samebits.audit.status import status as status
 from samebits.audit.trace import trace as trace
 from samebits.audit.verify import verify as verify

@@ -1,9 +1,12 @@
 import json
+import time
 
 from msgspec.structs import replace
 
 import samebits
+from samebits.state.times import Times
 from samebits.store import Ended, Generation, Host, RunLog, Steps
+from samebits.store.downtime import times_at
 from tests.audit.runs import command
 
 
@@ -13,7 +16,7 @@ def test_status_shows_progress_and_each_recovery(run):
     layout = {"ranks": [2, 1], "tp": 1, "threads": [1, 1], "micro_batch": 2}
     log.append(Generation(2, "ada", hosts, log.checkpoint(8), layout, "rank 3 was killed"))
     found = samebits.status(run)
-    assert (found.condition, found.step, found.steps, found.saved) == ("open", 12, 20, 12)
+    assert (found.condition, found.step, found.steps, found.saved) == ("recovering", 12, 20, 12)
     assert [(p.generation, p.step, p.redone) for p in found.generations] == [(1, 0, 0), (2, 8, 4)]
     assert found.rate == 12 * 48 / sum(record.seconds for record in log.steps())
     shown = command("status", run).stdout
@@ -34,6 +37,38 @@ def test_status_shows_which_host_is_slow(run):
     log.append(Steps(2, tuple(replace(last, step=n, compute=each) for n, each in times.items())))
     shown = command("status", run).stdout
     assert "ada, 1 rank, computes 1.5 s a step" in shown and "bo, 1 rank, computes 2.5 s" in shown
+
+
+def test_status_fits_a_screen_and_names_the_slow_host_that_was_given_fewer_rows(run):
+    log = RunLog.open(run)
+    last, hosts = log.steps()[-1], tuple(Host(f"node{n}", 16) for n in range(64))
+    for number in range(2, 402):
+        log.append(Generation(number, "node0", hosts, log.checkpoint(12), {}, "a host left"))
+    rows = tuple(1 if host.name == "node40" else 4 for host in hosts)
+    metrics = {"saturated/head.weight": 1.0}
+    step = replace(last, step=13, compute=(2.0,) * 64, rows=rows, metrics=metrics)
+    log.append(Steps(401, (step,)))
+    assert [speed.name for speed in samebits.status(run).speeds if speed.slow] == ["node40"]
+    shown = command("status", run).stdout
+    assert len(shown.splitlines()) <= 24 and "saturated   head.weight" in shown
+    assert "node40, 16 ranks, computes 2 s a step, 0.5 rows/s, slow: 25% of the median" in shown
+    assert len(command("status", run, "--all").stdout.splitlines()) > 464
+
+
+def test_times_account_for_the_steps_to_redo_and_the_gaps(run, monkeypatch):
+    log = RunLog.open(run)
+    last, start = log.steps()[-1], log.checkpoint(12)
+    steps = [replace(last, step=n, times=Times(kept=n, saving=2)) for n in range(9, 16)]
+    for moment, entry in [
+        (0, Generation(2, "ada", (), log.checkpoint(8))),
+        (100, Steps(2, tuple(steps))),
+        (130, Generation(3, "ada", (), start)),
+        (137, Ended(3, "stopped")),
+    ]:
+        monkeypatch.setattr(time, "time", lambda now=moment: now)
+        log.append(entry)
+    expected = Times(kept=12, redone=3, waiting=30, starting=7, saving=2, stopped=63)
+    assert times_at(log, 12, 200) == expected and expected.shares()["kept"] == 12 / 54
 
 
 def test_a_run_with_no_step_has_a_status_and_a_report(run, tmp_path):

@@ -1,25 +1,45 @@
-"""Where a run stands and what it has committed, from its log alone."""
+"""Where a run stands and what its job is doing, from its log and its lease."""
 
+import time
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import takewhile
 from os import PathLike
 from statistics import median
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 from msgspec import Struct
 
+from samebits.audit.activity import Condition, condition_of, said_by
 from samebits.errors import Damaged
 from samebits.layout.layout import Layout
-from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
-from samebits.store import Generation, Host, Parent, Record, RunLog, Steps
+from samebits.state.record import RATE_STEPS, StepRecord, rows_a_second, tokens_a_second
+from samebits.state.times import against_median
+from samebits.store import (
+    Amended,
+    Generation,
+    Host,
+    Parent,
+    Record,
+    RunLog,
+    Start,
+    Steps,
+    open_store,
+)
+from samebits.store.downtime import times_at
 from samebits.store.entries import Quarantined
 from samebits.store.faults import Checks, Span
+from samebits.store.lease import read_lease
 from samebits.store.loading import Loading
+from samebits.store.log import no_run
 from samebits.store.records import read_record
 from samebits.text import count
 
 Run = str | PathLike[str]
+
+SLOW = 0.7  # of the median host's speed
+RECOVERY_SECONDS = 600.0  # without a step, after which a recovery is not healthy
 
 
 class Period(Struct, frozen=True):
@@ -37,68 +57,116 @@ class Period(Struct, frozen=True):
     quarantined: tuple[Quarantined, ...] = ()
 
 
-class Status(Struct, frozen=True):
-    """`condition` is "open" while the last generation has not ended: it is training, or it died.
+class HostSpeed(Struct, frozen=True):
+    """The rows that a host computes in a second, and that as a multiple of the median host's."""
 
-    `updated` is the Unix time of the last entry, and `rate` the recent steps' tokens a second.
-    `compute` has each present host's median seconds of compute in them.
+    name: str
+    rows_per_second: float | None
+    relative: float | None
+    slow: bool
+
+
+class Status(Struct, frozen=True):
+    """`cause` says what a job waits for, why it recovers or ended, or where it has stalled.
+
+    `healthy` is False if someone should look at it. `updated` is the Unix time of the last entry,
+    and `finish` a projection of the last step's. `rate` is the recent steps' tokens a second.
+    `compute` has each present host's median seconds of compute in them, for the rows it was given.
+    `saturated` names the parameters whose integer sums reached their cap in any of them.
     `spot_checks` has how far they have got, the wrong results, and the hosts left out for them.
     `unchecked` has the first and last of each range of steps that they have not cleared.
     `loading` says where the last generation's hosts got their checkpoint from.
     """
 
     url: str
-    condition: Literal["new", "open", "finished", "stopped", "failed", "rewound"]
+    condition: Condition
     cause: str
-    step: int
-    steps: int
-    saved: int | None
-    checkpoints: tuple[int, ...]
-    last: StepRecord | None
-    rate: float | None
-    compute: tuple[float, ...]
-    updated: float
-    head: str
-    parent: Parent | None
-    generations: tuple[Period, ...]
-    spot_checks: Checks
-    loading: Loading | None
-    unchecked: tuple[Span, ...]
-
-
-def committed_steps(run: Run) -> list[StepRecord]:
-    """Each committed step once, in order. A fork's steps go on from its parent's."""
-    return RunLog.open(run).steps()
+    healthy: bool = False
+    step: int = 0
+    steps: int = 0
+    saved: int | None = None
+    checkpoints: tuple[int, ...] = ()
+    last: StepRecord | None = None
+    rate: float | None = None
+    finish: float | None = None
+    seconds: dict[str, float] = {}  # where the time has gone, by the names in `Times`
+    shares: dict[str, float] = {}
+    compute: tuple[float, ...] = ()
+    speeds: tuple[HostSpeed, ...] = ()
+    saturated: tuple[str, ...] = ()
+    updated: float = 0.0
+    head: str = ""
+    parent: Parent | None = None
+    amendments: tuple[Amended, ...] = ()
+    generations: tuple[Period, ...] = ()
+    spot_checks: Checks = Checks()
+    loading: Loading | None = None
+    unchecked: tuple[Span, ...] = ()
 
 
 def status(run: Run) -> Status:
-    """The state of a run. It reads the log's tail and its generation entries, and nothing more."""
-    log = RunLog.open(run)
-    state, ending = log.state, log.state.ending
-    recent = list(log.steps_after(max(state.first_step, state.step - RATE_STEPS)).values())
+    """The state of a run. It reads the lease, the log's tail and its generation entries."""
+    log = RunLog(open_store(run))
+    lease, now, state = read_lease(log.store), time.time(), log.state
+    if not state.entries:
+        said = said_by(lease, now)
+        if not said or (lease.released and said != "waiting"):
+            raise no_run(log.store)
+        cause = lease.detail if said == "waiting" else "for its hosts to meet"
+        return Status(log.store.url, "waiting", cause, updated=lease.time)
+    last = read_record(log.store, state.entries - 1)
+    latest = list(log.steps_after(max(state.first_step, state.position - RATE_STEPS)).values())
+    recent = latest[-RATE_STEPS:]
+    longest = max((record.seconds for record in recent), default=0.0)
+    condition, cause = condition_of(log, lease, longest, now)
     periods = tuple(filter(None, map(period_of, log.records(state.elections))))
-    # A step is listed as the generation that first took it logged it, maybe on other hosts.
-    since = periods[-1].step + periods[-1].redone if periods else 0
-    times = [record.compute for record in recent if record.step > since]
-    idle: Literal["new", "rewound"] = "rewound" if state.current else "new"
+    # Other generations may have had other hosts.
+    present = [
+        each for each in latest if periods and periods[-1].step < each.step <= state.position
+    ]
+    idle = condition in ("waiting", "recovering", "stalled", "down")
+    times = times_at(log, state.position, now if idle else last.time)
     return Status(
         url=log.store.url,
-        condition="open" if state.under_way else ending.outcome if ending else idle,
-        cause=ending.cause if ending else "",
+        condition=condition,
+        cause=cause,
+        healthy=_is_healthy(log, condition, now),
         step=state.step,
         steps=log.spec_after(log.state.all_amendments).train.steps,
         saved=state.latest.step if state.latest else None,
         checkpoints=tuple(sorted({checkpoint.step for checkpoint in state.checkpoints})),
         last=recent[-1] if recent else None,
         rate=tokens_a_second(recent),
-        compute=tuple(map(median, zip(*times, strict=False))),
-        updated=read_record(log.store, state.entries - 1).time,
+        finish=now + times.left if times.left and condition in ("training", "recovering") else None,
+        seconds={name: getattr(times, name) for name in (*times.shares(), "stopped")},
+        shares=times.shares(),
+        compute=tuple(map(median, zip(*(each.compute for each in present), strict=False))),
+        speeds=_speeds(periods[-1].hosts if periods else (), present),
+        saturated=tuple(dict.fromkeys(name for each in recent for name in each.saturated)),
+        updated=last.time,
         head=log.head,
         parent=state.start.parent if state.start else None,
+        amendments=state.amendments,
         generations=periods,
         spot_checks=state.checks,
         loading=_loading(log),
         unchecked=state.checks.unchecked(state.first_step, state.step),
+    )
+
+
+def _is_healthy(log: RunLog, condition: Condition, now: float) -> bool:
+    """A job that recovers again and again, and commits nothing, is not."""
+    if condition != "recovering":
+        return condition in ("training", "finished")
+    lately = takewhile(lambda record: record.time > now - RECOVERY_SECONDS, log.newest_first())
+    return any(isinstance(record.entry, Steps | Start) for record in lately)
+
+
+def _speeds(hosts: Sequence[Host], records: Sequence[StepRecord]) -> tuple[HostSpeed, ...]:
+    speeds = rows_a_second(records)
+    return tuple(
+        HostSpeed(host.name, speed, relative, relative is not None and relative < SLOW)
+        for host, speed, relative in zip(hosts, speeds, against_median(speeds), strict=False)
     )
 
 

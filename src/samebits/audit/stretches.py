@@ -37,6 +37,11 @@ class Stretch(NamedTuple):
             if c == state.origin or (c.step in self.steps and c.digest == self.steps[c.step].digest)
         ]
 
+    def start(self) -> Checkpoint | None:
+        """The last of those before the first step."""
+        usable = [checkpoint for checkpoint in self.checkpoints() if checkpoint.step < self.first]
+        return max(reversed(usable), key=lambda c: c.step, default=None)
+
     def between_checkpoints(self) -> list["Stretch"]:
         cuts = {c.step for c in self.checkpoints() if self.first <= c.step < self.last}
         ends = pairwise([self.first - 1, *sorted(cuts), self.last])

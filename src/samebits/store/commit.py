@@ -22,7 +22,7 @@ from samebits.store.entries import (
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.log import RunLog
-from samebits.store.records import entry_name
+from samebits.store.records import entry_name, pack_folders
 from samebits.store.retention import is_garbage, to_retire
 from samebits.store.shards import Shard
 
@@ -103,7 +103,10 @@ def _missing(store: Store, manifest: Manifest) -> list[Shard]:
 
 
 def collect_garbage(store: Store, state: RunState) -> None:
-    """Deletes retired checkpoints and the remains of failed saves, and nothing else."""
+    """Deletes retired checkpoints and the remains of failed saves, and nothing else.
+
+    It also packs the log, which is the other chore that no commit should wait for.
+    """
     garbage = [
         f"checkpoints/{found[0]}"
         for found in map(FOLDER_NAME.fullmatch, store.list("checkpoints"))
@@ -112,3 +115,4 @@ def collect_garbage(store: Store, state: RunState) -> None:
     # A folder that was restored since has a shorter log, which may keep what `state` has retired.
     if garbage and store.size(entry_name(state.entries - 1)) is not None:
         store.each(store.delete, garbage)
+    pack_folders(store, state.entries)

@@ -6,8 +6,9 @@ import os
 import random
 import re
 import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypeVar
@@ -28,6 +29,7 @@ TIMEOUT = 60.0  # for a command. A job's hosts use `cluster.timeout`.
 _FIRST_PATIENCE = 3.0  # with a rejection, until the store has accepted a request of that kind
 MAX_DOCUMENT_BYTES = 64 << 20
 THREADS = 8
+MOST_AHEAD = 96  # requests under way. More would only queue for the interpreter's lock.
 _PERMANENT = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP)
 
 
@@ -132,6 +134,22 @@ class Store:
     def each(self, call: Callable[[Item], Result], items: Sequence[Item]) -> Sequence[Result]:
         """`call`, which makes small requests, on each item: several at a time in a bucket."""
         return in_threads(call, items) if self.backend.remote else [call(item) for item in items]
+
+    def ahead(self, call: Callable[[Item], Result], items: Iterable[Item]) -> Iterator[Result]:
+        """`each` for a reader that may stop early. The more it takes, the more are under way."""
+        if not self.backend.remote:
+            yield from map(call, items)
+            return
+        pending: deque[Future[Result]] = deque()
+        window = 1
+        with ThreadPoolExecutor(MOST_AHEAD) as pool:
+            for item in items:
+                pending.append(pool.submit(call, item))
+                if len(pending) == window:
+                    yield pending.popleft().result()
+                    window = min(window + 4, MOST_AHEAD)
+            while pending:
+                yield pending.popleft().result()
 
     def path(self, name: str) -> str:
         """How a message shows the file."""

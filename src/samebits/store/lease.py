@@ -18,6 +18,9 @@ class Lease(Struct, frozen=True):
     """The lease is the file with the highest number. Taking or renewing it creates the next.
 
     Every release must be able to read it, so fields are only ever added, with defaults.
+
+    The last four are for `status` alone: what the job was doing at `time` by the writer's clock,
+    and within how many `seconds` a job that is alive writes the next lease.
     """
 
     number: int
@@ -25,6 +28,10 @@ class Lease(Struct, frozen=True):
     address: str = ""
     released: bool = False
     protocol: str = "1"
+    activity: str = ""
+    detail: str = ""
+    seconds: float = 0.0
+    time: float = 0.0
 
     @property
     def borrowed(self) -> bool:

@@ -3,8 +3,9 @@
 import os
 import shlex
 import time
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import msgspec
@@ -38,6 +39,7 @@ from samebits.store.records import (
     follow,
     last_index,
     parse,
+    read_ahead,
     read_record,
     scan,
 )
@@ -168,13 +170,28 @@ class RunLog:
         kept = ", ".join(map(str, sorted({c.step for c in self.state.checkpoints})))
         raise Refused(f"{self.store.url} has no checkpoint of step {step}. It has steps {kept}.")
 
-    def history(self) -> Iterator[Record]:
-        """Every entry up to `head`, checked from the first, but for those given up as lost."""
+    def history(self, after: int = 0) -> Iterator[Record]:
+        """Every entry up to `head`, checked from the first, but for those given up as lost.
+
+        With `after`, it may begin at any entry before those of the steps after that one.
+        """
+        first = self.slot_before(after) if after > self.state.first_step else 0
         with _way_past(self.store):
-            for found in scan(self.store, self.state.entries, self.state.lost):
+            for found in scan(self.store, self.state.entries, self.state.lost, first, packed=True):
                 if isinstance(found, Flaw):
                     raise Damaged(found.problem)
                 yield found
+
+    def slot_before(self, step: int, floor: int = 0) -> int:
+        """`floor`, or a later slot whose entry carries a state with no step after `step`."""
+
+        def is_past(index: int) -> bool:
+            with suppress(Damaged):
+                return not (state := read_record(self.store, index).state) or state.step > step
+            return True
+
+        slots = range(floor - floor % STATE_EVERY + STATE_EVERY, self.state.entries, STATE_EVERY)
+        return max(slots[: bisect_left(slots, True, key=is_past)], default=floor)
 
     def steps(self) -> list[StepRecord]:
         """Each committed step once, in order, as it was first recorded."""
@@ -182,23 +199,24 @@ class RunLog:
 
     def steps_after(self, step: int) -> dict[int, StepRecord]:
         """The committed steps after `step`, read from the tail."""
-        newest_first = self.records(range(self.state.entries - 1, -1, -1))
-        return logged_steps((record.entry for record in newest_first), step, self.state.step)
+        return logged_steps((record.entry for record in self.newest_first()), step, self.state.step)
+
+    def newest_first(self) -> Iterator[Record]:
+        return self.records(range(self.state.entries - 1, -1, -1))
 
     def records(self, slots: Iterable[int]) -> Iterator[Record]:
         """The entries in some slots, but for lost ones. Hashes are checked, the chain is not."""
         gaps = [range(gap.index, gap.index + gap.count) for gap in self.state.lost]
         kept = (index for index in slots if not any(index in gap for gap in gaps))
         with _way_past(self.store):
-            yield from (read_record(self.store, index) for index in kept)
+            yield from _intact(self.store, kept)
 
     def _read_tail(self) -> None:
         self.state = RunState()
         self.head = ""
         with _way_past(self.store):
             tail: list[Record] = []
-            for index in range(last_index(self.store), -1, -1):
-                record = read_record(self.store, index)
+            for record in _intact(self.store, range(last_index(self.store), -1, -1)):
                 if record.state:
                     self.state, self.head = record.state, record.hash
                     break
@@ -216,6 +234,13 @@ class RunLog:
     def _accept(self, record: Record) -> None:
         self.state = follow(self.store, self.state, self.head, record)
         self.head = record.hash
+
+
+def _intact(store: Store, slots: Iterable[int]) -> Iterator[Record]:
+    for _, found in read_ahead(store, slots):
+        if isinstance(found, Damaged):
+            raise found
+        yield found
 
 
 def committed(records: Iterable[Record]) -> list[StepRecord]:

@@ -3,6 +3,8 @@
 import os
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -12,13 +14,13 @@ from msgspec.structs import replace
 from samebits.errors import Damaged
 from samebits.store.entries import Entry, Illegal, Lost, Number, RunState, fold
 from samebits.store.faults import Checks
-from samebits.store.files import Store
+from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
 
 FOLDER_ENTRIES = 1000
+PACKS = "log-packs"
 MOST_DAMAGED = 1000  # A row of missing entries counts once.
 MOST_MISSING = 10**7  # in a row: a month of training writes about as many
-_READ_AHEAD = 256
 
 
 class Record(Struct, frozen=True, omit_defaults=True):
@@ -126,16 +128,17 @@ def _as_older_releases(state: RunState) -> Iterator[RunState]:
     yield replace(state, current=current, damaged=(), checks=Checks())
 
 
-def scan(store: Store, entries: int, lost: Iterable[Lost] = ()) -> Iterator[Record | Flaw]:
-    """Every entry but the `lost` ones, checked, from the first.
+def scan(
+    store: Store, entries: int, lost: Iterable[Lost] = (), first: int = 0, packed: bool = False
+) -> Iterator[Record | Flaw]:
+    """Every entry but the `lost` ones, checked, from slot `first`. It may read `packed` copies.
 
     After a gap the fold starts again at the next entry that carries its state.
     """
-    state: RunState | None = RunState()
-    head: str | None = ""
+    state, head = (None, None) if first else (RunState(), "")
     damaged = 0
     gaps = {gap.index: gap.count for gap in lost}
-    for index, count, found in _read_all(store, entries, gaps):
+    for index, count, found in _read_all(store, range(first, entries), gaps, packed):
         try:
             if index in gaps:
                 state = head = None
@@ -159,22 +162,12 @@ def scan(store: Store, entries: int, lost: Iterable[Lost] = ()) -> Iterator[Reco
 
 
 def _read_all(
-    store: Store, entries: int, gaps: Mapping[int, int]
+    store: Store, slots: range, gaps: Mapping[int, int], packed: bool
 ) -> Iterator[tuple[int, int, Record | Damaged]]:
     """Each slot, how many slots it stands for, and what it holds. A gap is passed in one stride."""
-
-    def read(index: int) -> Record | Damaged:
-        try:
-            return read_record(store, index)
-        except Damaged as error:
-            return error
-
-    at = 0
-    while at < entries:
-        slots = range(at, min(at + _READ_AHEAD, entries))
-        for index, found in zip(slots, store.each(read, slots), strict=True):
-            if index < at:
-                continue
+    at, read = slots.start, _read_packed if packed else read_ahead
+    while at < slots.stop:
+        for index, found in read(store, range(at, slots.stop)):
             count = gaps.get(index, 1)
             if index not in gaps and isinstance(found, Damaged):
                 count = max(1, _empty_from(store, index))
@@ -185,6 +178,70 @@ def _read_all(
                     found = Damaged(f"{found} So are the {count - 1:,} after it.")
             yield index, count, found
             at = index + count
+            if count > 1:
+                break
+
+
+def read_ahead(store: Store, slots: Iterable[int]) -> Iterator[tuple[int, Record | Damaged]]:
+    """What each slot holds, in order. Parsing would gain nothing from the threads."""
+
+    def fetch(index: int) -> tuple[int, bytes | Damaged | None]:
+        try:
+            return index, store.read(entry_name(index))
+        except Damaged as error:
+            return index, error
+
+    for index, data in store.ahead(fetch, slots):
+        try:
+            yield index, data if isinstance(data, Damaged) else parse(store, index, data)
+        except Damaged as error:
+            yield index, error
+
+
+def pack_folders(store: Store, entries: int) -> None:
+    """Copies each full folder of entries into one file, a line each, which is read far faster."""
+    full = range(entries // FOLDER_ENTRIES)
+    packs = set(store.files(PACKS)) if full else set()
+    for folder in full:
+        if f"{folder:06d}" not in packs:
+            names = map(entry_name, _slots_of(folder))
+            data = b"".join(entry or b"" for entry in store.ahead(store.read, names))
+            fits = len(data) <= MAX_DOCUMENT_BYTES
+            store.create(f"{PACKS}/{folder:06d}", [data if fits else b""])
+
+
+def _read_packed(store: Store, slots: range) -> Iterator[tuple[int, Record | Damaged]]:
+    """`read_ahead`, from the packs that are sound, and otherwise from the entries themselves."""
+
+    def fetch(folder: int) -> tuple[bytes | None, bytes | None]:
+        with suppress(Damaged):
+            if pack := store.read(f"{PACKS}/{folder:06d}"):
+                return pack, store.read(entry_name(_slots_of(folder)[-1]))
+        return None, None
+
+    at = slots.start
+    folders = range(at // FOLDER_ENTRIES, slots.stop // FOLDER_ENTRIES)
+    for folder, (pack, last) in zip(folders, store.ahead(fetch, folders), strict=True):
+        if pack and last and (records := _unpacked(store, folder, pack, last)):
+            yield from read_ahead(store, range(at, records[0].index))
+            yield from ((record.index, record) for record in records if record.index >= at)
+            at = records[-1].index + 1
+    yield from read_ahead(store, range(at, slots.stop))
+
+
+def _unpacked(store: Store, folder: int, pack: bytes, last: bytes) -> list[Record]:
+    """A pack counts only if its chain of hashes ends in the folder's own `last` entry."""
+    slots, lines = _slots_of(folder), pack.splitlines(keepends=True)
+    if len(lines) == len(slots) and lines[-1] == last:
+        with suppress(Damaged):
+            records = [parse(store, *each) for each in zip(slots, lines, strict=True)]
+            if all(earlier.hash == later.previous for earlier, later in pairwise(records)):
+                return records
+    return []
+
+
+def _slots_of(folder: int) -> range:
+    return range(folder * FOLDER_ENTRIES, (folder + 1) * FOLDER_ENTRIES)
 
 
 def _where(store: Store, index: int) -> str:

@@ -16,6 +16,7 @@ from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, Pipe, Tell
+from samebits.system.stacks import busy_stacks
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.mesh import Mesh, PeerLost
 
@@ -29,6 +30,12 @@ class RankMesh(Mesh):
     """A rank's links to its peers. `tell` sends a message to the process that forked it."""
 
     tell: Tell
+
+
+class Stack(NamedTuple):
+    """A rank's answer to any message from its parent."""
+
+    text: str
 
 
 class _Returned(NamedTuple):
@@ -56,7 +63,8 @@ def fork_rank(
         faulthandler.enable(2)
         sys.setswitchinterval(0.001)  # or a frame could wait 5 ms for the interpreter's lock
         loop = Loop()
-        tell = Pipe(loop, sock).send
+        # The one thing that a parent asks.
+        tell: Tell = Pipe(loop, sock, lambda _: tell(Stack(busy_stacks()))).send
 
         def fail(error: BaseException) -> None:
             tell(report_of(error))

@@ -22,6 +22,7 @@ from samebits.cluster.protocol.messages import (
     KillRanks,
     Orders,
     Ready,
+    Stacks,
     StartRanks,
     Stepped,
     Trouble,
@@ -40,8 +41,10 @@ from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor, Pipe
+from samebits.system.stacks import SILENT
 from samebits.training.host_memory import HostMemory, RememberedSpeeds
 from samebits.training.kept_memory import KeptMemory
+from samebits.training.spawn import Stack
 
 Report = Ready | Stepped | Stopping | Written
 
@@ -102,7 +105,8 @@ class ForkServer:
         self._pipes: list[Pipe] = []
         self._child_monitors: list[ChildMonitor] = []
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
-        self._step = 0
+        self._step = self._generation = self._stalls = 0
+        self._stacks: dict[int, str] = {}
         self._speeds = RememberedSpeeds()
         self._kept = KeptMemory()
         self._rotation = CpuRotation(loop, [])
@@ -125,6 +129,8 @@ class ForkServer:
                     self._agent.send(Trouble(message.plan.generation, "error", failure, self._step))
             case Orders():
                 self._orders.post(message)
+                if message.stalls > self._stalls:
+                    self._ask_for_stacks(message.stalls)
             case KillRanks():
                 self._kill()
             case Wake():
@@ -135,7 +141,7 @@ class ForkServer:
         plan, loop, began = start.plan, self._loop, time.perf_counter()
         if self._children:  # they would write into the next ranks' activations
             self._kill()
-        self._step = plan.step
+        self._step, self._generation, self._stalls = plan.step, plan.generation, 0
         self._orders = SharedOrders()
         self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
@@ -155,6 +161,7 @@ class ForkServer:
             began,
         )
         ranks = layout.ranks_on(start.host)
+        self._stacks = dict.fromkeys(ranks, "")
         for rank, listener in zip(ranks, self._listeners, strict=False):
             child = Rank(context, rank, listener).fork()
             lost = partial(self._lost, plan.generation, rank, child)
@@ -166,6 +173,13 @@ class ForkServer:
         )
         groups = [[child for _, child in replica] for _, replica in replicas]
         self._rotation = CpuRotation(loop, groups, layout.threads[start.host])
+
+    def _ask_for_stacks(self, stalls: int) -> None:
+        self._stalls, self._stacks = stalls, dict.fromkeys(self._stacks, SILENT)
+        for pipe in self._pipes:
+            pipe.send(None)
+        report = Stacks(self._generation, self._stacks)  # The answers fill it in.
+        self._loop.later(self._cluster.timeout / 15, partial(self._agent.send, report))
 
     def _kill(self) -> None:
         self._rotation.stop()
@@ -188,7 +202,10 @@ class ForkServer:
     def _lost(self, generation: int, rank: int, child: Child, how: str) -> None:
         self._agent.send(loss_of(generation, self._step, f"rank {rank}", child, how))
 
-    def _collect(self, rank: int, ranks: int, report: Report | Trouble) -> None:
+    def _collect(self, rank: int, ranks: int, report: Report | Trouble | Stack) -> None:
+        if isinstance(report, Stack):
+            self._stacks[rank] = report.text
+            return
         if isinstance(report, Trouble):
             self._agent.send(report)
             return

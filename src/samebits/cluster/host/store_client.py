@@ -1,8 +1,9 @@
 """Does the store operations that an agent's protocol asks for."""
 
+import time
 from typing import Any
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.messages import Failure
@@ -10,6 +11,7 @@ from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import SamebitsError
 from samebits.store import Entry, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
+from samebits.store.downtime import times_at
 from samebits.store.lease import read_lease, write_lease
 
 PROOFS = "cluster/proofs"
@@ -42,7 +44,7 @@ class StoreClient:
             case requests.ReadLease():
                 return read_lease(self._store)
             case requests.WriteLease(lease):
-                return write_lease(self._store, lease)
+                return write_lease(self._store, replace(lease, time=round(time.time(), 3)))
             case requests.WriteProof(name):
                 self._store.create(f"{PROOFS}/{name}", [b"\n"])
             case requests.TakeProofs(names):
@@ -53,7 +55,8 @@ class StoreClient:
                 spec = self._log.spec() if self._log.state.start else self._spec
                 return self._log.state, None if spec == self._spec else spec
             case requests.ReadDigests(after):
-                return {step: r.digest for step, r in self._log.steps_after(after).items()}
+                digests = {step: r.digest for step, r in self._log.steps_after(after).items()}
+                return digests, times_at(self._log, after, time.time())
             case requests.StartRun():
                 return self._log.state if self._log.start(self._spec, self._sources) else None
             case requests.Append(slot, entry):

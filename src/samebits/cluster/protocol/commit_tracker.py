@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Diverged
 from samebits.state.digest import finish
+from samebits.state.held_out import is_due
 from samebits.state.record import StepRecord
+from samebits.state.times import Times
 from samebits.store.entries import Steps
 from samebits.store.faults import Passed
 from samebits.store.loading import Loading
@@ -28,6 +30,7 @@ class CommitTracker:
 
     `logged` has the digests of the steps that earlier generations committed and this one redoes.
     `costs` has the last few saves', and outlasts the generation. `streaks` are its log entry's.
+    `times` are the run's so far, and `last_step` is where it ends.
     """
 
     def __init__(
@@ -37,6 +40,8 @@ class CommitTracker:
         costs: list[SaveCost],
         now: float,
         streaks: tuple[int, ...] = (),
+        times: Times | None = None,
+        last_step: int = 0,
     ) -> None:
         self.plan = plan
         self.workers = plan.workers
@@ -47,10 +52,12 @@ class CommitTracker:
         self.differing: m.Finding | None = None  # a redone step, if that is the failure
         self.stopping = False
         self.stopped = False
+        self.stalls = 0
         self.moved_at = self.saved_at = now
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
+        self._times, self._last_step, self._began = times or Times(), last_step, now
         self._passed = Passed(0)  # with `steps`
         self._cleared, self._turns = 0, plan.turns
         self._costs = costs
@@ -75,6 +82,15 @@ class CommitTracker:
         return Loading.of_all(self._loadings) if whole else None
 
     @property
+    def usual_wait(self) -> float | None:
+        """The longest recent step, unless the ranks are at something that may take longer."""
+        plan = self.plan
+        evaluating = is_due(plan.evaluation, self.whole_step + 1, self._last_step)
+        if evaluating or self.stopping or self.whole_step == plan.until:
+            return None
+        return max(self._step_seconds, default=None)
+
+    @property
     def urgent(self) -> bool:
         """Whether a checkpoint or the ranks would have to wait for the next batch of steps."""
         return len(self.steps) >= RUN_AHEAD // 2 or any(
@@ -86,7 +102,7 @@ class CommitTracker:
         limit = self.committed + RUN_AHEAD
         if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
             limit = min(limit, (self.saved // every + 3) * every - 1)
-        return m.Orders(limit, self._save, self.stopping)
+        return m.Orders(limit, self._save, self.stopping, self.stalls)
 
     def add(self, host: str, report: m.Ready | m.Stepped | m.Written, now: float) -> None:
         if report.generation != self.plan.generation or self.failure:
@@ -98,6 +114,8 @@ class CommitTracker:
                 self.loaded.add(host)
                 self._loadings += [report.loading] if report.loading else []
                 self.saved_at = now
+                if self.ready and self._times != Times():  # The first start is not a loss.
+                    self._times = self._times.plus(starting=now - self._began)
             case m.Written():
                 self._written.setdefault(report.step, {})[host] = report
                 self.saving_since = self.saving_since or now
@@ -160,6 +178,7 @@ class CommitTracker:
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
         write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
+        self._times = self._times.plus(saving=stall, kept=-stall)
         self._costs.append((write, stall))
         del self._costs[:-COSTS_KEPT]
         if len(self._costs) > 1:  # One alone may have been paused, so the second follows at once.
@@ -171,6 +190,11 @@ class CommitTracker:
         steps = sum(self._streaks) + self.whole_step - self.plan.step
         trained = steps * median_low(self._step_seconds or [0.0])
         return max(trained, WRITES_ASSUMED * write) / len(self._streaks)
+
+    def _times_after(self, record: StepRecord) -> Times:
+        self._times = self._times.plus(kept=record.seconds)
+        left = max(self._last_step - record.step, 0) * median_low(self._step_seconds)
+        return replace(self._times, left=round(left / (self._times.shares().get("kept") or 1), 3))
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
         words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)
@@ -188,7 +212,7 @@ class CommitTracker:
         self.whole_step = record.step
         self._step_seconds.append(record.seconds)
         self.digests[record.step] = digest
-        self.steps.append(record)
+        self.steps.append(replace(record, times=self._times_after(record)))
         if checks := parts[self.workers[0]].spot_checks:
             # A fault may have begun within the step of a sweep's first check, just after the piece.
             cleared = checks.cleared - 1 if checks.cleared > self._cleared else self._passed.cleared

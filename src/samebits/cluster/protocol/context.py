@@ -14,7 +14,17 @@ from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.store.entries import Amended, RunState
 
-Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Ready | m.Stepped | m.Written | m.Trouble
+Event = (
+    m.Envelope
+    | m.Gone
+    | m.Terminate
+    | Reply
+    | m.Ready
+    | m.Stepped
+    | m.Written
+    | m.Trouble
+    | m.Stacks
+)
 Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
 Then = Callable[[Any], None]
 

@@ -7,6 +7,8 @@ because only the one that wins the log's next slot can commit.
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.follower import Follower
@@ -215,11 +217,13 @@ class Election:
         context, renewing, began = self._context, self.leader, self._context.clock
         address, protocol = context.setup.me.address, context.terms.protocol
         mine = Lease(last.number + 1, context.name, address, protocol=protocol)
+        activity, why = self._doing(renewing, last)
+        mine = replace(mine, activity=activity, detail=why, seconds=context.timeout)
         self._callers.clear()
 
         def written(lease: Lease) -> None:
             self._note(lease)
-            if lease == mine:
+            if (lease.number, lease.holder) == (mine.number, mine.holder):
                 self._written_at = began
                 if not renewing:
                     self._lead(last.holder)
@@ -229,6 +233,14 @@ class Election:
                 self._on_lease(lease)
 
         context.ask(WriteLease(mine), written)
+
+    def _doing(self, leader: Leader | None, last: Lease) -> tuple[str, str]:
+        """Hosts that are too few take turns to lead, and their wait goes on through that."""
+        if leader and leader.activity:
+            return leader.activity
+        if last.activity == "waiting":
+            return last.activity, last.detail
+        return "recovering", self._cause
 
     def _lead(self, deposed: str) -> None:
         context = self._context
@@ -242,12 +254,17 @@ class Election:
 
     def _step_down(self, resignation: m.Resign) -> None:
         context = self._context
+        activity, why = self._doing(self.leader, self._lease)
         self.leader = None
         self.vacate(context.name, resignation)
 
         def release(lease: Lease) -> None:
             if lease.holder == context.name:
-                context.ask(WriteLease(Lease(lease.number + 1, released=True)), self._note)
+                seconds = resignation.hold + context.timeout
+                released = Lease(
+                    lease.number + 1, released=True, activity=activity, detail=why, seconds=seconds
+                )
+                context.ask(WriteLease(released), self._note)
             elif context.clock < self._written_at + context.timeout:
                 self._wary = True
 

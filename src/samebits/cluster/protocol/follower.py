@@ -95,7 +95,7 @@ class Follower:
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
                 context.finish(verdict)
 
-    def on_ranks(self, event: m.Ready | m.Stepped | m.Written | m.Trouble) -> None:
+    def on_ranks(self, event: m.Ready | m.Stepped | m.Written | m.Trouble | m.Stacks) -> None:
         if self._finding and self._finding.generation == event.generation:
             return  # Nothing that follows a wrong result may be committed.
         checks, plan = event.spot_checks if isinstance(event, m.Stepped) else None, self._plan
@@ -104,6 +104,8 @@ class Follower:
             self._answer()
         elif event.generation != self._running:
             return
+        elif isinstance(event, m.Stacks):
+            self.tell(event)
         elif not isinstance(event, m.Trouble):
             self._reports += 1
             self.tell(event)

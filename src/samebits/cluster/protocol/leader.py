@@ -18,6 +18,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
 from samebits.errors import Diverged
+from samebits.state.times import Times
 from samebits.store import entries as log
 from samebits.store.checkpoints import Manifest, none_whole
 
@@ -50,11 +51,24 @@ class Leader:
         self._start_at = self._log_at = self._leave_at = 0.0
         self._dismissed: set[str] = set()
         self._waiting_for = ""
+        self._has_begun = False
         self._log.ask(requests.ReadLog(), lambda answer: self._open(answer, deposed))
 
     @property
     def _setup(self) -> Setup:
         return self._context.setup
+
+    @property
+    def activity(self) -> tuple[str, str] | None:
+        """What the job is doing and why, for the lease. A new leader doesn't know yet."""
+        monitor = self._monitor
+        if monitor and monitor.running and monitor.overdue.report:
+            return "stalled", monitor.overdue.report
+        if monitor and monitor.running and monitor.tracker.ready:
+            return "training", ""
+        if self._waiting_for:
+            return "waiting", f"for more hosts: {self._waiting_for}"
+        return ("recovering", self._cause) if monitor or self._has_begun else None
 
     def on_message(self, envelope: m.Envelope) -> None:
         name = envelope.sender
@@ -72,6 +86,8 @@ class Leader:
                 self.membership.remove(name, "left")
             case m.Ready() | m.Stepped() | m.Written() as report if self._monitor:
                 self._monitor.on_report(name, report)
+            case m.Stacks() as stacks if self._monitor:
+                self._monitor.overdue.on_stacks(name, stacks)
 
     def resign(self, cause: str, hold: float = 0.0) -> None:
         if not self.resignation:
@@ -268,12 +284,12 @@ class Leader:
         begin = m.Begin(plan, self._admission.given(), state.settings)
         self._log.ask(
             requests.ReadDigests(plan.step),
-            lambda logged: self._log.propose(
-                entry, partial(self._begin, begin, logged), afresh=self._gather
+            lambda past: self._log.propose(
+                entry, partial(self._begin, begin, *past), afresh=self._gather
             ),
         )
 
-    def _begin(self, begin: m.Begin, logged: dict[int, str]) -> None:
+    def _begin(self, begin: m.Begin, logged: dict[int, str], times: Times) -> None:
         plan = begin.plan
         for out in self._policy.quarantine.entries(self.membership.members):
             if all(host.name != out.name for host in plan.hosts):
@@ -282,10 +298,11 @@ class Leader:
             self.resign(self._cause)
             return
         streaks = self._log.state.current.streaks if self._log.state.current else ()
-        tracker = CommitTracker(plan, logged, self._save_costs, self._context.now, streaks)
+        now, steps = self._context.now, self._setup.steps
+        tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
-        self._yielded = False
+        self._yielded, self._has_begun = False, True
         self._log_at = 0.0
         self._waiting_for = ""
         self.membership.absent.clear()

@@ -101,12 +101,14 @@ class Orders(Struct, frozen=True):
     """What the leader wants of running ranks. Hearing the same orders twice changes nothing.
 
     No rank starts a step beyond `limit`. A rank asks to save while its last snapshot is of a step
-    before `save`, and asks to save and stop while `stop` is set.
+    before `save`, and asks to save and stop while `stop` is set. Each time that `stalls` grows,
+    the host reports its ranks' `Stacks`.
     """
 
     limit: int
     save: int = 0
     stop: bool = False
+    stalls: int = 0
 
 
 HALT = (0, Orders(0))  # the generation and orders of a ping between generations
@@ -144,6 +146,13 @@ class Written(Struct, frozen=True, tag=True):
     last: bool = False
     stall: float = 0.0
     seconds: float = 0.0
+
+
+class Stacks(Struct, frozen=True, tag=True):
+    """Where each rank is, unless it only waits for others."""
+
+    generation: int
+    by_rank: dict[int, str]
 
 
 class Trouble(Struct, frozen=True, tag=True):
@@ -323,7 +332,7 @@ class Bye(Struct, frozen=True, tag=True):
 
 Message = (
     Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
-    | Challenge | OtherStore | LeftOut | Barred | Voided | Ready | Stepped | Written
+    | Challenge | OtherStore | LeftOut | Barred | Voided | Ready | Stepped | Written | Stacks
 )  # fmt: skip
 
 

@@ -5,6 +5,7 @@ from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.membership import Membership, some
+from samebits.cluster.protocol.overdue import Overdue
 from samebits.cluster.protocol.stalls import Stalls
 from samebits.errors import Unavailable
 from samebits.store.entries import RunState
@@ -34,6 +35,7 @@ class GenerationMonitor:
         self._before_halt: dict[str, m.Trouble] = {}
         self._troubled_at: float | None = None
         self._stalls = Stalls(context, membership, tracker)
+        self.overdue = Overdue(context, membership, tracker)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
         self.flapping: list[str] = []
@@ -53,6 +55,7 @@ class GenerationMonitor:
 
     def advance(self, state: RunState) -> None:
         tracker = self.tracker
+        self.overdue.advance()
         if (
             tracker.stopped
             or tracker.failure

@@ -1,0 +1,49 @@
+"""What a job is doing now. The log shows only what it has done, so the lease says the rest."""
+
+from typing import Literal, cast, get_args
+
+from samebits.store import Generation, RunLog, Start, Steps
+from samebits.store.lease import Lease
+
+Activity = Literal["training", "waiting", "recovering", "stalled"]
+Condition = Literal[Activity, "down", "new", "finished", "stopped", "failed", "rewound"]
+
+# Where no lease tells of the job, as with the reference trainer, it is down after this silence.
+_SILENT_SECONDS = 60.0
+_SILENT_STEPS = 10
+_PROGRESS = Start, Generation, Steps
+
+
+def said_by(lease: Lease, now: float) -> Activity | None:
+    """What the lease says, unless a job that was alive would have written another by now."""
+    fresh = now < lease.time + lease.seconds
+    return (
+        cast(Activity, lease.activity) if fresh and lease.activity in get_args(Activity) else None
+    )
+
+
+def condition_of(
+    log: RunLog, lease: Lease, step_seconds: float, now: float
+) -> tuple[Condition, str]:
+    """The condition and its cause. Of the lease and the job's last entry, the later one counts."""
+    state, said = log.state, said_by(lease, now)
+    if not state.under_way:
+        resumed = lease.time > next(log.newest_first()).time
+        if said and resumed and (said == "waiting" or not lease.released):
+            return "recovering" if said == "training" else said, lease.detail
+        if ending := state.ending:
+            return ending.outcome, ending.cause
+        return "rewound" if state.current else "new", ""
+    if said and lease.released and said != "waiting":
+        return "recovering", "the leader has left"
+    last = next(each for each in log.newest_first() if isinstance(each.entry, _PROGRESS))
+    if said and lease.time > last.time:
+        return said, lease.detail
+    unleased = not lease.activity or last.time > lease.time + lease.seconds
+    if not (
+        said or (unleased and now < last.time + _SILENT_SECONDS + _SILENT_STEPS * step_seconds)
+    ):
+        return "down", "no host leads the job"
+    if isinstance(last.entry, Generation):
+        return "recovering", last.entry.cause
+    return "training", ""

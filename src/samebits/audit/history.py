@@ -1,0 +1,62 @@
+"""A run's committed steps: all of them, the latest, or each as it comes."""
+
+import time
+from collections.abc import Iterator
+
+from samebits.audit.status import Run
+from samebits.audit.stretches import stretches_of
+from samebits.errors import Refused
+from samebits.state.record import StepRecord
+from samebits.store import Amended, Rewound, RunLog, Steps
+from samebits.store.log import committed
+
+_POLL_SECONDS = 0.5
+
+
+def committed_steps(
+    run: Run, first: int | None = None, *, last: int | None = None, parents: bool = False
+) -> list[StepRecord]:
+    """Each committed step once, in order: from step `first` on, and at most the `last` so many.
+
+    A fork's steps go on from its parent's. With `parents`, those before the fork are listed too.
+    """
+    return steps_of(RunLog.open(run), first, last, parents)
+
+
+def steps_of(log: RunLog, first: int | None, last: int | None, parents: bool) -> list[StepRecord]:
+    if any(number is not None and number < 1 for number in (first, last)):
+        raise Refused(f"first and last must be 1 or more, not {first} and {last}.")
+    first = max(first or 1, log.state.step - last + 1 if last else 1)
+    steps: list[StepRecord] = []
+    for stretch in stretches_of(log, [], first, log.state.first_step, ()) if parents else ():
+        steps += (step for n, step in stretch.steps.items() if stretch.first <= n <= stretch.last)
+    return steps + [step for step in committed(log.history(first - 1)) if step.step >= first]
+
+
+def step_record(log: RunLog, step: int) -> StepRecord | None:
+    """One committed step, found without reading the steps after it."""
+    if step > log.state.step:
+        return None
+    # Any record from before the last generation that began short of it has been voided.
+    elections = log.records(reversed(log.state.elections))
+    floor = next((each.index for each in elections if each.state and each.state.step < step), 0)
+    for each in log.records(range(log.slot_before(step - 1, floor), log.state.entries)):
+        if isinstance(each.entry, Steps) and each.entry.records[-1].step >= step:
+            return next((record for record in each.entry.records if record.step == step), None)
+    return None
+
+
+def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
+    """What is committed, voided and amended after what `log` has seen, until the run finishes."""
+    shown = log.state.step
+    while not ((ending := log.state.ending) and ending.outcome == "finished"):
+        time.sleep(_POLL_SECONDS)
+        for entry in log.refresh():
+            if isinstance(entry, Steps):
+                yield from (record for record in entry.records if record.step > shown)
+                shown = max(shown, entry.records[-1].step)
+            elif isinstance(entry, Rewound):
+                shown = entry.step
+                yield entry
+            elif isinstance(entry, Amended):
+                yield entry
