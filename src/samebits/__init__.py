@@ -20,6 +20,7 @@ _HOMES = {
     "audit.inspect": ["inspect"],
     "audit.replay": ["replay"],
     "audit.report": ["report"],
+    "audit.rows": ["rows"],
     "audit.status": ["status"],
     "audit.trace": ["trace"],
     "audit.verify": ["verify"],

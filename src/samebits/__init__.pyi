@@ -19,6 +19,7 @@ from samebits.audit.inputs import stored_job as stored_job
 from samebits.audit.inspect import inspect as inspect
 from samebits.audit.replay import replay as replay
 from samebits.audit.report import report as report
+from samebits.audit.rows import rows as rows
 from samebits.audit.status import status as status
 from samebits.audit.trace import trace as trace
 from samebits.audit.verify import verify as verify

@@ -1,6 +1,7 @@
 import json
 import math
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -191,3 +192,31 @@ def test_the_command_takes_moved_data_and_notices_a_log_that_differs(run, origin
     rewrite(run, with_step(6, loss=1.0))
     done = command("inspect", run, "--step", 6, "--ranks", 1)
     assert done.returncode == samebits.Diverged.exit_code and "at step 6" in done.stderr
+
+
+@pytest.mark.parametrize("delay", [0, 1])
+@pytest.mark.parametrize(("step", "hosts"), [(1, 1), (2, 1), (5, 2), (7, 1), (7, 2)])
+def test_integer_sums_and_a_delay_give_the_steps_own_bits(config, tmp_path, delay, step, hosts):
+    keys = {"train.gradients": "integer", "train.delay": delay, "optimizer.kind": "muon"}
+    samebits.train_reference(config, tmp_path, until=8, overrides=keys)
+    events = []
+    seen = samebits.inspect(tmp_path, step, ranks=2, hosts=hosts, on_event=events.append)
+    assert seen.logged and f"redoes {(step - 1) % 4} step" in events[0].text
+    assert (len(events) > 1) == ((step, hosts) == (7, 2))
+    reference = Reference(samebits.job.load(config, keys)[0])
+    for _ in range(step - 1):
+        reference.step()
+    _, count, gradients = reference.gradients(step)
+    for info in reference.graph.parameters:
+        expected = gradients[info.name][: info.rows] / np.float32(count)
+        assert seen.gradient(info.name).tobytes() == expected.tobytes()
+
+
+def test_machines_that_meet_in_a_scratch_store_inspect_together(original, tmp_path):
+    line = "inspect", original, "--step", 8, "--ranks", 1, "--json"
+    meeting = "--scratch", tmp_path / "scratch", "--min-hosts", 2, "--address", "127.0.0.1"
+    with ThreadPoolExecutor() as pool:
+        both = list(pool.map(lambda _: command(*line, *meeting), range(2)))
+    assert [each.stdout for each in both] == [command(*line).stdout] * 2
+    assert both[0].stderr.startswith("This redoes 3 steps from the checkpoint of step 4")
+    assert "2 hosts" in both[0].stderr

@@ -17,9 +17,13 @@ from samebits.errors import Refused
 from samebits.graph.graph import needed_nodes
 from samebits.job import Job
 from samebits.optim import clipping, optimizer
+from samebits.reference.integer_sums import IntegerSums, first_quanta
 from samebits.reference.plain.interpreter import Interpreter, Leaf
+from samebits.spec import Spec
 from samebits.state import metrics
-from samebits.state.blocks import blocks_of
+from samebits.state.blocks import Block, blocks_of
+from samebits.store import RunLog
+from samebits.store.contents import CheckpointReader
 
 
 class Statistics(Struct, frozen=True):
@@ -81,23 +85,66 @@ class Sums(NamedTuple):
     named: metrics.Sums
 
 
-class Dissection:
-    """The passes of `step`, on the `masters` that it began with."""
+class StateBefore:
+    """What a step's passes read of the state: weights, and for integer sums each row's quantum."""
 
-    def __init__(self, job: Job, masters: Mapping[str, Array], step: int) -> None:
+    def __init__(self, spec: Spec) -> None:
+        self._spec, self._infos = spec, {info.name: info for info in spec.graph.parameters}
+        self.weights = {name: np.empty(x.shape, np.float32) for name, x in self._infos.items()}
+        self.quanta = {name: np.empty(len(x), np.float32) for name, x in self.weights.items()}
+
+    def put(self, block: Block, arrays: list[Array]) -> None:
+        info, rows = self._infos[block.parameter], slice(block.start, block.stop)
+        self.weights[info.name][rows] = optimizer.weights_read(self._spec, info, arrays)
+        if optimizer.has_quanta(self._spec, info):
+            self.quanta[info.name][rows] = arrays[-1][:, 0]
+
+    def read(self, log: RunLog) -> None:
+        """From a run's last checkpoint, a parameter at a time."""
+        reader = CheckpointReader(log.store, self._spec, log.checkpoint())
+        for blocks in blocks_of(self._spec.graph).values():
+            for block, arrays in zip(blocks, reader.read(blocks), strict=True):
+                self.put(block, arrays)
+
+
+Visit = Callable[[int, Leaf, list[Array]], None]  # gets a leaf's number, itself and its gradients
+
+
+class Dissection:
+    """The passes of `step`, on the `weights` that they read. Integer sums need its `quanta`."""
+
+    def __init__(
+        self, job: Job, weights: Mapping[str, Array], step: int, quanta: Mapping[str, Array] = {}
+    ) -> None:
         self.job, self.graph, self.step = job, job.spec.graph, step
-        self.rows = job.spec.rows(step).size
-        self._interpreter = Interpreter(self.graph, masters, job.spec.train.seed)
+        self.rows, self.weights, self._quanta = job.spec.rows(step).size, weights, quanta
+        self._interpreter = Interpreter(self.graph, weights, job.spec.train.seed)
 
     def leaf(self, number: int) -> Leaf:
         batch = self.job.batch(self.step, Span(number, number + 1))
         return self._interpreter.leaf(batch, self.step, number * self.graph.leaf_rows)
 
     @np.errstate(all="ignore")
-    def sums(
-        self, visit: Callable[[int, Leaf, list[Array]], None], span: Span | None = None
-    ) -> Sums:
-        """The batch's tree. `visit` gets each leaf's number, the leaf and its gradients."""
+    def gradients(self, visit: Visit) -> tuple[Sums, dict[str, Array]]:
+        """The batch's sums, and each parameter's gradient, added as the run added them."""
+        if not self.graph.integer_sums:
+            sums = self.sums(visit)
+            return sums, self._by_parameter(sums.by_use)
+        if self.step == 1:
+            for name, quantum in first_quanta(self.graph, self.leaf(0).backward()).items():
+                self._quanta[name].fill(quantum)
+        integers = IntegerSums(self.graph, self._quanta, self.rows // self.graph.leaf_rows)
+
+        def add(number: int, leaf: Leaf, by_use: list[Array]) -> None:
+            visit(number, leaf, by_use)
+            integers.add(number, by_use)
+            by_use.clear()  # The tree then adds only the losses.
+
+        return self.sums(add), integers.gradients()
+
+    @np.errstate(all="ignore")
+    def sums(self, visit: Visit, span: Span | None = None) -> Sums:
+        """The batch's tree."""
         span = span or Span(0, self.rows // self.graph.leaf_rows)
         if span.size > 1:
             left, right = (self.sums(visit, half) for half in span.halves())
@@ -117,7 +164,7 @@ class Dissection:
         return metrics.divisor(self.graph, sums.named, sums.targets)
 
     @np.errstate(all="ignore")
-    def by_parameter(self, by_use: Iterable[Array]) -> dict[str, Array]:
+    def _by_parameter(self, by_use: Iterable[Array]) -> dict[str, Array]:
         gradients: dict[str, Array] = {}
         for use, value in zip(self.graph.uses, by_use, strict=True):
             gradients[use.parameter] = gradients.get(use.parameter, np.float32(0)) + value

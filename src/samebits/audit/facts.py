@@ -58,6 +58,8 @@ class Report(Struct, frozen=True):
     sources: dict[str, Any]
     parent: Parent | None
     verification: Verification
+    kept: tuple[int, ...]  # the checkpoints' steps
+    checkpoints_read: bool
     generations: tuple[Period, ...]
     events: tuple[LoggedEvent, ...]
     steps: tuple[StepRecord, ...]
@@ -67,7 +69,10 @@ class Report(Struct, frozen=True):
 
 
 def gather(
-    run: Run, head: str | None = None, receipts: Sequence[tuple[str, Replay]] = ()
+    run: Run,
+    head: str | None = None,
+    receipts: Sequence[tuple[str, Replay]] = (),
+    checkpoints: bool = False,
 ) -> Report:
     store = open_store(run)
     found = survey(store)
@@ -92,7 +97,9 @@ def gather(
         parameters=parameters,
         sources=sources,
         parent=start.parent,
-        verification=check_run(store, found, head),
+        verification=check_run(store, found, head, weights=checkpoints),
+        kept=tuple(checkpoint.step for checkpoint in state.checkpoints),
+        checkpoints_read=checkpoints,
         generations=tuple(filter(None, map(period_of, records))),
         events=tuple(_events(records)),
         steps=tuple(committed(records)),

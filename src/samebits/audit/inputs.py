@@ -110,7 +110,7 @@ class Inputs:
                 "pass --script FILE, which sets `job`, or call replay(job=...)."
             )
         with suppress(Refused):
-            if inherited and (recorded := build(sources[section])).seal() == inherited:
+            if inherited and (recorded := build(sources[section])).seal(self.memo) == inherited:
                 return recorded
         table = config.override(sources, self.overrides)[section]
         try:

@@ -1,16 +1,16 @@
 """Looks inside any step of a run, by computing it again."""
 
 import math
-import operator
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from functools import reduce
 from os import PathLike
+from statistics import median
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from samebits import config
 from samebits import job as jobs
@@ -18,38 +18,32 @@ from samebits.arithmetic import selftest
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.audit import replay
-from samebits.audit.dissection import BadValue, Dissection, Found, Statistics
+from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
 from samebits.audit.receipts import Difference
+from samebits.audit.rows import Row, own_step, rows_of, tokenizer_for
+from samebits.audit.scratch import Hosts, Request, agree_on_head
 from samebits.audit.status import Run
-from samebits.audit.stretches import Stretch
-from samebits.data import tokenizer_of
-from samebits.data.tokenizer import Tokenizer, load_tokenizer
-from samebits.errors import Refused, SamebitsError
+from samebits.audit.stretches import Stretch, forget_passing_checkpoints, go_back
+from samebits.cluster.events import Notice, Started
+from samebits.cluster.host.launch import spread
+from samebits.data.tokenizer import Tokenizer
+from samebits.errors import Refused
 from samebits.reference.plain.interpreter import Leaf
 from samebits.state.record import StepRecord
-from samebits.store import RunLog
+from samebits.store import RunLog, open_store
 from samebits.store.log import committed
 from samebits.system import machine, processes, shared
-from samebits.text import printable
+from samebits.text import count, duration
 from samebits.training.local import Start
+from samebits.transport.addresses import LOOPBACK
 
 
-class Row(Struct, frozen=True):
-    """Row `place` of the batch, which is row `number` of its `source`, or of all the data.
+class ScoredRow(Row, frozen=True):
+    """`grad_norm` is the norm of what the row's leaf adds to the step's gradient."""
 
-    `loss` is the mean over its `targets`. `grad_norm` is the norm of what its leaf adds to the
-    step's gradient. `tokens` are a language model's inputs and last target, and `text` is theirs.
-    """
-
-    place: int
-    source: str | None
-    number: int
-    loss: float | None
     targets: int
     grad_norm: float
-    tokens: tuple[int, ...] | None
-    text: str | None
 
 
 class Layer(Struct, frozen=True):
@@ -69,17 +63,15 @@ class Inspection:
     def __init__(
         self,
         parts: Dissection,
-        masters: dict[str, Array],
         tokenizer: Tokenizer | None,
         threads: int,
         on_progress: Callable[[int, int], None],
     ) -> None:
-        self._parts, self._masters, self._threads = parts, masters, threads
+        self._parts, self._weights, self._threads = parts, parts.weights, threads
         self.step, self.logged = parts.step, False
         seen = _Survey(parts, on_progress)
         with using_threads(threads):
-            sums = parts.sums(seen.add)
-        self._gradients = parts.by_parameter(sums.by_use)
+            sums, self._gradients = parts.gradients(seen.add)
         squares = parts.squares(self._gradients)
         decision = parts.decide(sums, squares)
         self.loss, self.grad_norm, self.tokens = decision.loss, decision.grad_norm, sums.targets
@@ -107,11 +99,11 @@ class Inspection:
         return list(self._parts.names)
 
     def weight(self, name: str) -> Array:
-        """A parameter's master weights as the step found them."""
+        """A parameter as the step's passes read it, before any rounding to their precision."""
         rows = {info.name: info.rows for info in self._parts.graph.parameters}
         if name not in rows:
             raise Refused(f"The model has no parameter {name!r}. `parameters` lists them.")
-        return self._masters[name][: rows[name]].copy()
+        return self._weights[name][: rows[name]].copy()
 
     def activation(self, name: str, rows: int | Sequence[int] | None = None) -> Array:
         """A named value, for these places in the batch, or for all. They are computed again."""
@@ -130,7 +122,7 @@ class Inspection:
             if name not in self._gradients:
                 raise no_gradient
             return self._gradients[name][: info.rows] / targets
-        index = self._parts.node(name, self._masters)
+        index = self._parts.node(name, self._weights)
 
         def of(leaf: Leaf) -> Array:
             leaf.backward()
@@ -189,15 +181,13 @@ class _Survey:
         gradients = {index: each.divided(targets) for index, each in self._gradients.items()}
         return [Layer(name, self._values[i], gradients.get(i)) for i, name in self._names.items()]
 
-    def rows(self, tokenizer: Tokenizer | None, targets: float) -> list[Row]:
-        job, rows = self._parts.job, []
-        order = job.spec.order(job.data, job.spec.rows(self._parts.step))
-        for place, (loss, count, norm) in enumerate(self._rows):
-            tokens = _tokens(job.data.read(order[place : place + 1]))
-            text = tokenizer.decode(tokens) if tokenizer and tokens else None
-            origin, mean = job.data.origin(int(order[place])), loss / count if count else None
-            rows.append(Row(place, *origin, mean, count, norm / targets, tokens, text))
-        return rows
+    def rows(self, tokenizer: Tokenizer | None, targets: float) -> list[ScoredRow]:
+        means = {place: loss / count for place, (loss, count, _) in enumerate(self._rows) if count}
+        listed = rows_of(self._parts.job, self._parts.step, tokenizer, means)
+        return [
+            ScoredRow(**asdict(row), targets=count, grad_norm=norm / targets)
+            for row, (_, count, norm) in zip(listed, self._rows, strict=True)
+        ]
 
 
 def inspect(
@@ -207,40 +197,61 @@ def inspect(
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
+    hosts: int = 1,
+    scratch: Run | None = None,
+    min_hosts: int | None = None,
+    address: str | None = None,
     job: jobs.Job | str | PathLike[str] | None = None,
     data: Any = None,
     overrides: config.Overrides = (),
     tokenizer: str | PathLike[str] | None = None,
     on_step: Callable[[StepRecord], None] = lambda record: None,
+    on_event: Callable[[Started | Notice], None] = lambda event: None,
     on_progress: Callable[[int, int], None] = lambda done, total: None,
 ) -> Inspection:
     """Redoes the steps from the checkpoint before `step`, as `replay` does, and takes it apart.
 
-    `step` is by default the one at which the run stopped, or the last of a finished run. `on_step`
-    gets each step that was redone, and `on_progress` counts the rows of `step`. It writes nothing.
+    `step` is by default the one at which the run stopped, or the last of a finished run. The first
+    `on_event` says what that will cost. `on_step` gets each step that was redone, and `on_progress`
+    counts the rows of `step`. It writes nothing to the run.
     """
+    replay.require_hosts(hosts, scratch, min_hosts, address)
     wishes, overrides = replay.split_layout(overrides, tp=tp, threads=threads)
-    ranks = processes.default_ranks(wishes.tp, wishes.threads) if ranks is None else ranks
+    ranks = processes.default_ranks(wishes.tp, wishes.threads, hosts) if ranks is None else ranks
     processes.require_ranks(ranks)
     log = RunLog.open(run)
-    step, loaded = _checked_step(log, step), _tokenizer(log, tokenizer)
-    logged = {record.step: record for record in committed(log.history())}
-    masters: dict[str, Array] = {}
+    last = min(log.state.step + 1, log.spec_after(log.state.all_amendments).train.steps)
+    step = own_step(log, last if step is None else step, last)
+    loaded, records = tokenizer_for(log, tokenizer), list(log.history())
+    meeting = None if scratch is None else open_store(scratch)
+    if meeting:
+        request = Request(log.head, log.spec_after(()).hash, step, step, None, None)
+        records = go_back(log, records, agree_on_head(meeting, request, [log.store.url]))
+        forget_passing_checkpoints(log)
+    logged = {record.step: record for record in committed(records)}
+    stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))
+    on_event(Notice(_cost(stretch, ranks, (min_hosts or 1) if meeting else 1)))
+    before, cluster = StateBefore(log.spec_after(stretch.amendments)), None
+    if meeting or hosts > 1:
+        settings, overrides = replay.split_settings(overrides, wishes, min_hosts)
+        where = address if meeting else LOOPBACK
+        cluster = Hosts(spread(ranks, hosts), settings, meeting, where, on_event, before.read)
     found: list[jobs.Job] = []
 
     def compute(job: jobs.Job, last: int, start: Start, each: Callable[[StepRecord], None]) -> None:
         found.append(job)
-        masters.update({x.name: np.empty(x.shape, np.float32) for x in job.spec.graph.parameters})
-        replay.on_ranks(ranks, wishes, job, last, start, each, masters)
+        if cluster and last > (start[1].step if start else 0):
+            cluster.compute(job, last, start, each)
+        else:
+            replay.on_ranks(ranks, wishes, job, last, start, each, before.put)
 
     try:
         inputs = replay.brought_inputs(log, job, data, overrides)
-        stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))
         replay.recompute(stretch, inputs, False, compute, on_step)
         selftest.check()
         cores = ranks * (wishes.threads or max(1, machine.core_count() // ranks))
-        parts = Dissection(found[-1], masters, step)
-        seen = Inspection(parts, masters, loaded, min(cores, machine.core_count()), on_progress)
+        parts = Dissection(found[-1], before.weights, step, before.quanta)
+        seen = Inspection(parts, loaded, min(cores, machine.core_count()), on_progress)
         if record := logged.get(step):
             ours = StepRecord(step, seen.loss, seen.grad_norm, seen.tokens, 0.0, record.digest)
             replay.compare_steps(record, ours)
@@ -250,38 +261,19 @@ def inspect(
     return seen
 
 
-def _checked_step(log: RunLog, step: int | None) -> int:
-    state = log.state
-    last = min(state.step + 1, log.spec_after(state.all_amendments).train.steps)
-    step = last if step is None else operator.index(step)
-    if state.start and state.start.parent and 1 <= step <= state.first_step:
-        raise Refused(
-            f"This run was forked at step {state.first_step}, so step {step} is its parent's. "
-            f"Inspect {printable(state.start.parent.url)}."
-        )
-    if not 1 <= step <= last:
-        raise Refused(
-            f"Can't inspect step {step}: the run is at step {state.step}, so choose one from "
-            f"{state.first_step + 1} to {last}."
-        )
-    return step
-
-
-def _tokenizer(log: RunLog, chosen: str | PathLike[str] | None) -> Tokenizer | None:
-    """The run's own may be out of reach, and the rows are then shown as tokens."""
-    if chosen:
-        return load_tokenizer(chosen)
-    with suppress(SamebitsError):
-        if named := tokenizer_of(log.sources()):
-            return load_tokenizer(*named)
-    return None
-
-
-def _tokens(row: dict[str, Array]) -> tuple[int, ...] | None:
-    inputs, targets = row.get("inputs"), row.get("targets")
-    if inputs is None or inputs.ndim != 2 or inputs.dtype.kind != "i":
-        return None
-    if targets is not None and targets.shape == inputs.shape and targets[0, -1] >= 0:
-        shifted = np.array_equal(inputs[0, 1:], targets[0, :-1])
-        inputs = np.append(inputs, targets[:, -1:], 1) if shifted else inputs
-    return tuple(inputs[0].tolist())
+def _cost(stretch: Stretch, ranks: int, machines: int) -> str:
+    """A projection from the logged times, as if a rank here were as fast as one of the run's."""
+    checkpoint, step, current = stretch.start(), stretch.first, stretch.log.state.current
+    first = checkpoint.step if checkpoint else 0
+    start = f"the checkpoint of step {first}" if checkpoint else "the start"
+    words = f"This redoes {count(step - 1 - first, 'step')} from {start}, and then step {step}."
+    times = [record.seconds for n, record in stretch.steps.items() if first <= n <= step]
+    if not (times and current):
+        return words
+    theirs = sum(host.ranks for host in current.hosts)
+    each = median(times) * theirs / ranks
+    return (
+        f"{words} A step took {median(times):.3g} s on the run's {count(theirs, 'rank')}. Expect "
+        f"about {duration(each * (step - 1 - first) / machines)} on {ranks * machines:,}, and then "
+        f"{duration(each)} or more on this machine alone. `samebits rows` names the worst rows now."
+    )

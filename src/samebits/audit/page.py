@@ -66,18 +66,22 @@ def render(facts: Report) -> str:
 
 def _verdict(facts: Report) -> _Html:
     found = facts.verification
-    checked = (
-        f"{text.count(found.entries, 'log entry', 'log entries')} and every byte of "
-        f"{text.count(len(found.checkpoints), 'checkpoint')} match their hashes. "
-        "That recomputes no step: samebits replay does."
-    )
+    entries = text.count(found.entries, "log entry", "log entries")
+    title, checked = "Log verified", f"{entries} match their hashes. No checkpoint was read."
+    if facts.checkpoints_read:
+        checkpoints = text.count(len(found.checkpoints), "checkpoint")
+        title, checked = (
+            "Verified",
+            f"{entries} and every byte of {checkpoints} match their hashes.",
+        )
+    checked += " That recomputes no step: samebits replay does."
     command = shlex.join(["samebits", "verify", facts.url, "--head", found.head])
     keep = _tag("p", "Keep the log's head hash. With it, any later edit or cut can be detected:")
     return _tag(
         "section",
         _tag(
             "h2",
-            "Verified" if found.ok else f"Damaged: {text.count(len(found.problems), 'problem')}",
+            title if found.ok else f"Damaged: {text.count(len(found.problems), 'problem')}",
         ),
         _tag("p", checked) if found.ok else "",
         _tag("ul", *(_tag("li", line) for line in found.problems + found.notes)),
@@ -290,7 +294,7 @@ def _fingerprints(facts: Report) -> _Html:
         "parent's spec": facts.parent.spec if facts.parent else None,
     }
     hashes = ((label, _tag("code", value)) for label, value in rows.items() if value)
-    kept = [("kept checkpoints", ", ".join(map(str, facts.verification.checkpoints)) or "none")]
+    kept = [("kept checkpoints", ", ".join(map(str, facts.kept)) or "none")]
     sources = _flatten({"data": facts.sources.get("data")})
     return _section("Fingerprints and data", _table([*hashes, *sources, *kept]))
 

@@ -1,7 +1,7 @@
 """Computes a run's steps again, in any layout, and compares each with the log."""
 
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from os import PathLike
 from typing import Any
@@ -30,7 +30,6 @@ from samebits.errors import Damaged, Refused
 from samebits.job.amended import spec_once_had
 from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
-from samebits.optim.optimizer import Floats
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from samebits.state.record import StepRecord
@@ -38,7 +37,7 @@ from samebits.store import RunLog, open_store, read_manifest
 from samebits.store.reading import was_retired
 from samebits.system import machine, processes
 from samebits.text import printable
-from samebits.training.local import Start, run_steps
+from samebits.training.local import OnBlock, Start, run_steps
 from samebits.training.loop import StepPart, take_steps
 from samebits.transport.addresses import LOOPBACK
 
@@ -83,7 +82,8 @@ def replay(
     `scratch` store work together, with `min_hosts` and `address` as in `join`.
     """
     seed = None if seed is None else printable(str(seed))
-    _require_choices(sample, seed, hosts, scratch, min_hosts, address)
+    _require_sample(sample, seed)
+    require_hosts(hosts, scratch, min_hosts, address)
     wishes, overrides = split_layout(overrides, tp=tp, threads=threads)
     shared = None if scratch is None else open_store(scratch)
     cluster = None
@@ -101,7 +101,7 @@ def replay(
         processes.require_ranks(ranks)
         compute = partial(on_ranks, ranks, wishes)
         if shared or hosts > 1:
-            settings, overrides = _split_settings(overrides, wishes, min_hosts)
+            settings, overrides = split_settings(overrides, wishes, min_hosts)
             where = address if shared else LOOPBACK
             cluster = Hosts(spread(ranks, hosts), settings, shared, where, on_event)
             compute = cluster.compute
@@ -158,19 +158,18 @@ def replay(
     )
 
 
-def _require_choices(
-    sample: int | None,
-    seed: str | None,
-    hosts: int,
-    scratch: Run | None,
-    min_hosts: int | None,
-    address: str | None,
-) -> None:
-    require_counts(sample=sample, hosts=hosts, min_hosts=min_hosts)
+def _require_sample(sample: int | None, seed: str | None) -> None:
+    require_counts(sample=sample)
     if (sample is None) != (seed is None) or seed == "":
         raise Refused(
             "--sample and --seed go together. Choose a seed that the run's owner couldn't guess."
         )
+
+
+def require_hosts(
+    hosts: int, scratch: Run | None, min_hosts: int | None, address: str | None
+) -> None:
+    require_counts(hosts=hosts, min_hosts=min_hosts)
     if scratch is None and (min_hosts or address):
         raise Refused("--min-hosts and --address are for hosts that meet in a --scratch store.")
     if scratch is not None and hosts > 1:
@@ -191,7 +190,7 @@ def _range(log: RunLog, first: int | None, last: int | None) -> tuple[int, int]:
     return first, last
 
 
-def _split_settings(
+def split_settings(
     overrides: config.Overrides, wishes: config.LayoutWishes, min_hosts: int | None
 ) -> tuple[config.Settings, config.Overrides]:
     """The settings of the scratch runs, and the other overrides."""
@@ -239,8 +238,7 @@ def recompute(
     """Computes from the last checkpoint before the stretch to its end. Raises `Mismatch`."""
     log, steps, first, last, amendments = stretch
     state = log.state
-    usable = [checkpoint for checkpoint in stretch.checkpoints() if checkpoint.step < first]
-    checkpoint = max(reversed(usable), key=lambda c: c.step, default=None)
+    checkpoint = stretch.start()
     if checkpoint is None and state.origin:
         raise Damaged(
             f"The fork in {log.store.url} has no checkpoint left before step {first}. "
@@ -276,10 +274,10 @@ def on_ranks(
     last: int,
     start: Start,
     on_step: Callable[[StepRecord], None],
-    masters: Mapping[str, Floats] | None = None,
+    on_block: OnBlock | None = None,
 ) -> None:
     host = HostShape(ranks, machine.core_count(), machine.available_memory())
-    run_steps(job, choose_layout(job.spec, [host], wishes), last, start, on_step, masters)
+    run_steps(job, choose_layout(job.spec, [host], wishes), last, start, on_step, on_block)
 
 
 def _plainly(

@@ -26,11 +26,13 @@ def report(
     head: str | None = None,
     receipts: Sequence[Replay | str | PathLike[str]] = (),
     overwrite: bool = False,
+    checkpoints: bool = False,
 ) -> Report:
-    """Verifies a run and returns its facts. The page goes to `out`, and the JSON beside it.
+    """Verifies a run's log and returns its facts. The page goes to `out`, and the JSON beside it.
 
     They replace an earlier report, but any other file only with `overwrite`. `receipts` are
-    results of `replay`, or files that `replay --json` printed.
+    results of `replay`, or files that `replay --json` printed. With `checkpoints`, it also reads
+    every byte of them, as `verify` does.
     """
     page = None if out is None else destination(out)
     if page and page.suffix not in (".html", ".htm"):
@@ -46,7 +48,7 @@ def report(
         else (printable(fspath(each)), read_receipt(each))
         for number, each in enumerate(receipts, 1)
     ]
-    facts = gather(run, head, named)
+    facts = gather(run, head, named, checkpoints)
     if page:
         with written(page) as html, written(page.with_suffix(".json")) as json:
             html.write(render(facts).encode())

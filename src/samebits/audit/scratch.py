@@ -84,13 +84,17 @@ class _Unconfirmed(Exception):
 
 @dataclass
 class Hosts:
-    """This machine's agents. Without a `scratch` they are alone, and use a temporary folder."""
+    """This machine's agents. Without a `scratch` they are alone, and use a temporary folder.
+
+    `on_done` gets the log of each scratch run that has matched, while its files still exist.
+    """
 
     ranks: list[int]
     settings: config.Settings
     scratch: Store | None
     address: str | None
     on_event: Callable[[Started | Notice], None] | None
+    on_done: Callable[[RunLog], None] = lambda log: None
     processors: set[str] = field(default_factory=set)
 
     def compute(
@@ -138,6 +142,7 @@ class Hosts:
             if origin:
                 RunLog(store).start(job.spec.encode(), origin=origin)
             self._train(store, job, tried, last, on_step)
+            self.on_done(RunLog(store))
         except Damaged as error:
             if start and origin and origin.folder in str(error):
                 where = open_store(start[0]).path(origin.folder)

@@ -62,8 +62,9 @@ def check_run(
     found: Sequence[Record | Flaw],
     head: str | None,
     on_checkpoint: Callable[[int], None] | None = None,
+    weights: bool = True,
 ) -> Verification:
-    """`verify`, for a log that has been surveyed."""
+    """`verify`, for a log that has been surveyed. Without `weights` it reads no checkpoint."""
     if head is not None and not re.fullmatch(r"[0-9a-f]{64}", head := head.strip().lower()):
         raise Refused(
             f"A head hash has 64 hexadecimal digits, unlike {head!r}. "
@@ -80,14 +81,14 @@ def check_run(
             spec = Spec.decode(read_spec(store, state.start))
         with _noted(problems):
             sources = read_sources(store, state.start)
-            if spec and spec.weights and kept_in_the_run(sources):
+            if weights and spec and spec.weights and kept_in_the_run(sources):
                 StoredWeights(store, spec.weights).check()
         for amendment in state.amendments:
             with _noted(problems):
                 Spec.decode(read_spec(store, amendment))
                 read_sources(store, amendment)
     sound = []
-    for step in _sound_steps(store, spec, state, problems) if spec else ():
+    for step in _sound_steps(store, spec, state, problems) if spec and weights else ():
         sound.append(step)
         if on_checkpoint:
             on_checkpoint(step)

@@ -1,6 +1,5 @@
 """samebits inspect"""
 
-import math
 from pathlib import Path
 from typing import Any
 
@@ -8,14 +7,15 @@ import click
 import msgspec
 
 from samebits.audit.dissection import BadValue, Statistics
-from samebits.audit.inspect import Inspection, Layer, Row, inspect
+from samebits.audit.inspect import Inspection, Layer, ScoredRow, inspect
 from samebits.cli import model_options, options
 from samebits.cli.bar import progress
-from samebits.cli.replay import brought, input_options
+from samebits.cli.replay import brought, event_line, host_options, input_options
+from samebits.cli.rows import origin, table, worst_first
+from samebits.cluster.events import Notice, Started
 from samebits.state.record import StepRecord
 from samebits.text import count, printable
 
-_EXCERPT = 72  # characters
 _FACTS = (
     "step",
     "loss",
@@ -38,6 +38,7 @@ _FACTS = (
 @click.option("--ranks", type=options.COUNT, help="Processes to use. [default: one a core]")
 @options.tp
 @options.threads
+@host_options
 @input_options
 @options.as_json
 def command(
@@ -54,7 +55,9 @@ def command(
     """Compute a step of RUN again, and show its rows, activations and gradients."""
     inputs = brought(data, config, script, overrides)
     with progress("Inspecting") as on_progress:
-        seen = inspect(run, on_step=_redone, on_progress=on_progress, **inputs, **rest)
+        seen = inspect(
+            run, on_step=_redone, on_event=_tell, on_progress=on_progress, **inputs, **rest
+        )
     if as_json:
         click.echo(msgspec.json.encode({name: getattr(seen, name) for name in _FACTS}))
         return
@@ -65,6 +68,10 @@ def command(
     if seen.non_finite:
         lines += ["", _first_bad(seen.non_finite, seen.rows)]
     click.echo(printable("\n".join(lines)))
+
+
+def _tell(event: Started | Notice) -> None:
+    click.echo(event_line(event), err=True)
 
 
 def _redone(record: StepRecord) -> None:
@@ -101,34 +108,17 @@ def _table(title: str, layers: list[Layer]) -> list[str]:
     return lines
 
 
-def _rows(rows: list[Row], most: int, full: bool) -> list[str]:
-    shown = sorted(rows, key=_badness, reverse=True)[:most]
-    width = max(len(_origin(row)) for row in shown)
-    lines = [
-        f"{len(shown):,} of {count(len(rows), 'row')}, highest loss first:",
-        f"place  {'from':{width}}       loss  targets  grad norm",
-    ]
-    for row in shown:
-        text = repr(row.text) if row.text is not None else " ".join(map(str, row.tokens or ()))
-        text = text if full or len(text) <= _EXCERPT else f"{text[:_EXCERPT]}..."
-        loss = "-" if row.loss is None else f"{row.loss:.4g}"
-        numbers = f"{loss:>9}  {row.targets:7}  {row.grad_norm:9.3g}"
-        lines.append(f"{row.place:5}  {_origin(row):{width}}  {numbers}  {text}".rstrip())
-    return lines
+def _rows(found: list[ScoredRow], most: int, full: bool) -> list[str]:
+    shown = worst_first(found)[:most]
+    more = ["  targets  grad norm", *(f"  {x.targets:7}  {x.grad_norm:9.3g}" for x in shown)]
+    heading = f"{len(shown):,} of {count(len(found), 'row')}, highest loss first:"
+    return [heading, *table(shown, full, more)]
 
 
-def _badness(row: Row) -> float:
-    return -math.inf if row.loss is None else row.loss if math.isfinite(row.loss) else math.inf
-
-
-def _origin(row: Row) -> str:
-    return f"{row.source or 'data'} row {row.number}"
-
-
-def _first_bad(bad: BadValue, rows: list[Row]) -> str:
+def _first_bad(bad: BadValue, rows: list[ScoredRow]) -> str:
     if bad.kind == "sum":
         return f"Every row's values are finite, but a sum over the batch overflows: {bad.name}."
     what = f"the gradient of {bad.name}" if bad.kind == "gradient" else f"the {bad.kind} {bad.name}"
     index = f", at {list(bad.index)}" if bad.index else ""
-    row = "" if bad.row is None else f", for place {bad.row} ({_origin(rows[bad.row])})"
+    row = "" if bad.row is None else f", for place {bad.row} ({origin(rows[bad.row])})"
     return f"The first value that is not finite is {bad.value}, in {what}{index}{row}."

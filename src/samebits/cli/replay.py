@@ -41,6 +41,23 @@ def input_options(command: Callable[..., None]) -> Callable[..., None]:
     return data(config(script(options.overrides(command))))
 
 
+def host_options(command: Callable[..., None]) -> Callable[..., None]:
+    """The options that spread the work over hosts."""
+    hosts = click.option(
+        "--hosts", type=options.COUNT, default=1, help="Agents to start here, on TCP."
+    )
+    scratch = click.option(
+        "--scratch", metavar="STORE", help="Your own store, where hosts that run this line meet."
+    )
+    min_hosts = click.option(
+        "--min-hosts", type=options.COUNT, help="Compute only while this many hosts are up."
+    )
+    address = click.option(
+        "--address", metavar="HOST[:PORT]", help="Where other hosts can reach this one."
+    )
+    return hosts(scratch(min_hosts(address(command))))
+
+
 def brought(
     data: tuple[str, ...], config: Path | None, script: Path | None, overrides: tuple[str, ...]
 ) -> dict[str, Any]:
@@ -69,12 +86,7 @@ def brought(
 @click.option("--ranks", type=options.COUNT, help="Processes to use. [default: one a core]")
 @options.tp
 @options.threads
-@click.option("--hosts", type=options.COUNT, default=1, help="Agents to start here, on TCP.")
-@click.option(
-    "--scratch", metavar="STORE", help="Your own store, where hosts that run this line meet."
-)
-@click.option("--min-hosts", type=options.COUNT, help="Compute only while this many hosts are up.")
-@click.option("--address", metavar="HOST[:PORT]", help="Where other hosts can reach this one.")
+@host_options
 @options.plain
 @click.option("--json", "as_json", is_flag=True, help="Print a receipt, which `report` can show.")
 @input_options
@@ -97,7 +109,7 @@ def command(
         say(f"step {record.step}  {record.digest[:16]}  equal")
 
     def on_event(event: Started | Notice) -> None:
-        say(printable(event.text if isinstance(event, Notice) else _began(event)))
+        say(event_line(event))
 
     with redirect_stdout(sys.stderr if as_json else sys.stdout):  # A script may print.
         inputs = brought(data, config, script, overrides)
@@ -113,5 +125,8 @@ def command(
     say(f"ok: steps {steps} are equal ({done})")
 
 
-def _began(event: Started) -> str:
-    return f"Computing steps {event.step + 1} to {event.until} ({event.cause}): {event.layout}"
+def event_line(event: Started | Notice) -> str:
+    if isinstance(event, Notice):
+        return printable(event.text)
+    steps = f"steps {event.step + 1} to {event.until}"
+    return printable(f"Computing {steps} ({event.cause}): {event.layout}")

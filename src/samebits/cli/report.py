@@ -23,15 +23,23 @@ from samebits.text import printable
     help="The page. The JSON goes beside it.",
 )
 @click.option("--overwrite", is_flag=True, help="Replace files that are not earlier reports.")
+@click.option("--checkpoints", is_flag=True, help="Verify every byte of the checkpoints too.")
 @options.head
 def command(
-    run: str, receipts: tuple[Path, ...], out: Path, overwrite: bool, head: str | None
+    run: str,
+    receipts: tuple[Path, ...],
+    out: Path,
+    overwrite: bool,
+    checkpoints: bool,
+    head: str | None,
 ) -> None:
-    """Verify RUN, and write one self-contained HTML page and the same facts as JSON.
+    """Verify RUN's log, and write one self-contained HTML page and the same facts as JSON.
 
     RECEIPTS are files that `replay --json` printed.
     """
-    facts = report(run, out, head=head, receipts=receipts, overwrite=overwrite)
+    facts = report(
+        run, out, head=head, receipts=receipts, overwrite=overwrite, checkpoints=checkpoints
+    )
     click.echo(f"Wrote {out} and {out.with_suffix('.json')}.\nhead {facts.verification.head}")
     if receipts:
         click.echo(f"Steps that no receipt covers: {in_words(facts.audits.not_recomputed)}")

@@ -46,6 +46,10 @@ class Dataset(ABC):
         """The name of a row's source, or None outside a mixture, and its number there."""
         return None, row
 
+    def position(self, row: int) -> tuple[str, int] | None:
+        """The file in which a row of tokens begins, and how many tokens come before it there."""
+        return None
+
     @property
     def shares(self) -> "tuple[Share, ...]":
         """A mixture's sources and their weights. They have fingerprints once it is sealed."""
@@ -72,6 +76,9 @@ class Rows(Dataset):
 
     def prefetch(self, indices: Indices) -> None:
         self._whole.prefetch(indices + self._span.lo)
+
+    def position(self, row: int) -> tuple[str, int] | None:
+        return self._whole.position(row + self._span.lo)
 
     def seal(self, memo: Memo | None = None) -> str:
         return fingerprint_of("rows", *self._span, self._whole.seal(memo))

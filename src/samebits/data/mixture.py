@@ -57,9 +57,13 @@ class Joined(Dataset):
         self._sealed = {n: s.seal(memo_for(memo, n)) for n, s in self.sources.items()}
         return fingerprint_of("mixture", *self._sealed.values())
 
-    def origin(self, row: int) -> tuple[str | None, int]:
+    def origin(self, row: int) -> tuple[str, int]:
         (owner,), (own,) = self._located(np.array([row]))
         return self._names[owner], int(own)
+
+    def position(self, row: int) -> tuple[str, int] | None:
+        name, own = self.origin(row)
+        return self.sources[name].position(own)
 
     def _located(self, indices: Indices) -> tuple[Indices, Indices]:
         owners = np.searchsorted(self._starts, indices, "right") - 1

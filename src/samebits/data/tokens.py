@@ -98,6 +98,9 @@ class Tokens(Dataset):
         for stream in self._streams:
             stream.prefetch(indices * self._stride, self._seq + 1)
 
+    def position(self, row: int) -> tuple[str, int]:
+        return self._tokens.position(row * self._stride)
+
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
         if self._mask:
@@ -125,7 +128,7 @@ class InMemoryTokens(Dataset):
         firsts: NDArray[np.bool_] | None = None,
     ) -> None:
         self.fields = token_fields(seq, firsts is not None)
-        self._seq, self._firsts = seq, firsts
+        self._name, self._seq, self._firsts = name, seq, firsts
         self._rows = _count_rows(len(tokens), seq, seq, name)
         _check_range(tokens, vocab, "token", name, 0)
         self._tokens = tokens.astype(np.min_scalar_type(int(tokens.max())))
@@ -137,6 +140,9 @@ class InMemoryTokens(Dataset):
         places = indices[:, None] * self._seq + np.arange(self._seq + 1)
         firsts = None if self._firsts is None else self._firsts[places[:, 1:]]
         return _shifted(self._tokens[places], firsts=firsts)
+
+    def position(self, row: int) -> tuple[str, int]:
+        return self._name, row * self._seq
 
     def seal(self, memo: Memo | None = None) -> str:
         arrays = [each for each in (self._tokens, self._firsts) if each is not None]
@@ -197,6 +203,10 @@ class _Stream:
                 values = self._decode(index, low, self.files.read(index, low, high))
                 row[done : (done := done + len(values))] = values
         return rows
+
+    def position(self, start: int) -> tuple[str, int]:
+        index = bisect_right(self._starts, start) - 1
+        return str(self._arrays[index].extent.path), start - self._starts[index]
 
     def prefetch(self, starts: Indices, width: int) -> None:
         if self.files.remote:

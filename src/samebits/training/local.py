@@ -1,6 +1,6 @@
 """Workers on this machine with no log and no protocol, as a replay runs them."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from samebits.transport.mesh import Mesh
 Result = TypeVar("Result")
 # A store's address and a checkpoint in it. None stands for the initial weights.
 Start = tuple[str, Manifest] | None
+OnBlock = Callable[[Block, list[Floats]], None]
 
 
 def with_worker(
@@ -57,30 +58,30 @@ def run_steps(
     until: int,
     start: Start = None,
     on_step: Callable[[StepRecord], None] | None = None,
-    masters: Mapping[str, Floats] | None = None,
+    on_block: OnBlock | None = None,
 ) -> list[StepRecord]:
     """Run from `start` through step `until`. An exception from `on_step` ends the run at once.
 
-    `masters` are filled with the master weights after that step.
+    `on_block` gets each block of the state after that step.
     """
     records: list[StepRecord] = []
     steps = range(start[1].step + 1 if start else 1, until + 1)
     partial_digests: dict[int, list[bytes]] = {}
 
-    wants_masters = masters is not None  # so that the ranks aren't handed the arrays
+    wants_state = on_block is not None  # so that the ranks aren't handed the callback
 
     def train(worker: Worker) -> None:
         tell = cast(spawn.RankMesh, worker.mesh).tell
         for part in take_steps(job, steps, worker.step, worker.evaluate):
             tell(part)
-        if wants_masters:
+        if wants_state:
             for block, arrays in worker.optimizer.blocks():
-                tell((block, arrays[0]))
+                tell((block, list(arrays)))
 
-    def collect(part: StepPart | tuple[Block, Floats]) -> None:
+    def collect(part: StepPart | tuple[Block, list[Floats]]) -> None:
         if not isinstance(part, StepPart):
-            block, rows = part
-            (masters or {})[block.parameter][block.start : block.stop] = rows
+            if on_block:
+                on_block(*part)
             return
         step = part.record.step
         partial_digests.setdefault(step, []).append(part.partial_digest)
