@@ -52,8 +52,10 @@ def test_a_sample_finds_a_forged_step_only_in_its_stretches(run):
 
 
 def test_a_sample_hashes_the_data_once(run, monkeypatch):
-    built, build = [], samebits.data.from_table
-    monkeypatch.setattr(samebits.data, "from_table", lambda *a: built.append(a) or build(*a))
+    built, build = [], samebits.data.from_record
+    monkeypatch.setattr(
+        samebits.data, "from_record", lambda *a, **k: built.append(a) or build(*a, **k)
+    )
     assert replay(run, sample=3, seed=1).equal == 12 and len(built) == 1
 
 

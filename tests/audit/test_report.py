@@ -1,4 +1,5 @@
 import json
+import shutil
 from html.parser import HTMLParser
 
 import msgspec
@@ -34,7 +35,7 @@ def test_the_page_and_the_json_hold_the_same_facts(run, tmp_path):
     assert facts["steps"] == json.loads(msgspec.json.encode(samebits.committed_steps(run)))
     assert facts["parameters"] == 2 * 50 * 16 + 4 * 16 * 16 + 3 * 16 * 32 + 3 * 16
     for words in (
-        *("Verified", "4,208", "train.batch", facts["verification"]["head"]),
+        *("Log verified", "4,208", "train.batch", facts["verification"]["head"]),
         *(facts["spec"]["data"], facts["spec_hash"], f"{facts['steps'][-1]['loss']:.4f}"),
     ):
         assert words in page.text
@@ -71,7 +72,7 @@ def test_a_damaged_run_gets_a_report_that_says_so(run, tmp_path):
     harmed = [max(run.glob("log/*/*.json")), *run.glob("specs/*")]
     for path in harmed:
         flip(path, 100)
-    assert command("report", run, "-o", tmp_path / "new/page.html").returncode == 3
+    assert command("report", run, "--checkpoints", "-o", tmp_path / "new/page.html").returncode == 3
     text = Page(tmp_path / "new/page.html").text
     assert "Damaged: 2 problems" in text and all(str(path) in text for path in harmed)
     assert command("report", run, "-o", tmp_path / "page.json").returncode == 2
@@ -103,3 +104,11 @@ def test_a_report_replaces_an_earlier_one_but_no_other_file_unasked(run, tmp_pat
     assert command("report", run, "-o", page, "--overwrite").returncode == 0
     again = samebits.report(run, page)
     assert json.loads((tmp_path / "chats.json").read_text())["written"] == again.written
+
+
+def test_a_curve_needs_no_checkpoint(run, tmp_path):
+    shutil.rmtree(run / "checkpoints")
+    facts = samebits.report(run, tmp_path / "report.html")
+    assert facts.verification.ok and len(facts.steps) == 12 and facts.kept == (4, 8, 12)
+    assert "No checkpoint was read" in Page(tmp_path / "report.html").text
+    assert not samebits.report(run, checkpoints=True).verification.ok

@@ -67,8 +67,8 @@ def test_the_digest_is_recomputed_from_the_bytes(run):
     log = RunLog.open(run)
     old = CheckpointReader(log.store, Spec.decode(log.spec()), log.checkpoint(12))
     arrays = old.read(old.blocks)
-    arrays[-1].view("u4")[-1, -1] ^= 1
-    shards = write_shards(log.store, 12, 2, 0, [(id, [array]) for id, array in enumerate(arrays)])
+    arrays[-1][-1].view("u4")[-1, -1] ^= 1
+    shards = write_shards(log.store, 12, 2, 0, list(enumerate(arrays)))
     log.append(Generation(2, "a", (), log.state.latest))
     spec = log.state.start.spec
     log.append(Saved(write_manifest(log.store, spec, 12, 2, log.state.latest.digest, shards)))
