@@ -17,16 +17,22 @@ from samebits.layout.timing import CORE_SECONDS_A_BYTE, Speeds, Traffic, step_se
 from samebits.optim import newton_schulz, optimizer
 from samebits.planning.overhead import process_bytes
 from samebits.runtime.program import activation_bytes
+from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
 from samebits.zero import whole_matrices
 from samebits.zero.all_gather import sent_bytes
 from samebits.zero.buckets import Buckets, dense_sizes
+from samebits.zero.integer.memory import accumulator_bytes, local_shapes
+from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.snapshot import shards_at_once
+from samebits.zero.summed_gradients import summed_bytes
+from samebits.zero.working_copy import bytes_of_copies
 
 # An embedding's gradient has a row for each token. Summing and sending it makes so many copies.
 SPARSE_COPIES = 3
 POOL_ROUNDING = 9 / 8  # an owner's pool rounds sizes up by this much at most
+CODED_BYTES = 0.7  # of each value of a host's integer sums
 DRAWS = 8  # of the hosts' speeds, for the mean step
 COST_OF_RECOMPUTING = 4 / 3
 THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
@@ -35,11 +41,11 @@ THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 class Memory(NamedTuple):
     """Bytes on one host, all its ranks together."""
 
-    weights: int  # the one working copy
+    weights: int  # the working copy, and with a delay a second
     state: int  # owned master weights, moments and summed gradients
     snapshot: int  # shards being written; `CostModel.most_memory` has those copied ahead
-    gradients: int  # the replicas' stacks and rings
-    exchange: int  # weights on their way out, subtrees that wait for siblings, Muon's matrices
+    gradients: int  # the replicas' stacks and rings, or their integer sums
+    exchange: int  # weights and gradients on their way, and Muon's matrices
     activations: int
     processes: int  # interpreters, their tables and programs, sockets and page tables
 
@@ -94,45 +100,51 @@ class CostModel:
         return self._memory[host]
 
     def _estimate_memory(self, host: int) -> Memory:
-        spec, layout, buckets = self.spec, self.layout, self._buckets
-        ranks = layout.ranks_on(host)
-        owned = len(ranks) / layout.size
-
-        elsewhere = buckets.in_place.keys() | buckets.looked_up
-
-        def summed(info: ParameterInfo) -> bool:
-            return info.trainable and info.name not in elsewhere
-
-        state = sum(
-            _size(info) * (optimizer.slots(spec, info) - (not info.downcast) + summed(info))
-            for info in spec.graph.parameters
-        )
-        # A smaller batch's tree may have larger passes, or need more levels.
-        needs = (self._for_passes(each, host) for each in (self.assignment, *self._ramp))
-        gradients, activations = max(needs, key=sum)
-        waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
-        exchange = buckets.dtype.itemsize * self._dense * owned * waiting
-        if layout.waves and waiting:
-            exchange -= 4 * sum(map(self._dense_in, buckets.wait_in_place))
-            # The subtree that arrives takes an array of the pool, which keeps one of each size.
-            sizes = set(map(self._dense_in, range(len(buckets.buckets))))
-            exchange += buckets.dtype.itemsize * sum(sizes) * POOL_ROUNDING
+        spec, layout = self.spec, self.layout
+        owned = layout.ranks[host] / layout.size
+        for_sums = self._for_integer_sums if spec.graph.integer_sums else self._for_the_tree
+        gradients, activations, exchange = for_sums(host)
         if owned < 1:
-            exchange += owned * sum(info.copy_bytes for info in spec.graph.parameters)
-        queues = whole_matrices.queues(self._homes[host], layout, host)
-        exchange += 2 * sum(map(whole_matrices.scratch_elements, queues))
-        exchange += self._matrix_bytes[host] + self._matrix_traffic(host)[0]
+            exchange += owned * copy_bytes(spec.graph.parameters)
+        exchange += whole_matrices.home_bytes(self._homes[host], layout, host)
+        exchange += self._matrix_traffic(host)[0]
+        read_here = self._copy_bytes(host, lambda info: info.copy_bytes)
+        copies = bytes_of_copies(spec.graph, spec.train.delay) / copy_bytes(spec.graph.parameters)
         being_written = shards_at_once(len(layout.ranks)) * SHARD_BYTES
         tensors = Memory(
-            weights=self._copy_bytes(host, lambda info: info.copy_bytes),
-            state=int(4 * state * owned),
-            snapshot=min(int(checkpoint_bytes(spec) * owned), being_written),
+            weights=int(read_here * copies),
+            state=int(owned * (state_bytes(spec) + summed_bytes(spec.graph, self._buckets))),
+            snapshot=min(checkpoint_part(spec, layout, host), being_written),
             gradients=gradients,
             exchange=int(exchange),
             activations=activations,
             processes=0,
         )
         return tensors._replace(processes=process_bytes(spec.graph, layout, host, tensors.total))
+
+    def _for_integer_sums(self, host: int) -> tuple[int, int, float]:
+        """The bytes of the host's gradients, of its activations, and of sums on their way."""
+        graph, layout = self.spec.graph, self.layout
+        ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
+        rank_bytes = accumulator_bytes(graph, layout.tp) + self._sparse_bytes(1) * SPARSE_COPIES
+        activations = sum(self._pass_bytes(1, rank in local) for rank in ranks)
+        summed = summed_bytes(graph, self._buckets)
+        totals = (1 + self.spec.train.delay) * summed * len(ranks) / layout.size
+        return rank_bytes * len(ranks), activations, totals + self._gradients_sent(host)
+
+    def _for_the_tree(self, host: int) -> tuple[int, int, float]:
+        """The same. A smaller batch's tree may have larger passes, or need more levels."""
+        layout, buckets = self.layout, self._buckets
+        needs = (self._for_passes(each, host) for each in (self.assignment, *self._ramp))
+        gradients, activations = max(needs, key=sum)
+        waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
+        exchange = buckets.dtype.itemsize * self._dense * waiting * layout.ranks[host] / layout.size
+        if layout.waves and waiting:
+            exchange -= 4 * sum(map(self._dense_in, buckets.wait_in_place))
+            # The subtree that arrives takes an array of the pool, which keeps one of each size.
+            sizes = set(map(self._dense_in, range(len(buckets.buckets))))
+            exchange += buckets.dtype.itemsize * sum(sizes) * POOL_ROUNDING
+        return gradients, activations, exchange
 
     def _dense_in(self, bucket: int) -> int:
         return sum(self._dense_sizes[use] for use in self._buckets.buckets[bucket].uses)
@@ -203,12 +215,18 @@ class CostModel:
     def traffic(self, host: int) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
         activations of a replica that spans hosts."""
-        layout = self.layout
-        nodes = sum(map(len, self._shipped[host]))
-        owned = layout.ranks[host] / layout.size
-        gradients = self._buckets.dtype.itemsize * self._dense / layout.tp * nodes * (1 - owned)
+        owned = self.layout.ranks[host] / self.layout.size
         weights = owned * (sum(self._weights_received) - self._weights_received[host])
-        return int(gradients + weights + sum(self._matrix_traffic(host)))
+        return int(self._gradients_sent(host) + weights + sum(self._matrix_traffic(host)))
+
+    def _gradients_sent(self, host: int) -> float:
+        graph, layout = self.spec.graph, self.layout
+        away = 1 - layout.ranks[host] / layout.size
+        if graph.integer_sums:
+            slices = len(self._tp_ranks[host])
+        else:
+            slices = sum(map(len, self._shipped[host]))
+        return gradient_bytes(graph) * slices / layout.tp * away
 
     @cached_property
     def _weights_received(self) -> list[int]:
@@ -267,13 +285,20 @@ class CostModel:
         )
 
 
+def gradient_bytes(graph: Graph) -> float:
+    """What one whole gradient takes on a link. The tree's embeddings are sparse, and left out."""
+    if graph.integer_sums:
+        return CODED_BYTES * sum(map(math.prod, local_shapes(graph, tp=1).values()))
+    return graph.gradient_format.dtype.itemsize * sum(dense_sizes(graph, tp=1))
+
+
 def traffic_of(graph: Graph, layout: Layout, buckets: Buckets) -> Traffic:
     """Nothing hides the embeddings, or one bucket of weights."""
     away = 1 - 1 / sum(map(bool, layout.ranks))
     copies = {info.name: sent_bytes(info) * away for info in graph.parameters if info.trainable}
     weights, count = sum(copies.values()), max(1, len(buckets.buckets))
     embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
-    gradient = buckets.dense_size * buckets.dtype.itemsize * layout.tp * away
+    gradient = gradient_bytes(graph) * away
     return Traffic(
         gradient=gradient,
         last_bucket=gradient / count,

@@ -15,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
+from samebits.graph.nodes import ParameterInfo, Shape
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.optim import clipping, optimizer
@@ -101,7 +102,7 @@ class ShardedOptimizer:
                 (block, [array[piece.within(block.start, block.stop)] for array in arrays])
                 for block in own.blocks
             ]
-            first_own = int(_is_its_own_copy(spec, piece))
+            first_own = int(_is_its_own_copy(spec, piece.info))
             gradient = self.gradients.reader(piece.info.name, rows)
             views = [array[rows] for array in arrays]
             return _Stretch(list(copies), views, first_own, gradient, rows, blocks, {})
@@ -240,24 +241,31 @@ def _digest(stretch: _Stretch) -> digest.Partial:
     return digest.add(digest.of_block(*block) for block in stretch.blocks)
 
 
-def _is_its_own_copy(spec: Spec, piece: Piece) -> bool:
-    info = piece.info
+def state_bytes(spec: Spec) -> int:
+    """What all owners allocate together."""
+    shapes = (_own_shapes(spec, info, info.shape[0]) for info in spec.graph.parameters)
+    return 4 * sum(math.prod(shape) for each in shapes for shape in each)
+
+
+def _is_its_own_copy(spec: Spec, info: ParameterInfo) -> bool:
     return not info.downcast and not (spec.train.delay and info.trainable)
+
+
+def _own_shapes(spec: Spec, info: ParameterInfo, rows: int) -> list[Shape]:
+    shapes = optimizer.state_shapes(spec, info, rows)
+    return shapes[1:] if _is_its_own_copy(spec, info) else shapes
 
 
 def _allocate(
     spec: Spec, pieces: Sequence[Piece], memory: ZeroMemory
 ) -> dict[str, tuple[Piece, list[Array]]]:
     """Each piece's state, as zeros from one allocation, which is large enough for huge pages."""
-    shapes = {}
-    for piece in pieces:
-        of_piece = optimizer.state_shapes(spec, piece.info, piece.shape[0])
-        shapes[piece.info.name] = of_piece[1:] if _is_its_own_copy(spec, piece) else of_piece
+    shapes = {piece.info.name: _own_shapes(spec, piece.info, piece.shape[0]) for piece in pieces}
     space = np.zeros(sum(math.prod(x) for each in shapes.values() for x in each), np.float32)
     held = {}
     for piece in pieces:
         name, arrays = piece.info.name, []
-        if _is_its_own_copy(spec, piece):
+        if _is_its_own_copy(spec, piece.info):
             arrays.append(memory.copies[0].weights[name][piece.rows])
         for shape in shapes[name]:
             arrays.append(space[: math.prod(shape)].reshape(shape))

@@ -9,8 +9,21 @@ import numpy as np
 from samebits.arithmetic.kernels import Array
 from samebits.graph.graph import Graph
 from samebits.runtime.gradients import Sparse
+from samebits.zero.buckets import Buckets
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
+
+
+def summed_bytes(graph: Graph, buckets: Buckets) -> int:
+    """What all owners allocate together."""
+    shapes = {info.name: info.shape for info in graph.parameters}
+    return 4 * sum(math.prod(shapes[name]) for name in _with_room(graph, buckets))
+
+
+def _with_room(graph: Graph, buckets: Buckets) -> list[str]:
+    names = dict.fromkeys(use.parameter for use in graph.uses)
+    elsewhere = buckets.looked_up | buckets.in_place.keys()
+    return [name for name in names if name not in elsewhere]
 
 
 class SummedGradients:
@@ -28,9 +41,7 @@ class SummedGradients:
             self.dense[name] = whole[owned[name].local_rows(tp)]
 
         # The rest lie in the order of their first uses, as in a bucket.
-        names = dict.fromkeys(use.parameter for use in graph.uses)
-        elsewhere = buckets.looked_up | buckets.in_place.keys()
-        sizes = {x: math.prod(owned[x].shape) for x in names if x in owned and x not in elsewhere}
+        sizes = {x: math.prod(owned[x].shape) for x in _with_room(graph, buckets) if x in owned}
         self._space = np.zeros(sum(sizes.values()), np.float32)
         self._starts = dict(zip(sizes, accumulate(sizes.values(), initial=0), strict=False))
         for name in sizes:

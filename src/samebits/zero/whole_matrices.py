@@ -51,7 +51,13 @@ def queues(matrices: Matrices, layout: Layout, host: int) -> list[Matrices]:
     return _divide(matrices, [1] * min(wanted, len(matrices)))
 
 
-def scratch_elements(queue: Matrices) -> int:
+def home_bytes(matrices: Matrices, layout: Layout, host: int) -> int:
+    """The size of a `MatrixMemory`."""
+    scratch = sum(map(_scratch_elements, queues(matrices, layout, host)))
+    return 2 * (sum(math.prod(info.shape) for info in matrices) + scratch)
+
+
+def _scratch_elements(queue: Matrices) -> int:
     return max(newton_schulz.scratch_elements(info.shape) for info in queue)
 
 
@@ -86,7 +92,7 @@ class MatrixMemory:
             for info, start, stop in zip(own, ends, ends[1:], strict=False)
         }
         self.queues = queues(own, layout, zero.host)
-        self.scratch = [shared.array(scratch_elements(queue), BF16) for queue in self.queues]
+        self.scratch = [shared.array(_scratch_elements(queue), BF16) for queue in self.queues]
         runs = (partition.runs[partition.bucket_of[info.name]].values() for info in own)
         self.arrived = Barriers(
             [sum(info.name in run for run in each) for info, each in zip(own, runs, strict=True)]
