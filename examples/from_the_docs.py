@@ -3,8 +3,8 @@
     python examples/from_the_docs.py examples/from_the_docs.toml
     samebits reference examples/from_the_docs.toml --run runs/docs && samebits log runs/docs
 
-The sections and names are those of the manual. It covers Llama, zipf data and AdamW in every
-precision, with no rope_scaling, held_out or groups. It is written to be read, and is very slow.
+The sections and names are those of the manual. It covers Llama, zipf data, AdamW and Muon in every
+precision, with integer sums and a delay. It is written to be read, and is very slow.
 """
 
 import math
@@ -190,7 +190,7 @@ def permute(seed, name, epoch, n, i):
 DEFAULTS = tomllib.loads("""
 model = { tied = false, qkv_bias = false, dropout = 0, norm_eps = 1e-5, init_std = 0.02 }
 data = { seed = 0 }
-train = { seed = 0, precision = "fp32", max_tp = 16, leaf_rows = 1 }
+train = { seed = 0, precision = "fp32", gradients = "fp32", delay = 0, max_tp = 16, leaf_rows = 1 }
 optimizer = { lr = 0.001, beta1 = 0.9, beta2 = 0.95, eps = 1e-8, weight_decay = 0.1, clip = 1 }
 schedule = { kind = "cosine", warmup = 0, final = 0.1 }
 """)
@@ -200,10 +200,12 @@ config = tomllib.loads(Path(sys.argv[1]).read_text("utf-8-sig"))
 model, data, train, optimizer, schedule = (
     SimpleNamespace(**defaults | config.get(section, {})) for section, defaults in DEFAULTS.items()
 )
-kinds = model.kind, data.kind, getattr(optimizer, "kind", "adamw")
+rule = getattr(optimizer, "kind", "adamw")
 extras = hasattr(model, "rope_scaling") or hasattr(optimizer, "groups") or hasattr(data, "held_out")
-if kinds != ("llama", "zipf", "adamw") or extras:
-    sys.exit("This covers Llama, zipf data and AdamW, with no rope_scaling, held_out or groups.")
+if (model.kind, data.kind) != ("llama", "zipf") or rule == "sgd" or train.gradients == "bf16":
+    sys.exit("This covers Llama, zipf data, AdamW and Muon, with fp32 or integer gradients.")
+if extras:
+    sys.exit("This covers no rope_scaling, held_out or groups.")
 
 kv_heads = getattr(model, "kv_heads", model.heads)
 head_dim = getattr(model, "head_dim", model.dim // model.heads)
@@ -229,13 +231,13 @@ def batch(step):
 
 
 # operations.md: layers. Activations are [leaf, token, feature]. A layer returns its result and
-# its backward pass, which adds each use of a parameter to `gradient` as step.md says.
+# its backward pass, which lists the leaves' gradients of each use of a parameter in `uses`.
 
-weight, gradient = {}, {}
+weight, uses = {}, {}
 
 
 def use(name, leaves):
-    gradient[name] = gradient[name] + tree(leaves)
+    uses[name].append(leaves)
 
 
 def joint(pairs, n, output_layer=False):
@@ -403,8 +405,8 @@ def block(x, number, step):
 
 
 def forward_and_backward(step):
-    """Fill `gradient`, and return the summed loss."""
-    gradient.update(dict.fromkeys(weight, 0))
+    """Fill `uses`, and return the summed loss."""
+    uses.update({name: [] for name in weight})
     inputs, targets = batch(step)
     x, back_x = embedding(inputs, "embed")
     passes = [back_x]
@@ -441,38 +443,141 @@ def learning_rate(step):
     return optimizer.lr * (schedule.final + (1 - schedule.final) * left)
 
 
-def adamw(w, m, v, g, step):
+def adamw(w, m, v, grad, scale, step):
     beta1, beta2, lr = optimizer.beta1, optimizer.beta2, learning_rate(step)
     correction1, correction2 = 1 - power(beta1, step), 1 - power(beta2, step)
     decay = optimizer.weight_decay if w.ndim > 1 else 0
+    g = grad * f32(scale)
     v[:] = flush(v * f32(beta2) + g * g * f32(1 - beta2))
     m[:] = np.where(v == 0, 0, flush(m * f32(beta1) + g * f32(1 - beta1)))
     divisor = np.sqrt(v) * f32(1 / np.sqrt(correction2)) + f32(optimizer.eps)
     w[:] = w * f32(1 - lr * decay) - m * f32(lr / correction1) / divisor
 
 
+def muon(w, velocity, grad, scale, step):
+    a, b, c = 3.4445, -4.7750, 2.0315
+    momentum = getattr(optimizer, "momentum", 0.95)
+    g = grad * f32(scale * (1 - momentum))
+    velocity[:] = flush(velocity * f32(momentum) + g)
+    x = bf(g + velocity * f32(momentum))
+    x = bf(x * f32(1 / max(math.sqrt(math.fsum(rowsum(x, x).ravel())), 1e-7)))
+    tall = w.shape[0] > w.shape[1]
+    x = x.T if tall else x
+    for i in range(5):
+        lacking = math.prod([a] * (2 * i))
+        gram = bf(chain(x, x.T) + 0)
+        p = bf(gram * f32(b / a * lacking) + chain(gram, gram) * f32(c / a * lacking * lacking))
+        x = bf(chain(p, x) + x + 0)
+    x = x.T if tall else x
+    u = x * f32(0.2 * math.sqrt(max(w.shape)) * math.prod([a] * 5))
+    w[:] = w - (u + w * f32(optimizer.weight_decay)) * f32(learning_rate(step))
+
+
+def is_hidden(name):
+    return rule == "muon" and name.startswith("blocks.") and weight[name].ndim == 2
+
+
+# step.md: integer sums. No value here is infinite, and no gradient is all zeros.
+
+
+def cap(name):
+    return 2 ** (31 - (len(uses[name]) * L).bit_length())
+
+
+def integer_sum(name, q):
+    q = q.reshape(-1, *[1] * (weight[name].ndim - 1))
+    total = 0
+    for leaves in uses[name]:
+        for leaf, x in enumerate(leaves):
+            t = fma(x, 1 / q, f32((leaf + 0.5) / L - 0.5))
+            total = total + np.rint(np.clip(t, -cap(name), cap(name))).astype(int)
+    return f32(total) * q
+
+
+def sizes(values):
+    peaks = {name: float(np.abs(x).max()) for name, x in values.items()}
+    return {name: peak or max(peaks.values()) * 2**-6 for name, peak in peaks.items()}
+
+
+def bound(y):
+    return f32(min(max(y, 2**-100), 2**100))
+
+
+def first_quanta(quanta):
+    first_leaf = {name: [leaves[0] for leaves in uses[name]] for name in uses}
+    for name, size in sizes(first_leaf).items():
+        quanta[name][:] = bound(size * 2**-13)
+
+
+def next_quanta(quanta, gradient, step):
+    for name, size in sizes(gradient).items():
+        last = quanta[name][:, -1]
+        quanta[name][:, 0] = last
+        rows = abs(gradient[name]).reshape(len(last), -1)
+        wanted = rowsum(rows)[:, 0] * f32(0.25 / rows.shape[1] / math.sqrt(L))
+        if step > 1:
+            wanted = np.minimum(wanted, last * 2)
+        last[:] = np.clip(wanted, bound(size * 8 / cap(name)), f32(2**100))
+
+
+# step.md: the state, and a whole step.
+
+
 def digest(state):
     total = np.zeros(1024, "<u2")
     for name, index, rows in blocks():
-        content = state[name][:, rows].astype("<f4").tobytes()
+        content = b"".join(array[rows].astype("<f4").tobytes() for array in state[name])
         label = name.encode() + struct.pack("<II", len(name.encode()), index)
         total += np.frombuffer(blake3(content + label).digest(2048), "<u2")
     return blake3(total.tobytes()).hexdigest()
 
 
+def initial_state(name, shape):
+    """It also sets the `weight` that passes read."""
+    w = weight[name] = initial(name, shape)
+    arrays = [w, *np.zeros((1 if is_hidden(name) else 2, *shape), f32)]
+    if train.delay:
+        weight[name] = w.copy()
+        arrays += [weight[name], w.copy()]
+    if train.gradients == "integer":
+        arrays.append(np.zeros((len(w), 1 + train.delay), f32))
+    return arrays
+
+
+def summed_gradients(state, step):
+    if train.gradients != "integer":
+        return {name: sum(map(tree, uses[name])) for name in state}
+    quanta = {name: arrays[-1] for name, arrays in state.items()}
+    if step == 1:
+        first_quanta(quanta)
+    gradient = {name: integer_sum(name, quanta[name][:, 0]) for name in state}
+    next_quanta(quanta, gradient, step)
+    return gradient
+
+
+def update(name, arrays, grad, scale, step):
+    w, before = arrays[0], arrays[0].copy()
+    if is_hidden(name):
+        muon(*arrays[:2], grad, scale, step)
+    else:
+        adamw(*arrays[:3], grad, scale, step)
+    if train.delay:
+        next_, later = arrays[-3:-1]
+        next_[:] = later
+        later[:] = w + (w - before)
+
+
 def main():
-    state = {name: np.zeros((3, *shape), f32) for name, shape, _ in parameters()}
-    for name, (w, _, _) in state.items():
-        w[:] = initial(name, w.shape)
-        weight[name] = w
+    state = {name: initial_state(name, shape) for name, shape, _ in parameters()}
     n = train.batch * data.seq
     for step in range(1, train.steps + 1):
         loss = forward_and_backward(step)
+        gradient = summed_gradients(state, step)
         parts = [gradient[name][rows].ravel() for name, _, rows in blocks()]
         norm = math.sqrt(math.fsum(rowsum(g, g).item() for g in parts)) / n
         scale = min(1, optimizer.clip / (norm + 1e-6)) / n if optimizer.clip else 1 / n
-        for name in state:
-            adamw(*state[name], gradient[name] * f32(scale), step)
+        for name, arrays in state.items():
+            update(name, arrays, gradient[name], scale, step)
         print(step, f32(loss / n), f32(norm), digest(state), flush=True)
 
 

@@ -34,12 +34,16 @@ rope_theta = 123456.789
 """
 # In int8 its slices are too short to be quantized, or ragged, or of several blocks.
 WIDE = UNTIED.replace("seq = 5", "seq = 17").replace("dim = 24", "dim = 32").replace("1401", "601")
+INTEGER = UNTIED.replace("seed = 9", 'seed = 9, gradients = "integer"')
+LATE = TIED.replace("[train]", '[train]\ngradients = "integer"\ndelay = 1')
+LATE = LATE.replace("[optimizer]", '[optimizer]\nkind = "muon"')
+NAMES = {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE: "late"}
 
 
 @pytest.mark.parametrize(
     ("text", "precision"),
-    [*product([TIED, UNTIED], ["fp32", "bf16"]), (TIED, "int8"), (WIDE, "int8")],
-    ids=lambda x: {TIED: "tied", UNTIED: "untied", WIDE: "wide"}.get(x, x),
+    [*product([TIED, UNTIED, INTEGER, LATE], ["fp32", "bf16"]), *product([TIED, WIDE], ["int8"])],
+    ids=lambda x: NAMES.get(x, x),
 )
 def test_every_step_has_the_same_bits(tmp_path, text, precision):
     config = tmp_path / "job.toml"
