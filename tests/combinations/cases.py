@@ -12,6 +12,8 @@ from tests import needs
 from tests.models import folders
 
 STEPS = 8
+INTEGER = {"train.gradients": "integer"}
+DELAY = INTEGER | {"train.delay": 1, "optimizer.kind": "muon"}
 END = 1  # the token that ends a document
 _SMALL = {"hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 4, "vocab_size": 409}
 _GATED = _SMALL | {"intermediate_size": 48, "num_key_value_heads": 2, "pad_token_id": 0}
@@ -70,10 +72,10 @@ def _from_torch(dim, vocab):
 
 
 class Case:
-    """A config as dotted keys, and its files in `folder`."""
+    """A config as dotted keys, and its files in `folder`. `fixed` keys aren't left to chance."""
 
-    def __init__(self, seed, folder, pytorch):
-        self.rng, self.folder = random.Random(seed), folder
+    def __init__(self, seed, folder, pytorch, fixed=None):
+        self.rng, self.folder, self.fixed = random.Random(seed), folder, fixed or {}
         self.numbers = np.random.default_rng(seed)
         kinds = ["llama", "llama", "gpt2", "own"] + [
             "published",
@@ -191,7 +193,8 @@ class Case:
 
     def job(self, changed=None):
         """The config's path, or for a user's model a Job; and the settings that it then lacks."""
-        keys, path = self.keys | (changed or {}), self.folder / f"job{bool(changed):d}.toml"
+        keys = self.keys | (changed or {}) | self.fixed
+        path = self.folder / f"job{bool(changed):d}.toml"
         path.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in keys.items()))
         if not self.scripted:
             return path, {}

@@ -1,7 +1,8 @@
 """Takes seeded jobs through a run's whole life on real processes, against the plain interpreter.
 
 Run as `python -m tests.combinations.sweep FOLDER SEED... [--pytorch] [--crash]`. It keeps what
-failed. With `--crash`, a rank dies in the last step after the rewind.
+failed. With `--crash`, a rank dies in the last step after the rewind. With `--integer` every job
+has integer sums, and with `--delay` a delay too.
 """
 
 import os
@@ -28,7 +29,7 @@ from samebits.layout import balancing
 from samebits.layout.balancing import LoadBalancer, fastest
 from samebits.layout.timing import Speeds
 from samebits.zero import buckets
-from tests.combinations.cases import STEPS, Case
+from tests.combinations.cases import DELAY, INTEGER, STEPS, Case
 from tests.models import folders
 from tests.training.test_balancing import random_assignment
 
@@ -193,10 +194,10 @@ class Life:
         assert (found := samebits.replay(self.at / "next", plain=True)).ok, found
 
 
-def check(seed, folder, pytorch, trap):
+def check(seed, folder, pytorch, trap, fixed):
     folder.mkdir(parents=True)
     buckets.OWNER_ELEMENTS = 4096 if seed % 3 else 64  # many buckets, as in a large model
-    life, failed = Life(Case(seed, folder, pytorch), trap), []
+    life, failed = Life(Case(seed, folder, pytorch, fixed), trap), []
     life.resume()
     checks = [life.rewind, life.fork, life.audit, life.evaluate, life.generation, life.export]
     for each in checks + [life.score, life.restart] + [life.transformers] * pytorch:
@@ -215,9 +216,10 @@ def main(folder, *words):
     folder, failed, trap = Path(folder).absolute(), 0, None
     if "--crash" in words:
         _crash_once(trap := folder / f"trap-{os.getpid()}")
+    fixed = DELAY if "--delay" in words else INTEGER if "--integer" in words else {}
     for seed in (int(word) for word in words if word.isdigit()):
         try:
-            check(seed, folder / str(seed), "--pytorch" in words, trap)
+            check(seed, folder / str(seed), "--pytorch" in words, trap, fixed)
         except Exception:
             failed += 1
             print(f"Seed {seed} failed:\n{traceback.format_exc()}", file=sys.stderr, flush=True)
