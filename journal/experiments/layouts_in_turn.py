@@ -1,6 +1,6 @@
 """Times layouts of one job on a noisy machine: all are alive, and they take one step each in turn.
 
-python journal/experiments/layouts_in_turn.py CONFIG ROUNDS TP,MICRO_BATCH[,waves] ...
+python layouts_in_turn.py CONFIG ROUNDS [KEY=VALUE ...] TP,MICRO_BATCH[,waves] ...
 
 The job is in bf16, on 16 ranks. Each layout's time is given over the first one's in the same round.
 """
@@ -18,8 +18,9 @@ from samebits.system.shared import Counters
 from samebits.training.local import with_worker
 
 RANKS = 16
-config, rounds, *names = sys.argv[1:]
-job, _ = resolve(config, ["train.precision=bf16"])
+config, rounds, *words = sys.argv[1:]
+names = [word for word in words if "=" not in word]
+job, _ = resolve(config, ["train.precision=bf16", *(word for word in words if "=" in word)])
 steps = range(1, int(rounds) + 2)
 allowed, done = Counters(len(names)), Counters(len(names))
 
