@@ -104,9 +104,16 @@ def test_between_hosts_the_largest_pass_is_taken_unless_it_fills_memory_to_the_b
 
 
 @cache
-def target(batch):
-    settings = [f"train.batch={batch}", "train.precision=int8", "train.gradients=bf16"]
+def target(batch, *more):
+    settings = [f"train.batch={batch}", "train.precision=int8", "train.gradients=bf16", *more]
     return resolve(Path(__file__).parents[2] / "benchmarks/target.toml", settings)[0].draft
+
+
+@pytest.mark.parametrize(("hosts", "ranks"), [(16, 8), (64, 16)])
+def test_with_integer_sums_and_a_delay_the_target_fits_with_a_replica_on_each_host(hosts, ranks):
+    spec = target(45, "train.gradients=integer", "train.delay=1", "optimizer.kind=muon")
+    layout = choose_layout(spec, [HostShape(ranks, 8, 29 * GIB)] * hosts, ANYTHING)
+    assert (layout.tp, layout.micro_batch, layout.recompute) == (ranks, 1, False)
 
 
 def test_a_little_more_memory_does_not_buy_a_much_larger_layout_that_is_no_faster():

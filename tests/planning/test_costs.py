@@ -14,6 +14,8 @@ from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
+BF16 = {"precision": "bf16"}
+LATE = {"gradients": "integer", "delay": 1}
 
 
 @pytest.mark.parametrize(
@@ -61,23 +63,25 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
 
 
 @pytest.mark.parametrize(
-    ("precision", "layout", "kind"),
+    ("train", "layout", "kind"),
     [
-        ("fp32", layout_of([4]), "adamw"),
-        ("bf16", layout_of([4], tp=2, micro_batch=1), "adamw"),
-        ("bf16", layout_of([2, 2]), "adamw"),
-        ("bf16", layout_of([2, 2]), "muon"),
+        ({}, layout_of([4]), "adamw"),
+        (BF16, layout_of([4], tp=2, micro_batch=1), "adamw"),
+        (BF16, layout_of([2, 2]), "adamw"),
+        (BF16, layout_of([2, 2]), "muon"),
+        ({"gradients": "integer"}, layout_of([2], micro_batch=1), "adamw"),
+        (BF16 | LATE, layout_of([2, 2], tp=2, micro_batch=1), "muon"),
     ],
 )
-def test_memory_is_never_over_the_estimate_nor_far_under_it(precision, layout, kind):
+def test_memory_is_never_over_the_estimate_nor_far_under_it(train, layout, kind):
     with ProcessPoolExecutor(1, get_context("spawn")) as fresh:  # or ranks inherit pytest's heap
-        estimated, measured = fresh.submit(memory_of, precision, layout, kind).result()
+        estimated, measured = fresh.submit(memory_of, train, layout, kind).result()
     slack = 1.25 if len(layout.ranks) > 1 else 1.15  # sockets' buffers aren't measured
     assert measured <= estimated <= slack * measured
 
 
-def memory_of(precision, layout, kind):
-    job = job_of(*llama(seq=32, layers=6, **SHAPE), Optimizer(kind), batch=8, precision=precision)
+def memory_of(train, layout, kind):
+    job = job_of(*llama(seq=32, layers=6, **SHAPE), Optimizer(kind), batch=8, **train)
 
     def work(worker):
         worker.step(1)

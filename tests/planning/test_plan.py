@@ -5,6 +5,7 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.cluster.events import Started
+from samebits.job import resolve
 from tests import jobs
 
 TARGET = jobs.ROOT / "benchmarks" / "target.toml"
@@ -36,7 +37,7 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
 
 
 def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass(monkeypatch):
-    monkeypatch.setattr("samebits.planning.costs.CORE_SECONDS_A_BYTE", 0)
+    monkeypatch.setattr("samebits.planning.steps.CORE_SECONDS_A_BYTE", 0)
     fast = plan(batch=8, rates={"link_gbit": 1e12, "jitter": 0}).now
     slow = plan(batch=8, rates={"link_gbit": 1e-3}).now
     flops = jobs.small_job().graph.flops
@@ -51,7 +52,7 @@ def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pa
 )
 def test_weights_hide_only_behind_the_forward_pass(precision, least, most, monkeypatch):
     """In float32 they are half of the bytes, and forward is a third of the compute."""
-    monkeypatch.setattr("samebits.planning.costs.CORE_SECONDS_A_BYTE", 0)
+    monkeypatch.setattr("samebits.planning.steps.CORE_SECONDS_A_BYTE", 0)
     monkeypatch.setattr("samebits.zero.all_gather.WEIGHT_DIFFERENCES", 1)
     shape = {"hosts": 64, "ranks": 1024, "memory": 1000, "tp": 16}
     shape["overrides"] = {"train.batch": 64, "train.precision": precision}
@@ -84,6 +85,24 @@ def test_each_host_may_have_its_own_rate():
         seconds([150, 75])
     command = "plan", TARGET, "--hosts", 2, "--ranks", 16, "--memory", 99, "--core-gflops", "9,6"
     assert "6 to 9 GFLOP/s a core" in jobs.samebits(*command).stdout
+
+
+def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full():
+    def planned(link=1e6, **train):
+        keys = {f"train.{key}": value for key, value in train.items()}
+        keys |= {"train.batch": 10, "optimizer.kind": "muon"}
+        rates = {"core_gflops": [10] * 6 + [5] * 2, "link_gbit": link}
+        return samebits.plan(TARGET, hosts=8, ranks=64, memory=60, rates=rates, overrides=keys)
+
+    tree, claimed = planned(), planned(gradients="integer")
+    late, slow = (planned(link, gradients="integer", delay=1) for link in (1e6, 0.01))
+    row = resolve(TARGET)[0].graph.flops / 80e9
+    assert claimed.now.compute_seconds == pytest.approx(2 * row)
+    assert late.now.compute_seconds == pytest.approx(10 / 7 * row)
+    assert late.now.step_seconds - late.now.muon_seconds == pytest.approx(10 / 7 * row, rel=0.02)
+    assert slow.now.step_seconds >= slow.now.transfer_seconds > 2 * late.now.step_seconds
+    assert claimed.now.traffic < tree.now.traffic / 3
+    assert "integer" in tree.advice and "delay" in claimed.advice and late.advice is None
 
 
 def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():

@@ -51,6 +51,8 @@ def command(config: Path, as_json: bool, **arguments: Any) -> None:
         return
     for label, value in _lines(found):
         click.echo(f"{label:<14}{value}".rstrip())
+    if found.advice:
+        click.echo(f"\n{found.advice}")
     if rates["link_gbit"] and len(found.now.layout.ranks) > 1:
         click.echo(
             f"\nTo get this layout, train with --set layout.link_gbit={rates['link_gbit']:g}"

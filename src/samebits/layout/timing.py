@@ -23,6 +23,13 @@ class Traffic(NamedTuple):
     first_weights: float  # of those, before it can begin
     forward: float  # the fraction of a pass's time
 
+    def waits(self, first: float, last: float, gradients: int, byte: float) -> float:
+        """For the link, of a replica whose first and last passes take these seconds. Weights hide
+        behind the first forward pass, and each gradient behind its last backward pass."""
+        start = max(self.first_weights * byte, self.weights * byte - first * self.forward)
+        sending = gradients * self.gradient * byte
+        return start + max(self.last_bucket * byte, sending - last * (1 - self.forward))
+
 
 def step_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speeds) -> float:
     """From the update's end until every gradient is with its owner."""
@@ -30,8 +37,7 @@ def step_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speeds) 
 
 
 def replica_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speeds) -> list[float]:
-    """Weights hide behind a replica's first forward pass, and each subtree's gradient behind its
-    last backward pass. The paces include the cores' work on one gradient, but not on more."""
+    """The paces include the cores' work on one gradient, but not on more."""
     layout, found = assignment.layout, []
     for replica, hosts in enumerate(layout.replica_hosts()):
         pace = max(speeds.paces[host] for host in hosts)
@@ -39,17 +45,12 @@ def replica_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speed
         if not passes:
             found.append(0.0)
             continue
-        forward = passes[0].leaves.size * pace * traffic.forward
-        start = max(traffic.first_weights * speeds.byte, traffic.weights * speeds.byte - forward)
-
         subtrees = len(assignment.shipped_by(hosts[0], 0))
         cores = layout.ranks[hosts[0]] * layout.threads[hosts[0]]
         compute = assignment.leaves_of(replica) * pace
         compute += (subtrees - 1) * traffic.gradient * CORE_SECONDS_A_BYTE / cores
 
-        last_leaves = sum(each.leaves.size for each in passes if each.finishes)
-        backward = last_leaves * pace * (1 - traffic.forward)
-        sending = subtrees * traffic.gradient * speeds.byte
-        tail = max(traffic.last_bucket * speeds.byte, sending - backward)
-        found.append(start + compute + tail)
+        first = passes[0].leaves.size * pace
+        last = sum(each.leaves.size for each in passes if each.finishes) * pace
+        found.append(compute + traffic.waits(first, last, subtrees, speeds.byte))
     return found

@@ -17,9 +17,8 @@ from samebits.spec import Spec
 
 # Less work than this for each weight of a pass, and waking a thread costs more than it gains.
 FLOPS_A_THREAD = 2e7
-# Among layouts this close in speed, 1% of the speed is given up for 10% less memory.
+# Among layouts this close in speed, the smallest is taken.
 TIE = 1.03
-WORTH_OF_MEMORY = 0.1
 # This fraction of a host's memory is left for the estimate's errors, which would get a rank killed.
 HEADROOM = 0.05
 # More stack levels than this, above an even assignment's, are of no use in moving rows.
@@ -29,7 +28,7 @@ SPARE_LEVELS = 2
 def choose_layout(
     spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, *, resizing: bool = False
 ) -> Layout:
-    """The fastest layout that fits in every host's memory.
+    """The smallest layout that is nearly as fast as any that fits in every host's memory.
 
     A wish for a TP degree that can't work is refused, unless the job is `resizing`: a running job
     must go on with whichever hosts are left.
@@ -75,7 +74,7 @@ def _best(fitting: Sequence[_Fit]) -> Layout:
     for fit in sorted(fitting, key=lambda fit: fit.seconds):
         layout = fit.layout
         fastest.setdefault(layout if layout.on_one_host else (layout.ranks, layout.tp), fit)
-    return min(fastest.values(), key=lambda fit: fit.seconds * fit.tensors**WORTH_OF_MEMORY).layout
+    return min(fastest.values(), key=lambda fit: fit.tensors).layout
 
 
 def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:

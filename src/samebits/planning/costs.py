@@ -1,20 +1,17 @@
-"""The cost model: a layout's memory, traffic, balance and time, from the spec alone."""
+"""The cost model: a layout's memory, traffic and balance, from the spec alone."""
 
 import math
-import random
 from collections.abc import Callable, Sequence
 from functools import cached_property
-from statistics import NormalDist, fmean
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.assignment import BatchAssignment
-from samebits.layout.balancing import fastest
 from samebits.layout.layout import Layout
-from samebits.layout.timing import CORE_SECONDS_A_BYTE, Speeds, Traffic, step_seconds
-from samebits.optim import newton_schulz, optimizer
+from samebits.layout.timing import Traffic
+from samebits.optim import optimizer
 from samebits.planning.overhead import process_bytes
 from samebits.runtime.program import activation_bytes
 from samebits.runtime.weights import copy_bytes
@@ -33,7 +30,6 @@ from samebits.zero.working_copy import bytes_of_copies
 SPARSE_COPIES = 3
 POOL_ROUNDING = 9 / 8  # an owner's pool rounds sizes up by this much at most
 CODED_BYTES = 0.7  # of each value of a host's integer sums
-DRAWS = 8  # of the hosts' speeds, for the mean step
 COST_OF_RECOMPUTING = 4 / 3
 THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 
@@ -64,23 +60,16 @@ class Balance(NamedTuple):
         return self.mean / self.most
 
 
-class StepSeconds(NamedTuple):
-    compute: float  # on the busiest replica
-    link: float  # on the busiest host
-    total: float
-    muon: float  # orthogonalizing, with its transfers, on the host that takes longest
-
-
 class CostModel:
     """One layout, with the batch assigned evenly. Making it is the slow part: ask it a lot."""
 
-    def __init__(self, spec: Spec, layout: Layout, buckets: Buckets | None = None) -> None:
+    def __init__(self, spec: Spec, layout: Layout) -> None:
         self.spec, self.layout = spec, layout
-        self._buckets = buckets or Buckets(spec.graph, layout)
+        self.buckets = Buckets(spec.graph, layout)
         self.assignment = BatchAssignment.even(layout, spec.graph.leaves)
         self._ramp = [BatchAssignment.even(layout, leaves) for leaves in spec.ramp_leaves]
-        self._homes = whole_matrices.homes(spec, layout)
-        self._matrix_bytes = [2 * sum(map(_size, each)) for each in self._homes]
+        self.homes = whole_matrices.homes(spec, layout)
+        self._matrix_bytes = [2 * sum(map(_size, each)) for each in self.homes]
         hosts = range(len(layout.ranks))
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
@@ -106,14 +95,14 @@ class CostModel:
         gradients, activations, exchange = for_sums(host)
         if owned < 1:
             exchange += owned * copy_bytes(spec.graph.parameters)
-        exchange += whole_matrices.home_bytes(self._homes[host], layout, host)
-        exchange += self._matrix_traffic(host)[0]
+        exchange += whole_matrices.home_bytes(self.homes[host], layout, host)
+        exchange += self.matrix_traffic(host)[0]
         read_here = self._copy_bytes(host, lambda info: info.copy_bytes)
         copies = bytes_of_copies(spec.graph, spec.train.delay) / copy_bytes(spec.graph.parameters)
         being_written = shards_at_once(len(layout.ranks)) * SHARD_BYTES
         tensors = Memory(
             weights=int(read_here * copies),
-            state=int(owned * (state_bytes(spec) + summed_bytes(spec.graph, self._buckets))),
+            state=int(owned * (state_bytes(spec) + summed_bytes(spec.graph, self.buckets))),
             snapshot=min(checkpoint_part(spec, layout, host), being_written),
             gradients=gradients,
             exchange=int(exchange),
@@ -128,13 +117,13 @@ class CostModel:
         ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
         rank_bytes = accumulator_bytes(graph, layout.tp) + self._sparse_bytes(1) * SPARSE_COPIES
         activations = sum(self._pass_bytes(1, rank in local) for rank in ranks)
-        summed = summed_bytes(graph, self._buckets)
+        summed = summed_bytes(graph, self.buckets)
         totals = (1 + self.spec.train.delay) * summed * len(ranks) / layout.size
         return rank_bytes * len(ranks), activations, totals + self._gradients_sent(host)
 
     def _for_the_tree(self, host: int) -> tuple[int, int, float]:
         """The same. A smaller batch's tree may have larger passes, or need more levels."""
-        layout, buckets = self.layout, self._buckets
+        layout, buckets = self.layout, self.buckets
         needs = (self._for_passes(each, host) for each in (self.assignment, *self._ramp))
         gradients, activations = max(needs, key=sum)
         waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
@@ -147,7 +136,7 @@ class CostModel:
         return gradients, activations, exchange
 
     def _dense_in(self, bucket: int) -> int:
-        return sum(self._dense_sizes[use] for use in self._buckets.buckets[bucket].uses)
+        return sum(self._dense_sizes[use] for use in self.buckets.buckets[bucket].uses)
 
     def _for_passes(self, assignment: BatchAssignment, host: int) -> tuple[int, int]:
         """The bytes of the host's gradients, and of its activations."""
@@ -155,11 +144,11 @@ class CostModel:
         gradients = activations = 0
         for rank in layout.ranks_on(host):
             passes = assignment.micro_batches(rank // layout.tp)
-            written = self._buckets.written_by(passes)
-            gradients += self._buckets.dtype.itemsize * sum(written.values())
+            written = self.buckets.written_by(passes)
+            gradients += self.buckets.dtype.itemsize * sum(written.values())
             if passes:
                 leaves = max(each.leaves.size for each in passes)
-                kinds = {(each.leaves.size, self._buckets.lent_to(each)) for each in passes}
+                kinds = {(each.leaves.size, self.buckets.lent_to(each)) for each in passes}
                 activations += max(
                     self._pass_bytes(size, rank in local, loan) for size, loan in kinds
                 )
@@ -172,27 +161,21 @@ class CostModel:
         graph = self.spec.graph
         tokens = max((math.prod(field.shape) for field in graph.fields.values()), default=1)
         lookups = leaves * graph.leaf_rows * tokens
-        tables = (x for use, x in zip(graph.uses, self._buckets.shapes, strict=True) if use.sparse)
+        tables = (x for use, x in zip(graph.uses, self.buckets.shapes, strict=True) if use.sparse)
         return sum(4 * min(rows, lookups // self.layout.tp) * width for rows, width in tables)
 
-    def _matrix_traffic(self, host: int) -> tuple[float, float]:
+    def matrix_traffic(self, host: int) -> tuple[float, float]:
         """For Muon, the bytes that `host` sends as an owner, and those that it sends as a home."""
         owned, own = self.layout.ranks[host] / self.layout.size, self._matrix_bytes[host]
         return (sum(self._matrix_bytes) - own) * owned, own * (1 - owned)
 
-    def _muon_seconds(self, host: int, speeds: Speeds) -> float:
-        """Nothing hides the way there, the products, or the way back."""
-        flops = sum(newton_schulz.flops(info.shape) for info in self._homes[host])
-        leaves = flops / self.layout.ranks[host] / leaf_seconds(self.spec.graph, self.layout, 1)
-        return leaves * speeds.paces[host] + 2 * max(self._matrix_traffic(host)) * speeds.byte
-
     def level_bytes(self, host: int) -> int:
         """What one more stack level for every replica would take."""
-        return self._buckets.dtype.itemsize * self._buckets.dense_size * self.layout.ranks[host]
+        return self.buckets.dtype.itemsize * self.buckets.dense_size * self.layout.ranks[host]
 
     def moving_bytes(self, host: int, levels: int) -> int:
         """What the host takes more, if each replica gets a full micro-batch and so many levels."""
-        layout, memory, buckets = self.layout, self.memory(host), self._buckets
+        layout, memory, buckets = self.layout, self.memory(host), self.buckets
         leaves = min(layout.micro_batch, self.spec.graph.leaves)
         rank = self._pass_bytes(leaves, layout.groups_fit_on(host))
         rank += buckets.ring_size * buckets.dtype.itemsize
@@ -217,7 +200,7 @@ class CostModel:
         activations of a replica that spans hosts."""
         owned = self.layout.ranks[host] / self.layout.size
         weights = owned * (sum(self._weights_received) - self._weights_received[host])
-        return int(self._gradients_sent(host) + weights + sum(self._matrix_traffic(host)))
+        return int(self._gradients_sent(host) + weights + sum(self.matrix_traffic(host)))
 
     def _gradients_sent(self, host: int) -> float:
         graph, layout = self.spec.graph, self.layout
@@ -236,30 +219,6 @@ class CostModel:
         replicas = self.layout.replicas
         most = max(map(self.assignment.leaves_of, range(replicas)))
         return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
-
-    def step(
-        self, speeds: Speeds, jitter: float, cores: int, leaves: int | None = None
-    ) -> StepSeconds:
-        """With the rows that balancing settles on, for hosts that have `speeds` when alone.
-
-        `jitter` is the standard deviation of a pace from step to step, as a fraction.
-        """
-        layout, leaves = self.layout, leaves or self.spec.graph.leaves
-        traffic = traffic_of(self.spec.graph, layout, self._buckets)
-        network = (traffic.weights + traffic.gradient) * CORE_SECONDS_A_BYTE / cores
-        more = network * min(1, layout.replicas / leaves)
-        beside = speeds._replace(paces=tuple(pace + more for pace in speeds.paces))
-        assignment = fastest(BatchAssignment.even(layout, leaves), traffic, beside)
-        compute = max(
-            assignment.leaves_of(replica) * speeds.paces[host]
-            for replica, hosts in enumerate(layout.replica_hosts())
-            for host in hosts
-        )
-        subtrees = max(len(assignment.shipped_by(host, 0)) for host in self.hosts)
-        link = (traffic.weights + subtrees * traffic.gradient) * speeds.byte
-        muon = max(self._muon_seconds(host, speeds) for host in self.hosts)
-        seconds = _mean_step(assignment, traffic, beside, jitter)
-        return StepSeconds(compute, link, seconds + muon, muon)
 
     def _most_waiting(self, tp_rank: int) -> int:
         """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
@@ -308,21 +267,6 @@ def traffic_of(graph: Graph, layout: Layout, buckets: Buckets) -> Traffic:
     )
 
 
-def _mean_step(
-    assignment: BatchAssignment, traffic: Traffic, speeds: Speeds, jitter: float
-) -> float:
-    """It is longer than with steady speeds, since some host or other is late in each step."""
-    hosts, chance = len(speeds.paces), random.Random(0)
-    spread = [NormalDist().inv_cdf((at + 0.5) / hosts) * jitter for at in range(hosts)]
-
-    def draw() -> float:
-        pairs = zip(speeds.paces, chance.sample(spread, hosts), strict=True)
-        paces = tuple(pace * math.exp(by) for pace, by in pairs)
-        return step_seconds(assignment, traffic, speeds._replace(paces=paces))
-
-    return fmean(draw() for _ in range(DRAWS if jitter else 1))
-
-
 def _most_waiting(assignment: BatchAssignment, hosts: Sequence[int], tp_rank: int) -> int:
     """Subtrees may come in any order, unless each is a whole wave, for which all replicas work."""
     root, nodes = assignment.root, [x for h in hosts for x in assignment.shipped_by(h, tp_rank)]
@@ -358,7 +302,8 @@ def least_traffic(spec: Spec, hosts: int) -> int:
 
 
 def checkpoint_bytes(spec: Spec) -> int:
-    return sum(4 * _size(info) * optimizer.slots(spec, info) for info in spec.graph.parameters)
+    shapes = (optimizer.state_shapes(spec, info, info.shape[0]) for info in spec.graph.parameters)
+    return 4 * sum(math.prod(shape) for each in shapes for shape in each)
 
 
 def checkpoint_part(spec: Spec, layout: Layout, host: int) -> int:

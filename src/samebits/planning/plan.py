@@ -5,6 +5,7 @@ Layout, memory, traffic and balance are the trainer's own. Times are projections
 
 import math
 from collections.abc import Mapping
+from functools import partial
 from os import PathLike
 from typing import Annotated, cast
 
@@ -26,6 +27,7 @@ from samebits.planning.costs import (
     least_traffic,
     slowdown,
 )
+from samebits.planning.steps import expected_step
 from samebits.spec import Spec
 from samebits.store.entries import Retention, RunState
 from samebits.store.retention import MOST_FALLBACKS, retention_for, save_interval
@@ -38,6 +40,7 @@ USUAL_LINK_GBIT = 10.0
 _GFLOPS = {"fp32": 60.0, "bf16": 60.0, "int8": 75.0}
 _GFLOPS_WITH_BF16_INSTRUCTIONS = {"fp32": 60.0, "bf16": 100.0, "int8": 125.0}
 _MOST_RANKS = 16_384
+_MANY_HOSTS = 8
 _DAY = 86_400
 _COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
 _RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
@@ -118,7 +121,7 @@ class Plan(Struct, frozen=True):
     fraction of the time that is left for training, and `saving` to the rest of that estimate.
     `checkpoint_interval` and `seconds_a_preemption` are those of the most preemptions.
     `stored_bytes` is the most that the store will hold. `epochs` are those of each source of a
-    mixture, or of all the "data".
+    mixture, or of all the "data". `advice` names keys of the spec that may be worth a try.
     """
 
     parameters: int
@@ -136,6 +139,7 @@ class Plan(Struct, frozen=True):
     saving: dict[int, Saving]
     stored_bytes: int
     epochs: dict[str, float]
+    advice: str | None
 
 
 def plan(
@@ -194,7 +198,16 @@ def plan(
         saving,
         _most_checkpoints(spec, settings) * checkpoint_bytes(spec),
         spec.epochs(job.data),
+        _advice(spec, hosts),
     )
+
+
+def _advice(spec: Spec, hosts: int) -> str | None:
+    if hosts > 1 and not spec.graph.integer_sums:
+        return 'On several hosts, and above all on uneven ones, try train.gradients = "integer".'
+    if hosts >= _MANY_HOSTS and not spec.train.delay:
+        return "On many hosts, for a run of many thousand steps with Muon, try train.delay = 1."
+    return None
 
 
 def _usual_gflops(spec: Spec, wishes: LayoutWishes) -> float:
@@ -212,8 +225,8 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
     byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
     speeds = Speeds(tuple(leaf / rate for rate in gflops), byte)
-    step = costs.step(speeds, rates.jitter, host.cores)
-    seconds = {x: costs.step(speeds, rates.jitter, host.cores, x).total for x in spec.ramp_leaves}
+    step = partial(expected_step, costs, speeds, rates.jitter, host.cores)
+    seconds = {leaves: step(leaves).total for leaves in spec.ramp_leaves}
     traffic = max(map(costs.traffic, costs.hosts))
     return Situation(
         layout,
@@ -223,7 +236,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
         least_traffic(spec, len(costs.hosts)),
         balance.most * spec.graph.leaf_rows,
         balance.efficiency,
-        *step,
+        *step(spec.graph.leaves),
         tuple(RampStage(last, rows, seconds[spec.leaves(last)]) for last, rows in spec.train.ramp),
     )
 
