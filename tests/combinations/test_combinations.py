@@ -5,9 +5,12 @@ import sys
 
 import pytest
 
+SEEDS = ["2100", "2200", "2300", "6101", "6200", "6201"]
 
-@pytest.mark.parametrize("seed", [2100, 2200, 2300, 6101, 6200, 6201])
-def test_combined_features_keep_their_bits_through_a_runs_life(tmp_path, seed):
-    command = [sys.executable, "-m", "tests.combinations.sweep", str(tmp_path), str(seed)]
+
+@pytest.mark.parametrize("words", [*SEEDS, "2 --integer", "5 --integer", "11 --delay --crash"])
+def test_combined_features_keep_their_bits_through_a_runs_life(tmp_path, words):
+    seed, *options = words.split()
+    command = [sys.executable, "-m", "tests.combinations.sweep", str(tmp_path), seed, *options]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     assert done.returncode == 0 and f"Seed {seed} passed." in done.stderr, done.stdout + done.stderr

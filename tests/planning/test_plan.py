@@ -101,7 +101,7 @@ def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full()
     assert late.now.compute_seconds == pytest.approx(10 / 7 * row)
     assert late.now.step_seconds - late.now.muon_seconds == pytest.approx(10 / 7 * row, rel=0.02)
     assert slow.now.step_seconds >= slow.now.transfer_seconds > 2 * late.now.step_seconds
-    assert claimed.now.traffic < tree.now.traffic / 3
+    assert claimed.now.traffic < tree.now.traffic - 2 * tree.parameters
     assert "integer" in tree.advice and "delay" in claimed.advice and late.advice is None
 
 
