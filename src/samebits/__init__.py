@@ -13,6 +13,7 @@ _HOMES = {
     "api.template": ["init"],
     "api.tracking": ["TensorBoard"],
     "api.training": ["join", "train"],
+    "audit.amend": ["amend"],
     "audit.branch": ["fork", "prune", "readmit", "rewind", "skip_damaged"],
     "audit.diff": ["diff"],
     "audit.history": ["committed_steps"],

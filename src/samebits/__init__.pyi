@@ -8,6 +8,7 @@ from samebits.api.template import init as init
 from samebits.api.tracking import TensorBoard as TensorBoard
 from samebits.api.training import join as join
 from samebits.api.training import train as train
+from samebits.audit.amend import amend as amend
 from samebits.audit.branch import fork as fork
 from samebits.audit.branch import prune as prune
 from samebits.audit.branch import readmit as readmit

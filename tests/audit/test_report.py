@@ -72,7 +72,7 @@ def test_a_damaged_run_gets_a_report_that_says_so(run, tmp_path):
     harmed = [max(run.glob("log/*/*.json")), *run.glob("specs/*")]
     for path in harmed:
         flip(path, 100)
-    assert command("report", run, "--checkpoints", "-o", tmp_path / "new/page.html").returncode == 3
+    assert command("report", run, "-o", tmp_path / "new/page.html").returncode == 3
     text = Page(tmp_path / "new/page.html").text
     assert "Damaged: 2 problems" in text and all(str(path) in text for path in harmed)
     assert command("report", run, "-o", tmp_path / "page.json").returncode == 2

@@ -17,7 +17,7 @@ from samebits.system.signals import fatal_by_default
 
 COMMANDS = (
     *("init", "prepare", "plan", "train", "join", "reference"),
-    *("status", "log", "rows", "trace", "rewind", "readmit", "prune", "fork"),
+    *("status", "log", "rows", "trace", "amend", "rewind", "readmit", "prune", "fork"),
     *("eval", "score", "generate", "export"),
     *("verify", "replay", "inspect", "diff", "report"),
 )
