@@ -1,0 +1,109 @@
+"""How long `plan` expects a step to take. journal/cost-model.md compares it with real runs."""
+
+import heapq
+import math
+import random
+from collections.abc import Callable
+from functools import partial
+from statistics import NormalDist, fmean
+from typing import NamedTuple
+
+from samebits.layout.assignment import BatchAssignment
+from samebits.layout.balancing import fastest
+from samebits.layout.layout import Layout
+from samebits.layout.timing import CORE_SECONDS_A_BYTE, Speeds, Traffic, step_seconds
+from samebits.optim import newton_schulz
+from samebits.planning.costs import CostModel, leaf_seconds, traffic_of
+
+DRAWS = 8  # of the hosts' speeds, for the mean step
+
+
+class StepSeconds(NamedTuple):
+    compute: float  # on the busiest replica, or with a delay on the average one
+    link: float  # on the busiest host
+    total: float
+    muon: float  # what orthogonalizing adds to the step
+
+
+def expected_step(
+    costs: CostModel, speeds: Speeds, jitter: float, cores: int, leaves: int
+) -> StepSeconds:
+    """For hosts that have `speeds` when alone, and so many `cores`.
+
+    `jitter` is the standard deviation of a pace from step to step, as a fraction.
+    """
+    spec, layout = costs.spec, costs.layout
+    traffic = traffic_of(spec.graph, layout, costs.buckets)
+    network = (traffic.weights + traffic.gradient) * CORE_SECONDS_A_BYTE / cores
+    more = network * min(1, layout.replicas / leaves)
+    beside = speeds._replace(paces=tuple(pace + more for pace in speeds.paces))
+
+    if spec.graph.integer_sums:
+        counts, gradients = _claimed(layout, leaves, beside), 1
+        passes = _mean(partial(_claimed_seconds, layout, counts, traffic), beside, jitter)
+    else:
+        assignment = fastest(BatchAssignment.even(layout, leaves), traffic, beside)
+        counts = list(map(assignment.leaves_of, range(layout.replicas)))
+        gradients = max(len(assignment.shipped_by(host, 0)) for host in costs.hosts)
+        passes = _mean(partial(step_seconds, assignment, traffic), beside, jitter)
+    link = (traffic.weights + gradients * traffic.gradient) * speeds.byte
+
+    # Nothing hides the matrices' way to their homes, the products, or the way back.
+    products = [_muon_seconds(costs, host, speeds) for host in costs.hosts]
+    ways = 2 * max(max(costs.matrix_traffic(host)) for host in costs.hosts) * speeds.byte
+    muon = max(products) + ways
+    if not spec.train.delay:
+        paces = _by_replica(layout, speeds)
+        compute = max(count * pace for count, pace in zip(counts, paces, strict=True))
+        return StepSeconds(compute, link, passes + muon, muon)
+
+    # Nobody waits, unless the link is full, or a whole step takes longer than two steps' work.
+    busy = _flowing(layout, leaves, beside) + fmean(products)
+    total = max(busy, link + ways, (passes + muon) / 2)
+    return StepSeconds(_flowing(layout, leaves, speeds), link, total, fmean(products))
+
+
+def _by_replica(layout: Layout, speeds: Speeds) -> list[float]:
+    return [max(speeds.paces[host] for host in hosts) for hosts in layout.replica_hosts()]
+
+
+def _flowing(layout: Layout, leaves: int, speeds: Speeds) -> float:
+    """The leaves over the replicas' summed rates."""
+    return leaves / sum(1 / pace for pace in _by_replica(layout, speeds))
+
+
+def _claimed(layout: Layout, leaves: int, speeds: Speeds) -> list[int]:
+    """How many leaves each replica takes, if each goes to the one that would finish it first."""
+    paces, counts = _by_replica(layout, speeds), [0] * layout.replicas
+    ends = sorted((pace, replica) for replica, pace in enumerate(paces))
+    for _ in range(leaves):
+        end, replica = ends[0]
+        counts[replica] += 1
+        heapq.heapreplace(ends, (end + paces[replica], replica))
+    return counts
+
+
+def _claimed_seconds(layout: Layout, counts: list[int], traffic: Traffic, speeds: Speeds) -> float:
+    return max(
+        count * pace + traffic.waits(pace, pace, 1, speeds.byte)
+        for count, pace in zip(counts, _by_replica(layout, speeds), strict=True)
+        if count
+    )
+
+
+def _muon_seconds(costs: CostModel, host: int, speeds: Speeds) -> float:
+    flops = sum(newton_schulz.flops(info.shape) for info in costs.homes[host])
+    leaves = flops / costs.layout.ranks[host] / leaf_seconds(costs.spec.graph, costs.layout, 1)
+    return leaves * speeds.paces[host]
+
+
+def _mean(seconds: Callable[[Speeds], float], speeds: Speeds, jitter: float) -> float:
+    """It is longer than with steady speeds, since some host or other is late in each step."""
+    hosts, chance = len(speeds.paces), random.Random(0)
+    spread = [NormalDist().inv_cdf((at + 0.5) / hosts) * jitter for at in range(hosts)]
+
+    def draw() -> float:
+        pairs = zip(speeds.paces, chance.sample(spread, hosts), strict=True)
+        return seconds(speeds._replace(paces=tuple(pace * math.exp(by) for pace, by in pairs)))
+
+    return fmean(draw() for _ in range(DRAWS if jitter else 1))
