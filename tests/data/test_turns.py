@@ -240,3 +240,11 @@ def test_an_answer_may_open_the_chat(tmp_path, check):
     for system in [], CALLING[:1]:
         targets = prepared(tmp_path, {"messages": system + messages})[1]
         assert targets == ["<b>1</b><done>\n", "2<done>\n"]
+
+
+def test_messages_as_text_are_never_taken_for_prose(tmp_path):
+    save(tmp_path, PLAIN)
+    messages = [{"id": 7} | message for message in chat("a", "1")]
+    assert prepared(tmp_path, {"messages": json.dumps(messages)})[1] == ["1<done>\n"]
+    with pytest.raises(Refused, match="not valid JSON"):
+        prepared(tmp_path, {"messages": repr(messages)})

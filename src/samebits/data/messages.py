@@ -14,7 +14,11 @@ BESIDE = ("tools", "functions", "system", "chat_template_kwargs")  # fields that
 REASONING = ("reasoning_content", "thinking", "reasoning")
 ROLES = ("system", "user", "assistant", "tool")
 _SWITCHES = ("weight", "train", "training", "loss")  # 0 or false keeps a message as mere context
-_AS_JSON = re.compile(r'\s*\[\s*\{\s*"(role|content|from|value)"\s*:')
+# Messages as text. In Python's quotes they are no JSON, and are refused rather than taken for prose.
+_KEY = r"""["'](?:{})["']\s*:"""
+_AS_JSON = re.compile(
+    rf"(?s)\s*\[\s*\{{(?=.*?{_KEY.format('role|from')})(?=.*?{_KEY.format('content|value')})"
+)
 _OTHER_NAMES = {
     **dict.fromkeys(("human", "prompter"), "user"),
     **dict.fromkeys(("gpt", "chatgpt", "bard", "bing", "model", "bot", "ai"), "assistant"),
