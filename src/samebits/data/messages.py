@@ -14,7 +14,7 @@ BESIDE = ("tools", "functions", "system", "chat_template_kwargs")  # fields that
 REASONING = ("reasoning_content", "thinking", "reasoning")
 ROLES = ("system", "user", "assistant", "tool")
 _SWITCHES = ("weight", "train", "training", "loss")  # 0 or false keeps a message as mere context
-# Messages as text. In Python's quotes they are no JSON, and are refused rather than taken for prose.
+# Messages as text. Those in Python's quotes are then refused, and not taken for prose.
 _KEY = r"""["'](?:{})["']\s*:"""
 _AS_JSON = re.compile(
     rf"(?s)\s*\[\s*\{{(?=.*?{_KEY.format('role|from')})(?=.*?{_KEY.format('content|value')})"
