@@ -47,9 +47,9 @@ def fetched(monkeypatch):
     """The size of each range that this process fetches, and whether it waited for the request."""
     seen, read = [], bucket.Remote.read
 
-    def noted(remote, start, stop):
+    def noted(remote, start, stop, *patience):
         seen.append((stop - start, threading.current_thread() is threading.main_thread()))
-        return read(remote, start, stop)
+        return read(remote, start, stop, *patience)
 
     monkeypatch.setattr(bucket.Remote, "read", noted)
     return seen

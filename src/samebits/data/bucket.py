@@ -3,32 +3,33 @@
 import io
 import os
 import posixpath
-import threading
 from collections import OrderedDict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field, replace
-from datetime import timedelta
 from fnmatch import fnmatchcase
+from functools import cached_property
 from glob import has_magic
 from pathlib import Path, PurePosixPath
 from time import monotonic, sleep
-from typing import Any, BinaryIO
+from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
 
 from samebits import userfiles
 from samebits.errors import Refused, Rejected, Unavailable
 
+if TYPE_CHECKING:
+    from samebits.transport.bucket import Bucket
+
+Answer = TypeVar("Answer")
+
 SCHEME = "s3://"
 REQUESTS = 16  # that a process has under way at a time
-_PATIENCE = 30  # seconds, for an answer
+_TIMEOUT = 30  # seconds, for an answer
+_FIRST_PATIENCE = 3  # seconds that a listing or a header is asked for
 _OUTAGE = 120  # seconds that a needed range is asked for. A host that is cut off holds all up.
 _MOST_AHEAD = 1024  # ranges that wait to be read
 _MOST_KEPT = 16  # ranges that were read, and that the next rows of a held-out set are in
-
-
-class _Denied(Refused):
-    """The keys, the region or the name are not accepted."""
 
 
 class _Bucket:
@@ -36,38 +37,38 @@ class _Bucket:
 
     def __init__(self, url: str) -> None:
         self.url = url
-        self._client: Any = None
-        self._lock = threading.Lock()
-        self._folders: dict[str, tuple[dict[str, int], list[str]]] = {}
+        self._folders: dict[str, tuple[dict[str, int], Sequence[str]]] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Bucket, (self.url,)
 
-    @contextmanager
-    def asked(self, key: str) -> Iterator[Any]:
-        """The client, with its failures named after `key`."""
-        try:
-            from samebits.transport import s3
-        except ModuleNotFoundError:
-            raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
-        retries: Any = {"max_retries": 3, "retry_timeout": timedelta(seconds=_PATIENCE)}
-        try:
-            with s3.translated(self.url):
-                with self._lock:
-                    self._client = self._client or s3.connect(self.url, _PATIENCE, retries)
-                yield self._client
-        except OSError as error:
-            kind = _Denied if isinstance(error, Rejected) else Unavailable
-            raise kind(f"Can't read {self.url}/{key}: {error}.") from None
+    def ask(self, key: str, request: Callable[["Bucket"], Answer], patience: float) -> Answer:
+        """Tries for `patience` seconds. Only in mid-run is a denial expected to pass."""
+        deadline = monotonic() + patience
+        while True:
+            try:
+                return request(self._client)
+            except OSError as error:
+                problem = f"Can't read {self.url}/{key}: {error}."
+                if isinstance(error, Rejected) and patience <= _FIRST_PATIENCE:
+                    raise Refused(problem) from None
+                if monotonic() >= deadline:
+                    raise Unavailable(f"{problem} It was tried for {patience} s.") from None
+            sleep(1)
 
-    def listed(self, folder: str) -> tuple[dict[str, int], list[str]]:
+    def listed(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
         """The sizes of a folder's files by key, and its folders. One request spares thousands."""
         if folder not in self._folders:
-            with self.asked(folder) as client:
-                found = client.list_with_delimiter(folder or None)
-            sizes = {item["path"]: item["size"] for item in found["objects"]}
-            self._folders[folder] = sizes, found["common_prefixes"]
+            self._folders[folder] = self.ask(folder, lambda c: c.listing(folder), _FIRST_PATIENCE)
         return self._folders[folder]
+
+    @cached_property
+    def _client(self) -> "Bucket":
+        try:
+            from samebits.transport.bucket import Bucket
+        except ModuleNotFoundError:
+            raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
+        return Bucket(self.url, _TIMEOUT)
 
 
 @dataclass(frozen=True)
@@ -106,30 +107,20 @@ class Remote:
             raise Refused(f"There is no file {self}.")
         return self._siblings()[self._key]
 
-    def read(self, start: int, stop: int) -> bytes:
+    def read(self, start: int, stop: int, patience: float = 0) -> bytes:
         """These bytes, or fewer if the object ends among them."""
-        if start >= stop:
-            return b""
-        with self._bucket.asked(self._key) as client:
-            try:
-                return bytes(client.get_range(self._key, start=start, end=stop))
-            except FileNotFoundError:
-                raise Refused(f"Can't read {self}: it is gone. Restore the file.") from None
-            except Exception as error:
-                if "416 Range Not Satisfiable" not in str(error):  # It ends before them.
-                    raise
-        return b""
+
+        def request(client: "Bucket") -> bytes:
+            data = bytes(client.read_range(self._key, start, stop))
+            if start < stop and not data and client.size(self._key) is None:
+                raise Refused(f"Can't read {self}: it is gone. Restore the file.")
+            return data
+
+        return self._bucket.ask(self._key, request, patience)
 
     def read_patiently(self, start: int, stop: int) -> bytes:
         """`read`, of a file that has been read before, so that a failure or a denial may pass."""
-        deadline = monotonic() + _OUTAGE
-        while True:
-            try:
-                return self.read(start, stop)
-            except (Unavailable, _Denied) as error:
-                if monotonic() >= deadline:
-                    raise Unavailable(f"{error} It was tried for {_OUTAGE} s.") from None
-            sleep(1)
+        return self.read(start, stop, _OUTAGE)
 
     @property
     def _key(self) -> str:
@@ -194,7 +185,7 @@ class _Reader(io.RawIOBase):
         return self._at
 
     def readinto(self, buffer: Any) -> int:
-        data = self._remote.read(self._at, min(self._at + len(buffer), self._size))
+        data = self._remote.read(self._at, min(self._at + len(buffer), self._size), _FIRST_PATIENCE)
         buffer[: len(data)] = data
         self._at += len(data)
         return len(data)

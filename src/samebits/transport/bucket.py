@@ -1,4 +1,4 @@
-"""A store in an S3-compatible bucket, or in a container of Azure Blob Storage."""
+"""The client of an S3-compatible bucket or an Azure container, for stores and for token files."""
 
 import os
 import queue
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from obstore import ObjectMeta
     from obstore.store import BackoffConfig, ObjectStore, RetryConfig
 
-    from samebits.store.versions import Versions
+    from samebits.transport.versions import Versions
 
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
@@ -80,34 +80,38 @@ class Bucket:
             return bytes(reply.bytes())
         return None
 
-    def read_into(self, name: str, offset: int, parts: Sequence[memoryview]) -> int:
-        end = offset + sum(map(len, parts))
-        if end == offset:
-            return 0
-        done = 0
+    def read_range(self, name: str, start: int, end: int) -> memoryview:
+        """These bytes, or as many of them as there are."""
         with self._translated(), suppress(FileNotFoundError):
             try:
-                data = memoryview(obstore.get_range(self._client, name, start=offset, end=end))
+                if start < end:
+                    return memoryview(obstore.get_range(self._client, name, start=start, end=end))
             except exceptions.GenericError:
                 # A range that ends past the end comes back short; one that starts there fails.
-                if offset >= (self.size(name) or 0):
-                    return 0
-                raise
-            for part in parts:
-                piece = data[done : done + len(part)]
-                part[: len(piece)] = piece
-                done += len(piece)
+                if start < (self.size(name) or 0):
+                    raise
+        return memoryview(b"")
+
+    def read_into(self, name: str, offset: int, parts: Sequence[memoryview]) -> int:
+        data, done = self.read_range(name, offset, offset + sum(map(len, parts))), 0
+        for part in parts:
+            piece = data[done : done + len(part)]
+            part[: len(piece)] = piece
+            done += len(piece)
         return done
 
     def size(self, name: str) -> int | None:
         return head["size"] if (head := self._head(name)) else None
 
-    def list(self, folder: str, prefixes: bool) -> list[str]:
+    def listing(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
+        """The sizes of a folder's files by their whole names, and its folders."""
         with self._translated():
             found = obstore.list_with_delimiter(self._client, folder or None)
-        paths = {item["path"] for item in found["objects"]}
-        if prefixes:
-            paths.update(found["common_prefixes"])
+        return {item["path"]: item["size"] for item in found["objects"]}, found["common_prefixes"]
+
+    def list(self, folder: str, prefixes: bool) -> list[str]:
+        files, folders = self.listing(folder)
+        paths = {*files, *folders} if prefixes else files
         return [path.rpartition("/")[2] for path in paths]
 
     def delete(self, name: str) -> None:
@@ -131,7 +135,7 @@ class Bucket:
 
     @cached_property
     def _versions(self) -> "Versions":
-        from samebits.store.versions import Versions  # botocore is slow to import
+        from samebits.transport.versions import Versions  # botocore is slow to import
 
         return Versions(self._url, getattr(self._client, "config", {}), self._timeout)
 
