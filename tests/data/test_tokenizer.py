@@ -155,6 +155,8 @@ def test_a_run_keeps_what_transformers_built(tmp_path, monkeypatch):
     samebits.train_reference(path, run)
     assert samebits.replay(run, plain=True).ok
     assert tokens(Trained.from_run(run).load_tokenizer(), SAMPLES[2]) == wanted
+    samebits.report(run, page := tmp_path / "report.html")
+    assert "data.tokenizer_rules" in page.read_text() and "tokenizer_built" not in page.read_text()
 
 
 def test_another_process_gives_the_same_answer(tmp_path, monkeypatch):

@@ -186,3 +186,17 @@ def test_the_named_held_out_sets_are_scored_as_in_the_log(tmp_path):
     with pytest.warns(UserWarning, match="prose is left out"):
         (left,) = evaluate(run, ranks=1).sets.values()
     assert left.data == "held-out set web, which has changed since the run began"
+
+
+def test_a_mixture_that_trains_across_documents_may_hold_such_rows_out(tmp_path):
+    def packed(name):
+        (path := tmp_path / f"{name}.jsonl").write_text(f'{{"text": "{name}"}}\n' * 20)
+        done = samebits.prepare(path, tmp_path / f"{name}.npy", pack=True)
+        return samebits.Tokens(done.path, seq=4, vocab=256)
+
+    model = Llama(LlamaConfig(dim=8, layers=1, heads=2, ffn=8, vocab=256))
+    data = samebits.Mixture(a=(packed("a"), 1), b=(packed("b"), 1))
+    job = samebits.Job(model, data, samebits.Train(steps=1, batch=2), held_out=packed("c"))
+    samebits.train_reference(job, run := tmp_path / "run")
+    logged = samebits.committed_steps(run)[-1].eval_loss
+    assert logged == evaluate(run, job.held_out, ranks=1).loss

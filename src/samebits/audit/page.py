@@ -295,7 +295,8 @@ def _fingerprints(facts: Report) -> _Html:
     }
     hashes = ((label, _tag("code", value)) for label, value in rows.items() if value)
     kept = [("kept checkpoints", ", ".join(map(str, facts.kept)) or "none")]
-    sources = _flatten({"data": facts.sources.get("data")})
+    # A tokenizer's record can hold its whole vocabulary.
+    sources = _flatten({"data": facts.sources.get("data", {}) | {"tokenizer_built": None}})
     return _section("Fingerprints and data", _table([*hashes, *sources, *kept]))
 
 

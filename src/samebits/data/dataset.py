@@ -1,7 +1,7 @@
 """What a dataset is, and the order in which its rows are trained on."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from samebits.arithmetic import random
 from samebits.arithmetic.tree import Span
+from samebits.data.bucket import File
 from samebits.data.chunks import Memo, fingerprint_of
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
@@ -26,6 +27,7 @@ class Dataset(ABC):
     """Numbered rows that never change. Each has the same named fields."""
 
     fields: Mapping[str, Field]
+    paths: Sequence[File] = ()  # of the token files that it reads
     remote = False  # whether a read waits for a bucket, so that `prefetch` helps
 
     @abstractmethod
@@ -65,6 +67,7 @@ class Rows(Dataset):
 
     def __init__(self, whole: Dataset, span: Span) -> None:
         self.fields, self.remote = whole.fields, whole.remote
+        self.paths = whole.paths
         self._whole = whole
         self._span = span
 

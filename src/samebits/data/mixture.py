@@ -31,6 +31,7 @@ class Joined(Dataset):
                     f"The source {name} has the fields {dict(source.fields)}, but "
                     f"{self._names[0]} has {dict(self.fields)}. All must have the same."
                 )
+        self.paths = [path for source in sources.values() for path in source.paths]
         self.remote = any(source.remote for source in sources.values())
         self._starts = np.array([0, *accumulate(map(len, self.sources.values()))])
 

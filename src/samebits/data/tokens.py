@@ -259,8 +259,7 @@ def unread_boundaries(training: Dataset, sets: Iterable[Dataset]) -> str | None:
     """Why a set's loss would be wrong, if it has packed documents and the training data doesn't."""
 
     def packed(dataset: Dataset) -> list[File]:
-        paths = dataset.paths if isinstance(dataset, Tokens) else ()
-        return [path for path in paths if documents_beside(path).exists()]
+        return [path for path in dataset.paths if documents_beside(path).exists()]
 
     found = [path for each in sets if "documents" not in each.fields for path in packed(each)]
     if not found or packed(training):
