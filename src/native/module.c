@@ -1,6 +1,7 @@
 // The Python module: binding a kernel to its arrays, the choice of instruction set, and waiting.
 #include "check.h"
 #include "differences.h"
+#include "exponents.h"
 #include "integers.h"
 #include "processor.h"
 #include "thread_pool.h"
@@ -261,6 +262,10 @@ static PyMethodDef functions[] = {
      "pack_differences(old, new, codes, low, high): the number of escapes."},
     {"add_differences", differences_add, METH_VARARGS,
      "add_differences(words, codes, low, high): the number of escapes used."},
+    {"split_exponents", exponents_split, METH_VARARGS,
+     "split_exponents(values, width, codes, side): the bytes written to side."},
+    {"join_exponents", exponents_join, METH_VARARGS,
+     "join_exponents(values, width, rest, codes, side): the bytes used of side."},
     {"pack_integers", integers_pack, METH_VARARGS,
      "pack_integers(values, codes, escapes): the number of escapes."},
     {"add_integers", integers_add, METH_VARARGS, "add_integers(sums, codes, escapes)"},

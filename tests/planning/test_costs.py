@@ -11,6 +11,7 @@ from samebits.config import Optimizer
 from samebits.planning.costs import CostModel, least_traffic
 from samebits.planning.overhead import AGENT_BYTES
 from samebits.training.host_memory import HostMemory
+from samebits.zero import exponents
 from tests.training.harness import job_of, layout_of, llama, on_workers
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
@@ -28,9 +29,7 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout, mo
 
     def work(worker):
         worker._all_gathers[0]._encoder.encode = lambda olds, news: b""  # so weights go whole
-        worker.compute._reduce_scatter._backlog.link_is_the_limit = lambda: (
-            False
-        )  # or it may send less
+        exponents.LEAST_ELEMENTS = 1 << 30  # and so do gradients
         before = worker.mesh.sent_bytes
         worker.step(1)
         return worker.mesh.sent_bytes - before, worker.mesh.connections
@@ -49,7 +48,7 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
 
     def work(worker):
         worker._all_gathers[0]._encoder.encode = lambda olds, news: b""
-        worker.compute._reduce_scatter._backlog.link_is_the_limit = lambda: False
+        exponents.LEAST_ELEMENTS = 1 << 30
         worker.step(1)
         return worker.mesh.sent_bytes, worker.mesh.connections
 

@@ -1,71 +1,77 @@
-"""Gradients in fewer bytes, without loss, for when the link is the limit.
+"""Gradients in fewer bytes, without loss, for frames that leave the machine.
 
-A float's top byte, its sign and most of its exponent, holds under 3 bits of entropy in a gradient.
-The other bytes are noise. So only the top bytes are Huffman coded, and the rest go as they are.
-journal/sharded-gradients.md has the measurements.
+In a gradient, an exponent's distance from the largest nearby holds about 2.6 bits of entropy, and
+the sign and mantissa are noise. native/exponents.h splits the two. Zstandard's Huffman coder packs
+the distances, two to a symbol, and the rest goes as it is. journal/cheap-bytes.md has the options.
 """
 
-import time
-from collections import deque
+import struct
 from collections.abc import Sequence
 
 import numpy as np
 import zstandard
 
+from samebits.arithmetic._native import join_exponents, split_exponents
 from samebits.arithmetic.kernels import Array
-from samebits.transport.mesh import Transfer
 from samebits.zero.differences import HUFFMAN
 
-# Packing and unpacking cost a core about 4 ns for each byte that they save. So they begin only when
-# this many buckets are still unsent, and the oldest has waited this long for each of its bytes.
-UNSENT_BUCKETS = 2
-SLOW_SECONDS_A_BYTE = 8e-9
-LEAST_ELEMENTS = 1 << 15  # in a frame, or the calls cost more than the coding
+SAVED_BYTES = 0.67  # of each value, of either width
+LEAST_ELEMENTS = 1 << 14  # in a frame, or the calls cost more than the bytes that they save
+_GROUP = 256  # values, as in exponents.h
+_SIZE = struct.Struct("<Q")  # of the packed codes
 
 
-class SendBacklog:
-    """The buckets that a rank has given to the mesh, and that haven't left yet."""
+class Packer:
+    """For one thread."""
 
     def __init__(self) -> None:
-        self._unsent: deque[tuple[float, list[Transfer]]] = deque()
+        self._compress = zstandard.ZstdCompressor(compression_params=HUFFMAN).compress
+        self._codes = self._side = memoryview(b"")
 
-    def add(self, nbytes: int, transfers: list[Transfer]) -> None:
-        self._unsent.append((time.monotonic() + nbytes * SLOW_SECONDS_A_BYTE, transfers))
-
-    def link_is_the_limit(self) -> bool:
-        unsent = self._unsent
-        while unsent and all(each.done for each in unsent[0][1]):
-            unsent.popleft()
-        return len(unsent) >= UNSENT_BUCKETS and time.monotonic() > unsent[0][0]
-
-    def shorten(self) -> None:
-        """Wait until few are left, so that packed copies don't pile up."""
-        while len(self._unsent) > UNSENT_BUCKETS:
-            for transfer in self._unsent.popleft()[1]:
-                transfer.wait()
-
-
-def pack(arrays: Sequence[Array]) -> list[Array | bytes]:
-    """Flat float32 or bfloat16 arrays, end to end: their low bits, and their coded top bytes."""
-    words = np.concatenate(arrays) if len(arrays) > 1 else arrays[0]
-    words, lows = words.view(f"<u{words.itemsize}"), []
-    while size := words.itemsize // 2:
-        lows.append(words.astype(f"<u{size}"))
-        words = (words >> 8 * size).astype(f"<u{size}")
-    return [*lows, zstandard.ZstdCompressor(compression_params=HUFFMAN).compress(words.data)]
+    def pack(self, arrays: Sequence[Array]) -> list[memoryview | bytes]:
+        """The parts of a frame for flat float32 or bfloat16 arrays, which it writes over."""
+        sizes = [_code_bytes(array) for array in arrays]
+        if sum(sizes) > len(self._codes):
+            self._codes = np.empty(sum(sizes), np.uint8).data
+            self._side = np.empty(3 * sum(sizes), np.uint8).data
+        rests, coded, used = [], 0, 0
+        for array, size in zip(arrays, sizes, strict=True):
+            place = self._codes[coded : coded + size]
+            used += split_exponents(array, array.itemsize, place, self._side[used:])
+            coded += size
+            rests.append(array.data.cast("B")[: array.nbytes - array.size])
+        codes = self._compress(self._codes[:coded])
+        return [*rests, _SIZE.pack(len(codes)), codes, self._compress(self._side[:used])]
 
 
-def unpack(data: Array, out: Array) -> None:
-    """Fill `out` from the bytes that `pack` gave. Raises ValueError if they don't fit it."""
-    count, words = len(out), out.view(f"<u{out.itemsize}")
-    end = count * (out.itemsize - 1)
-    try:
-        if zstandard.frame_content_size(data[end:].data) != count:
-            raise ValueError(f"it packed other than {count} values")
-        words[:] = np.frombuffer(zstandard.ZstdDecompressor().decompress(data[end:].data), np.uint8)
-    except zstandard.ZstdError as error:
-        raise ValueError(str(error)) from None
-    for size in (1, 2)[: out.itemsize // 2]:
-        words <<= 8 * size
-        words |= data[end - count * size : end].view(f"<u{size}")
-        end -= count * size
+class Unpacker:
+    """For one thread."""
+
+    def __init__(self) -> None:
+        self._decompress = zstandard.ZstdDecompressor().decompress
+
+    def unpack(self, data: memoryview, arrays: Sequence[Array]) -> None:
+        """Fill arrays like those that were packed. Raises ValueError if `data` doesn't fit them."""
+        packed = data[sum(array.nbytes - array.size for array in arrays) :]
+        code_bytes = sum(map(_code_bytes, arrays))
+        try:
+            (size,), packed = _SIZE.unpack_from(packed), packed[_SIZE.size :]
+            codes = self._stream(packed[:size], code_bytes)
+            side = self._stream(packed[size:], 3 * code_bytes)
+        except (struct.error, zstandard.ZstdError) as error:
+            raise ValueError(str(error)) from None
+        for array in arrays:
+            rest, size = array.nbytes - array.size, _code_bytes(array)
+            used = join_exponents(array, array.itemsize, data[:rest], codes[:size], side)
+            data, codes, side = data[rest:], codes[size:], side[used:]
+        if side:
+            raise ValueError(f"it packed {len(side)} exponents too many")
+
+    def _stream(self, data: memoryview, most: int) -> memoryview:
+        if not 0 <= zstandard.frame_content_size(data) <= most:
+            raise ValueError(f"a stream has more than {most} bytes")
+        return memoryview(self._decompress(data))
+
+
+def _code_bytes(array: Array) -> int:
+    return -(-array.size // _GROUP) * (_GROUP // 2)

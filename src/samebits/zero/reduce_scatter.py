@@ -5,8 +5,8 @@ rows of the owners that it stands in for, adds the host's parts, and sends them.
 bucket and subtree, so an owner (see `owner_sums`) needs no plan of who computes what.
 
 A frame is a label, and then the owner's rows of each use in the bucket. An embedding's has only the
-rows that were looked up: their numbers, and then their values. While the link is the limit, dense
-rows are packed (see `exponents`).
+rows that were looked up: their numbers, and then their values. Between machines, dense rows are
+packed (see `exponents`).
 """
 
 import itertools
@@ -42,7 +42,7 @@ class _Frame(NamedTuple):
     owner: int
     merges: list[Call]  # to make before it is sent
     buffers: list[Array]
-    elements: int
+    packs: bool
 
 
 class ReduceScatter:
@@ -76,10 +76,12 @@ class ReduceScatter:
         self._sums = OwnerSums(Span(0, graph.leaves), self._buckets, own, optimizer)
         self._shipments: Shipments | None = None
         self._bound: dict[tuple[int, Places], tuple[list[_Frame], Callable[[], None]]] = {}
-        self._backlog = exponents.SendBacklog()
+        self._packer, self._unpacker = exponents.Packer(), exponents.Unpacker()
         fresh = partial(np.empty, dtype=np.uint8)
         mesh.listen("gradients", partial(self._room_for, self._sums.pool.take, self._dense))
-        mesh.listen("packed gradients", partial(self._room_for, fresh, self._unpacked))
+        mesh.listen(
+            "packed gradients", partial(self._room_for, self._sums.pool.take, self._unpacked)
+        )
         mesh.listen("sparse gradients", partial(self._room_for, fresh, self._sparse))
 
     def expect(self, leaves: int) -> None:
@@ -110,21 +112,12 @@ class ReduceScatter:
             if next(count) == len(frames):
                 release()
 
-        # Where ranks outnumber cores, frames wait for a core, and packing would only add to that.
-        if packs := self._mesh.spin and self._backlog.link_is_the_limit():
-            self._backlog.shorten()
-        send = partial(self._mesh.send, bulk=True)
-        transfers = []
-        for owner, merges, buffers, elements in frames:
+        for owner, merges, buffers, packs in frames:
             for merge in merges:
                 merge()
-            if packs and elements >= exponents.LEAST_ELEMENTS:
-                packed = [label, *exponents.pack(buffers)]
-                transfers.append(send(owner, step, "packed gradients", packed))
-                done()
-            else:
-                transfers.append(send(owner, step, "gradients", [label, *buffers], then=done))
-        self._backlog.add(sum(f.elements for f in frames) * self._buckets.dtype.itemsize, transfers)
+            op = "packed gradients" if packs else "gradients"
+            parts = self._packer.pack(buffers) if packs else buffers
+            self._mesh.send(owner, step, op, [label, *parts], bulk=True, then=done)
         keep_own_rows()
         done()
 
@@ -136,11 +129,13 @@ class ReduceScatter:
         ]
 
     def _frames(self, shipment: Shipment, places: Places) -> list[_Frame]:
-        """No other rank reads an owner's rows, so their sum can overwrite the first part's."""
+        """No other rank reads an owner's rows, so their sum, and then its packing, can overwrite
+        the first part's."""
         frames, merges = [], _merges(shipment)
         for owner, pieces in self._relayed[shipment.bucket].items():
             elements = sum(math.prod(piece.shape) for _, piece in pieces)
-            frames.append(frame := _Frame(owner, [], [], elements))
+            packs = not self._mesh.loopback and elements >= exponents.LEAST_ELEMENTS
+            frames.append(frame := _Frame(owner, [], [], packs))
             for use, piece in pieces:
                 parts = self._parts(shipment, places, use, piece)
                 if len(parts) > 1:
@@ -232,7 +227,8 @@ class ReduceScatter:
 
     def _unpacked(self, bucket: int, data: Array) -> Value:
         value = self._sums.pool.take(self._sums.nbytes(bucket)).view(self._buckets.dtype)
-        exponents.unpack(data, value)
+        self._unpacker.unpack(data.data, [value[x.within] for x in self._sums.targets[bucket]])
+        self._sums.pool.give(data)
         return value
 
     def _sparse(self, bucket: int, data: Array) -> Value:
