@@ -16,6 +16,10 @@ from samebits.layout.layout import Layout
 OWNER_ELEMENTS = 1 << 16
 # ...but a large model isn't cut finer than this, which already overlaps all but its last 2%.
 MOST_BUCKETS = 48
+# Between hosts only the first and last buckets need be that small, since the link waits for the one
+# and the step for the other. Those between grow to this for each owner, or to this part of the model.
+FRAME_ELEMENTS = 1 << 18
+FEWEST_BUCKETS = 16
 # Integer sums have far fewer bytes, so fewer buckets give frames as large, and a tail as short.
 INTEGER_BUCKETS = 12
 # Between hosts it is cut up to this much finer, while a micro-batch has these FLOP a message.
@@ -61,9 +65,11 @@ class Buckets:
         target = max(elements * layout.replicas, self.dense_size // MOST_BUCKETS)
         if graph.integer_sums:  # whose embeddings are dense
             sizes = list(map(math.prod, self.shapes))
-            self.buckets = _group(sizes, max(target, sum(sizes) // INTEGER_BUCKETS))
+            target = max(target, sum(sizes) // INTEGER_BUCKETS)
+            self.buckets = _group(sizes, target, target)
         else:
-            self.buckets = _group(dense, target)
+            most = min(FRAME_ELEMENTS * layout.replicas, self.dense_size // FEWEST_BUCKETS)
+            self.buckets = _group(dense, target, target if one_host else max(target, most))
         self.bucket_of = [index for index, each in enumerate(self.buckets) for _ in each.uses]
 
         self.offsets = list(accumulate(dense, initial=0))
@@ -140,10 +146,14 @@ def _aligned(elements: int) -> int:
     return padded_size(elements, 32)
 
 
-def _group(sizes: list[int], target: int) -> list[Bucket]:
-    """Runs of about `target` elements. A size of 0 marks a sparse use, which goes alone."""
+def _group(sizes: list[int], least: int, most: int) -> list[Bucket]:
+    """Runs of about `least` elements at both ends, and up to `most` between them.
+
+    A size of 0 marks a sparse use, which goes alone.
+    """
     buckets: list[Bucket] = []
-    filled = 0
+    total, starts = sum(sizes), list(accumulate(sizes, initial=0))
+    filled = target = 0
     for use, size in enumerate(sizes):
         if size and filled and filled + size / 2 <= target:
             buckets[-1] = Bucket(range(buckets[-1].uses.start, use + 1), False)
@@ -151,4 +161,5 @@ def _group(sizes: list[int], target: int) -> list[Bucket]:
         else:
             buckets.append(Bucket(range(use, use + 1), not size))
             filled = size
+            target = min(most, max(least, min(starts[use], (total - starts[use]) // 3)))
     return buckets
