@@ -1,6 +1,6 @@
 """What moving a step's gradient and weights costs a rank's core, with the target's sizes of frames.
 
-Hosts of one rank run in a network namespace of their own, with a tunnel's packets and paced sockets.
+Hosts of one rank run in a network namespace of their own, with large packets and paced sockets.
 From the repository's root: unshare -n python -m journal.experiments.byte_costs HOSTS [STEPS]
 """
 
@@ -68,15 +68,15 @@ def main(hosts, steps=4, gradients="bf16"):
     def mean(of):
         return statistics.mean(of(after) - of(before) for _, before, after in results) / steps
 
+    def of_thread(name):
+        seconds, slices = mean(lambda x: x[0][name][0]), mean(lambda x: x[0][name][1])
+        return f"{name} {1000 * seconds:.0f}/{slices:.0f}"
+
     size = sum(info.real_size for info in job.graph.parameters)
-    names = sorted(results[0][1][0])
     print(
-        f"{mean(lambda x: x[1]) / size:.2f} bytes a parameter in {mean(lambda x: x[2]):.0f} frames,",
+        f"{mean(lambda x: x[1]) / size:.2f} bytes a parameter, {mean(lambda x: x[2]):.0f} frames,",
         f"step {mean(lambda x: x[3]):.2f} s, ms and slices:",
-        *(
-            f"{n} {1000 * mean(lambda x: x[0][n][0]):.0f}/{mean(lambda x: x[0][n][1]):.0f}"
-            for n in names
-        ),
+        *map(of_thread, sorted(results[0][1][0])),
         f"all {1000 * mean(lambda x: sum(each for each, _ in x[0].values())):.0f}",
         gather([each for each, _, _ in results]).steps[-1][-1][:10],
     )

@@ -17,7 +17,7 @@ OWNER_ELEMENTS = 1 << 16
 # ...but a large model isn't cut finer than this, which already overlaps all but its last 2%.
 MOST_BUCKETS = 48
 # Between hosts only the first and last buckets need be that small, since the link waits for the one
-# and the step for the other. Those between grow to this for each owner, or to this part of the model.
+# and the step for the other. Those between grow to this for each owner, or this part of the model.
 FRAME_ELEMENTS = 1 << 18
 FEWEST_BUCKETS = 16
 # Integer sums have far fewer bytes, so fewer buckets give frames as large, and a tail as short.
