@@ -76,9 +76,9 @@ static int all_within(const Array *indices, long largest) {
 // What is wrong with a job's numbers and indices, or NULL. Indices can change between calls.
 static const char *check_values(int kernel, const Job *job) {
     const long *n = job->integer, spare_keys = SIZE('S') - SIZE('T');
-    if (kernel == KERNEL_matmul) {
+    if (kernel == KERNEL_matmul || kernel == KERNEL_matmul_rounded) {
         NEED(is_schedule(n + 1, job->ints - 1), "the merges are not a schedule");
-        for (int i = FIRST_A; i < job->arrays; i += 3)
+        for (int i = FIRST_A; i < (kernel == KERNEL_matmul ? job->arrays : FIRST_A + 1); i += 3)
             NEED(job->array[i].size[1] % (job->ints - 1) == 0, "the leaves don't divide K");
     } else if (kernel == KERNEL_pack) {
         for (int i = 1; i < job->arrays; i++)

@@ -32,6 +32,7 @@ typedef struct {
 // clang-format off
 #define KERNELS(X)                                                                                 \
     X(matmul, "!x:MN ?f:Aa ?f:Bb * ?x:MN ~x:Mk ~x:kN", 2, 1, "MN")                                 \
+    X(matmul_rounded, "!i:MN ?f:Aa ?f:Bb ?i:MN ~x:Mk ~x:kN ~f:M f:E !?~i:M", 2, 2, "MN")           \
     X(pack, "!f:Aa * ~x:Nk", 3, 0, "N")                                                            \
     X(add, "!x:RC * x:RC", 1, 0, "RC")                                                             \
     X(add_bf16, "!x:RC * x:RC", 1, 0, "RC")                                                        \

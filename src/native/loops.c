@@ -19,7 +19,13 @@ static int amx_pack(const Job *job) {
     return pack(job);
 }
 
-const Loop LOOPS[KERNEL_COUNT] = {[KERNEL_matmul] = amx_matmul, [KERNEL_pack] = amx_pack};
+static int amx_matmul_rounded(const Job *job) { return rounded_product(job, amx_matmul); }
+
+const Loop LOOPS[KERNEL_COUNT] = {
+    [KERNEL_matmul] = amx_matmul,
+    [KERNEL_matmul_rounded] = amx_matmul_rounded,
+    [KERNEL_pack] = amx_pack,
+};
 #else
 #define X(name, ...) name,
 const Loop LOOPS[KERNEL_COUNT] = {KERNELS(X)};

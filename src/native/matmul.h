@@ -6,6 +6,7 @@
 // is KC deep, a block is MC by NC, and a tile is MR by NR.
 #pragma once
 #include "panels.h"
+#include "rounding.h"
 
 enum {
     CHUNK_WORDS = 1280,
@@ -19,6 +20,8 @@ enum {
     HELD_ROWS = LANES == 16 ? 6 : 0,
     THIN_ROWS = LANES == 16 ? 16 : 4,
 };
+enum { QUANTA = FIRST_A + 2, OFFSET, FLAGS }; // the last arrays of `matmul_rounded`
+enum { CAP = 1 };                             // among its reals
 
 // Adds the `level` floats at `top` to as many under them, `merges` times over.
 static __attribute__((noinline)) void merge_levels(float *top, long level, long merges,
@@ -110,9 +113,28 @@ INLINE void prefetch_tile(const Job *job, long row, long column) {
         body;                                                                                      \
     }
 
+// What `add_rounded` would do with these sums. The one addend, if any, has the integers so far.
+INLINE void round_sums(const Job *job, const Line *sums, int rows, long row, long column,
+                       long count) {
+    const Array out = job->array[0], before = job->array[FIRST_ADDEND];
+    const Array quanta = job->array[QUANTA], flags = job->array[FLAGS];
+    const float offset = SIZE('E') ? *(float *)job->array[OFFSET].at : 0, cap = job->real[CAP];
+    for (long i = row; i < row + rows; i++, sums++) {
+        Rounder rounder = {1 / *(float *)row_of(&quanta, i, 0, 1).at, offset, cap};
+        const Row to = {out.at + i * out.step[0] + 4 * column, count};
+        const Row from = {before.at + i * before.step[0] + 4 * column, count};
+        UNROLLED(j, TILE_VECTORS) {
+            const Floats x = first_lanes(count - j * LANES, sums->at[j], splat(0));
+            store(to, j * LANES, add_term(&rounder, before.at ? load(from, j * LANES) : splat(0), x));
+        }
+        raise_flags(&rounder, flags.at ? row_of(&flags, i, 0, 1).at : NULL);
+    }
+}
+
 // Adds the addends in order and then +0, and writes out `count` columns of each row of sums.
 INLINE void epilogue(const Job *job, const Line *from, int rows, long row, long column,
                      long count) {
+    if (job->real[CAP]) return round_sums(job, from, rows, row, column, count);
     const int rounds = rounds_sums(job);
     Line sums[TILE_ROWS];
     CELLS(i, j, rows) sums[i].at[j] = from[i].at[j];
@@ -313,3 +335,12 @@ static int matmul(const Job *job) {
     }
     return 0;
 }
+
+// A product with a CAP is added to integer sums, and finds the rounding's arrays after its own.
+static int rounded_product(const Job *job, Loop multiply) {
+    Job product = *job;
+    product.arrays = QUANTA;
+    return multiply(&product);
+}
+
+static int matmul_rounded(const Job *job) { return rounded_product(job, matmul); }

@@ -17,30 +17,41 @@ INLINE Words nearest(Floats x) {
 #endif
 }
 
-INLINE uint32_t widest_lane(Words x) {
-    uint32_t top = 0;
-    UNROLLED(i, LANES) top = x[i] > top ? x[i] : top;
-    return top;
+// Rounds the values of one row, and remembers the largest magnitudes that it has met.
+typedef struct {
+    float inverse, offset, cap;
+    Words top_value, top_term;
+} Rounder;
+
+// The term is fma(x, 1 / quantum, offset), held within the cap, where NaN becomes its negative.
+INLINE Floats add_term(Rounder *r, Floats sums, Floats x) {
+    const Floats term = fmadd(x, splat(r->inverse), splat(r->offset)), least = splat(-r->cap);
+    r->top_value = wider(r->top_value, (Words)absolute(x));
+    r->top_term = wider(r->top_term, (Words)absolute(term));
+    return (Floats)((Words)sums + nearest(-maximum(-maximum(term, least), least)));
 }
 
-// Each term is fma(x, 1 / quantum, offset), held within the cap, where NaN becomes its negative.
+INLINE int any_over(Words sizes, float limit) {
+    return !all_finite((Floats)(sizes > (Words)splat(limit))); // a true lane is NaN
+}
+
+// Threads may have other columns of the same row.
+INLINE void raise_flags(const Rounder *r, char *flags) {
+    if (__builtin_expect(!any_over(r->top_term, r->cap), 1) || !flags) return;
+    const int raised = SATURATED | (any_over(r->top_value, FLT_MAX) ? NOT_FINITE : 0);
+    __atomic_fetch_or((int32_t *)flags, raised, __ATOMIC_RELAXED);
+}
+
 static int add_rounded(const Job *job) {
-    const float cap = job->integer[0];
-    const Floats offset = splat(SIZE('E') ? FLOAT(4, 0) : 0), most = splat(cap);
+    const int first = job->integer[1];
     ROWS(r) {
         Row sums = FLOAT_ROW(0, r), x = FLOAT_ROW(2, r);
-        const Floats inverse = splat(1 / FLOAT(3, r));
-        Words top_value = {0}, top_term = {0};
+        Rounder rounder = {1 / FLOAT(3, r), SIZE('E') ? FLOAT(4, 0) : 0, job->integer[0]};
         VECTORS(i, x.size) {
             ASK_PAST(i, sums, x);
-            const Floats value = load(x, i), term = fmadd(value, inverse, offset);
-            top_value = wider(top_value, (Words)absolute(value));
-            top_term = wider(top_term, (Words)absolute(term));
-            const Words whole = nearest(-maximum(-maximum(term, -most), -most));
-            store(sums, i, (Floats)(job->integer[1] ? whole : whole + (Words)load(sums, i)));
+            store(sums, i, add_term(&rounder, first ? splat(0) : load(sums, i), load(x, i)));
         }
-        *(int32_t *)ROW(1, r).at |= (widest_lane(top_term) > ((Words)most)[0] ? SATURATED : 0) |
-                                    (widest_lane(top_value) >= 0x7F800000 ? NOT_FINITE : 0);
+        raise_flags(&rounder, ROW(1, r).at);
     }
     return 0;
 }

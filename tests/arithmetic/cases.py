@@ -3,6 +3,7 @@
 import numpy as np
 
 from samebits.arithmetic import floats, kernels, oracle, panels, tree
+from samebits.arithmetic.oracle import Rounding
 from samebits.arithmetic.precision import Format
 
 F32, BF16 = np.float32, np.uint16
@@ -76,6 +77,29 @@ def int8_matmul(d):
     """With slices of several blocks, and ragged ones."""
     out, a, b, leaves, addends, _, sums = matmul(d, d.choice(70, 150, 300))
     return out, a, b, leaves, addends, Format.INT8, sums
+
+
+def _rounding(d, rows, columns):
+    """Integer sums so far, and quanta and a cap at which some rows saturate."""
+    memory = d.indices(-1000, 1000, rows + 1, columns + d.choice(0, 3))
+    flags = np.zeros(rows, np.int32)
+    d.memory += [memory, flags]
+    quanta = np.exp2(d.rng.uniform(-8, 2, rows)).astype(F32)
+    offset = d.rng.uniform(-0.5, 0.5, 1).astype(F32)
+    return memory[:rows, :columns], Rounding(flags, quanta, offset, d.choice(64, 2**23), d.flag())
+
+
+def add_rounded(d):
+    shape = d.size(), d.size()
+    sums, rounding = _rounding(d, *shape)
+    return sums, rounding.flags, d.f32(*shape), *rounding[1:]
+
+
+def matmul_rounded(d):
+    m, n, leaves = d.size(), d.size(), d.choice(1, 1, 2, 3)
+    depth = leaves * d.size(d.choice(40, 300))
+    sums, rounding = _rounding(d, m, n)
+    return sums, d.matrix(m, depth), d.matrix(depth, n), rounding, leaves, d.choice(*Format)
 
 
 def add(d):
@@ -200,6 +224,7 @@ CASES = {
         *(matmul, int8_matmul, add, convert, column_sums, row_sums, scatter_add, activation),
         *(activation_backward, norm, norm_backward, rotary, attention, attention_backward),
         *(softmax, cross_entropy_leaves, cross_entropy_backward, adamw, sgd),
+        *(add_rounded, matmul_rounded),
     )
 }
 _COMMON = {"scale": 0.37, "lr": 3e-3, "weight_decay": 0.1}
@@ -209,6 +234,8 @@ KEYWORDS = {"adamw": _COMMON | _ADAM, "sgd": _COMMON | {"momentum": 0.9}}
 
 def bits(x):
     """The bytes of `x`, with every NaN made the same: their payloads are not defined."""
+    if x.dtype == np.int32:
+        return x.tobytes()
     x = floats.widened(x)
     return np.where(np.isnan(x), F32(np.nan), x).tobytes()
 

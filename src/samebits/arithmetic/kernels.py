@@ -17,7 +17,7 @@ import numpy as np
 from samebits.arithmetic import _native, oracle, tree
 from samebits.arithmetic.floats import BF16, F32, Array
 from samebits.arithmetic.machine import ORACLE, configure, instruction_set, instruction_sets
-from samebits.arithmetic.oracle import Arrays
+from samebits.arithmetic.oracle import Arrays, Rounding
 from samebits.arithmetic.precision import Format
 
 __all__ = ["BF16", "Array", "configure", "instruction_set", "instruction_sets"]
@@ -171,6 +171,24 @@ def add_rounded(
     where a term was beyond that, and 2 where a value was not finite.
     """
     return _bind("add_rounded", (sums, flags, x, quanta, offset), (cap, first))
+
+
+@Kernel
+def matmul_rounded(
+    out: Array,
+    a: Array,
+    b: Array,
+    rounding: Rounding,
+    leaves: int = 1,
+    operands: Format = Format.FP32,
+    left_panels: Array | None = None,
+    right_panels: Array | None = None,
+) -> Call:
+    """`matmul` and then `add_rounded` into `out`, with no float32 result in between."""
+    flags, quanta, offset, cap, first = rounding
+    operands = oracle.product_format([(a, b)], leaves, operands)
+    arrays = out, left_panels, right_panels, None if first else out, a, b, quanta, offset, flags
+    return _bind("matmul_rounded", arrays, (operands, *tree.leaf_merges(leaves)), (0, cap))
 
 
 @Kernel

@@ -4,7 +4,7 @@ An array of uint16 is bfloat16: it is widened when read and rounded when written
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -379,6 +379,31 @@ def add_rounded(
     flags |= np.where(np.isfinite(x).all(1), 0, 2)
     whole = np.rint(np.fmin(np.fmax(terms, F32(-cap)), F32(cap))).astype(np.int32)
     sums[...] = whole if first else sums + whole
+
+
+class Rounding(NamedTuple):
+    """The arguments of `add_rounded`, but for the sums and what is added."""
+
+    flags: Array
+    quanta: Array
+    offset: Array
+    cap: int
+    first: bool
+
+
+def matmul_rounded(
+    out: Array,
+    a: Array,
+    b: Array,
+    rounding: Rounding,
+    leaves: int = 1,
+    operands: Format = Format.FP32,
+    left_panels: Array | None = None,
+    right_panels: Array | None = None,
+) -> None:
+    x = np.empty(out.shape, F32)
+    matmul(x, a, b, leaves, operands=operands)
+    add_rounded(out, rounding.flags, x, *rounding[1:])
 
 
 def _flushed(x: Array) -> Array:

@@ -1,7 +1,7 @@
 """Where a program delivers its parameters' gradients."""
 
 from collections.abc import Callable, Sequence
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 import numpy as np
 
@@ -9,10 +9,24 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
 
+if TYPE_CHECKING:
+    from samebits.runtime.builder import Call
+
 Sparse = tuple[Array, Array]
-# Given `out` and what to add to it in turn, a call that writes one use's gradient in every pass of
-# its program. `out` may be an addend. A writer is hashable, so that its call can be kept.
-Writer = Callable[[Array, Sequence[Array]], Callable[[], object]]
+
+
+class Writer(Protocol):
+    """Makes calls that deliver one use's gradient in every pass of its program.
+
+    It is hashable, so that its calls can be kept.
+    """
+
+    def __call__(self, out: Array, addends: Sequence[Array]) -> Callable[[], object]:
+        """Writes it to `out`, with each addend added in turn. `out` may be one of them."""
+
+    @property
+    def gradient(self) -> "Call":
+        """The product or the column sums, without `out`."""
 
 
 class Accumulator(Protocol):

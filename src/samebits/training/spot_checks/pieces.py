@@ -30,7 +30,9 @@ IN_PLACE = {
     "sgd": (0, 1),
 }
 # Panels differ between instruction sets. A product that is redone without them checks them too.
-PACK, _PANELS = "pack", (1, 2)
+# Flags stand for whole rows, so a piece of some columns can't give them.
+PACK, _PANELS, _FLAGS = "pack", (1, 2), 8
+_PRODUCTS = {"matmul": _PANELS, "matmul_rounded": (*_PANELS, _FLAGS)}  # and what a piece leaves out
 _HEADS = "H"  # can't be cut without renumbering the key heads
 _TAME = 2.0**32  # no kernel overflows inside on smaller inputs
 _LINE = 64
@@ -88,7 +90,7 @@ class Capture:
 
     def __init__(self, kind: Kind, call: NativeCall, random: Random, affordable: float) -> None:
         most = (
-            MOST_BYTES if call.name == "matmul" else min(max(affordable, LEAST_BYTES), MOST_BYTES)
+            MOST_BYTES if call.name in _PRODUCTS else min(max(affordable, LEAST_BYTES), MOST_BYTES)
         )
         arguments = list(_arguments(call))
         _, split = _native.signature(call.name)
@@ -100,7 +102,7 @@ class Capture:
                 slots.append(None)
                 continue
             x = each.within(window)
-            transposed = call.name == "matmul" and x.ndim == 2 and 0 < x.strides[0] < x.strides[1]
+            transposed = call.name in _PRODUCTS and x.ndim == 2 and 0 < x.strides[0] < x.strides[1]
             offset = nbytes if each.read else None
             slots.append(slot := Slot(x.shape, x.dtype.str, transposed, offset, each.written))
             if each.read:
@@ -162,7 +164,7 @@ def _arguments(call: NativeCall) -> Iterator[_Argument | None]:
     once, _, repeated = _native.signature(call.name)[0].partition("*")
     rules = once.split() + repeated.split() * len(call.arrays)
     for place, (array, rule) in enumerate(zip(call.arrays, rules, strict=False)):
-        if array is None or (call.name == "matmul" and place in _PANELS):
+        if array is None or place in _PRODUCTS.get(call.name, ()):
             yield None
             continue
         flags, axes = rule.split(":")

@@ -7,6 +7,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
+from samebits.arithmetic.oracle import Rounding
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
@@ -39,7 +40,7 @@ class IntegerAccumulator:
                 start = tp_rank * count if info.split else 0
                 self._rows[info.name] = slice(start, start + count)
         self._offset, self._flags = self._sums.offset, self._sums.flags
-        self._calls: dict[Writer, Callable[[], object]] = {}
+        self._calls: dict[tuple[Writer, bool, int], list[Callable[[], object]]] = {}
         self._steps = 0
 
     def begin_step(self, quanta: Mapping[str, Array]) -> None:
@@ -57,23 +58,24 @@ class IntegerAccumulator:
 
     def dense(self, use: int, writer: Writer) -> None:
         name = self._uses[use].parameter
-        sums = self._sums.of[name]
-        gradient = self._sums.scratch[: sums.size].reshape(sums.shape)
-        if writer not in self._calls:
-            self._calls[writer] = writer(gradient, ())
-        self._calls[writer]()
-        first = self._touch(name)
-        self._add(name, sums, gradient, slice(None), self._flags[name], first)
+        first, sizes = self._touch(name), self._quanta[name]
+        key = writer, first, sizes.ctypes.data  # steps take turns with their copies of the quanta
+        if key not in self._calls:
+            self._calls[key] = self._bind(name, writer, self._rounding(name, slice(None), first))
+        for call in self._calls[key]:
+            call()
         self._done(use)
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
         name = self._uses[use].parameter
-        sums, flags = self._sums.of[name], self._flags[name]
+        sums = self._sums.of[name]
         if self._touch(name):
             sums.fill(0)
-        some_sums, some_flags = sums[rows], flags[rows]
-        self._add(name, some_sums, values, rows, some_flags, first=False)
-        sums[rows], flags[rows] = some_sums, some_flags
+        shape = len(rows), math.prod(sums.shape[1:])
+        some, rounding = sums[rows], self._rounding(name, rows, first=False)
+        flags = rounding.flags
+        kernels.add_rounded(some.reshape(shape), flags, values.reshape(shape), *rounding[1:])
+        sums[rows], self._flags[name][rows] = some, flags
         self._done(use)
 
     def end_step(self) -> dict[str, int]:
@@ -83,20 +85,20 @@ class IntegerAccumulator:
         flags = {name: int(np.bitwise_or.reduce(rows)) for name, rows in self._flags.items()}
         return {name: each for name, each in flags.items() if each}
 
-    def _add(
-        self,
-        name: str,
-        sums: Array,
-        gradient: Array,
-        rows: Array | slice,
-        flags: Array,
-        first: bool,
-    ) -> None:
-        shape = len(sums), math.prod(sums.shape[1:])
-        sizes, cap = self._quanta[name][self._rows[name]][rows], self._caps[name]
-        kernels.add_rounded(
-            sums.reshape(shape), flags, gradient.reshape(shape), sizes, self._offset, cap, first
-        )
+    def _bind(self, name: str, writer: Writer, rounding: Rounding) -> list[Callable[[], object]]:
+        """A product rounds its own result. Other gradients go through the scratch memory."""
+        sums, gradient = self._sums.of[name], writer.gradient
+        if gradient.function is kernels.matmul and sums.ndim == 2:
+            options = {key: value for key, value in gradient.options.items() if key != "sums"}
+            left, right = gradient.args
+            return [kernels.matmul_rounded.bind(sums, left, right, rounding, **options)]
+        rows = sums.reshape(len(sums), math.prod(sums.shape[1:]))
+        x = self._sums.scratch[: sums.size].reshape(rows.shape)
+        return [writer(x, ()), kernels.add_rounded.bind(rows, rounding.flags, x, *rounding[1:])]
+
+    def _rounding(self, name: str, rows: Array | slice, first: bool) -> Rounding:
+        sizes = self._quanta[name][self._rows[name]][rows]
+        return Rounding(self._flags[name][rows], sizes, self._offset, self._caps[name], first)
 
     def _touch(self, name: str) -> bool:
         """Whether this is the step's first write to a parameter's sums."""
