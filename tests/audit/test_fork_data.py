@@ -7,6 +7,7 @@ from click.testing import CliRunner
 import samebits
 from samebits import Refused
 from samebits.cli import main
+from samebits.models.llama import Llama, LlamaConfig
 from samebits.spec import Spec
 from samebits.store import RunLog
 
@@ -83,3 +84,21 @@ def test_what_an_ancestor_trained_on_is_never_held_out(line, data, seq):
     line.step('kind = "zipf"')
     with pytest.raises(Refused, match="has trained on"):
         line.step(data, seq, reshuffle=True)
+
+
+@pytest.mark.parametrize("kind", ["files", "arrays"])
+def test_a_script_is_held_to_the_same_rules(line, kind):
+    def job(held_out):
+        data = samebits.Tokens(line.folder / "a.npy", seq=4, vocab=384)
+        data = data.read(np.arange(40)) if kind == "arrays" else data
+        training, kept = samebits.hold_out(data, held_out)
+        model = Llama(LlamaConfig(vocab=384, dim=16, ffn=32, layers=1, heads=2))
+        return samebits.Job(model, training, samebits.Train(2, 4), held_out=kept)
+
+    parent, fork = line.folder / "parent", line.folder / "fork"
+    samebits.train_reference(job(4), parent, until=1)
+    with pytest.raises(Refused, match="Hold out at most 4"):
+        samebits.fork(parent, job(5), fork, reshuffle=True)
+    with pytest.raises(Refused, match="rows would repeat"):
+        samebits.fork(parent, job(3), fork)
+    assert samebits.fork(parent, job(4), fork)[1] == []

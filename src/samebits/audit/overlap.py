@@ -10,20 +10,12 @@ from collections.abc import Iterator
 import msgspec
 
 from samebits.config import Table
+from samebits.data.corpus import Corpus
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.spec import Spec
 
 _KEY = "trained_before"  # in a fork's sources
-
-
-class Corpus(msgspec.Struct, frozen=True):
-    """The files that a dataset was cut from, in rows of `seq`, without the last `held_out` rows."""
-
-    data: str  # the dataset's fingerprint
-    files: tuple[str, ...]
-    seq: int
-    held_out: int
 
 
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
@@ -39,8 +31,8 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
                 continue
             if corpus.held_out > (most := _most_held_out(corpus, earlier)):
                 raise Refused(
-                    f"data.held_out = {corpus.held_out} could hold out rows of {min(shared)} that "
-                    f"the run has trained on. Set it to at most {most}, or hold out other files."
+                    f"Holding out {corpus.held_out} rows could take some of {min(shared)} that "
+                    f"the run has trained on. Hold out at most {most}, or other files."
                 )
             if corpus.data not in used and not reshuffle:
                 raise Refused(
@@ -53,8 +45,9 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
 
 
 def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
-    """Of a config's data. A script's data is known by its fingerprint alone."""
+    """From a config's table, or else as a script's job recorded them."""
     if not (table := sources.get("data")):
+        yield from msgspec.convert(sources.get("corpora", ()), list[Corpus])
         return
     tables = {share.data: table["sources"][share.name] for share in spec.mixture}
     for fingerprint, own in (tables or {spec.data: table}).items():

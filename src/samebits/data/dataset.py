@@ -68,23 +68,23 @@ class Rows(Dataset):
     def __init__(self, whole: Dataset, span: Span) -> None:
         self.fields, self.remote = whole.fields, whole.remote
         self.paths = whole.paths
-        self._whole = whole
+        self.whole = whole
         self._span = span
 
     def __len__(self) -> int:
         return self._span.size
 
     def read(self, indices: Indices) -> Batch:
-        return self._whole.read(indices + self._span.lo)
+        return self.whole.read(indices + self._span.lo)
 
     def prefetch(self, indices: Indices) -> None:
-        self._whole.prefetch(indices + self._span.lo)
+        self.whole.prefetch(indices + self._span.lo)
 
     def position(self, row: int) -> tuple[str, int] | None:
-        return self._whole.position(row + self._span.lo)
+        return self.whole.position(row + self._span.lo)
 
     def seal(self, memo: Memo | None = None) -> str:
-        return fingerprint_of("rows", *self._span, self._whole.seal(memo))
+        return fingerprint_of("rows", *self._span, self.whole.seal(memo))
 
 
 def split_off(dataset: Dataset, rows: int) -> tuple[Dataset, Dataset]:

@@ -16,6 +16,7 @@ from samebits import config, models, nn
 from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Train
+from samebits.data.corpus import corpora_of
 from samebits.data.formats import require_apart
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
@@ -235,6 +236,9 @@ class Job:
                 self.sources = self.sources | {"held_out": self.held_out_fingerprint}
             if sealed := {name: each.seal() for name, each in self.held_out_sets.items()}:
                 self.sources = self.sources | {"held_out_sets": sealed}
+            if "data" not in self.sources:
+                corpora = msgspec.to_builtins(corpora_of(self.data, self._spec.data))
+                self.sources = self.sources | {"corpora": corpora}
             self._sealed = True
         return self._spec
 

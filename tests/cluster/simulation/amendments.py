@@ -13,7 +13,6 @@ from samebits.errors import Refused
 from samebits.store import Amended, RunLog, log
 from tests.cluster.simulation import commands, schedules, wrong
 from tests.cluster.simulation.promises import require
-from tests.cluster.simulation.schedules import strike
 
 
 def amend(world, ahead=None, steps=None, settings=None, distance=0.0):
@@ -35,14 +34,7 @@ def amend(world, ahead=None, steps=None, settings=None, distance=0.0):
 
 
 def run(world):
-    """A third are gentle, so no step may be redone. A third have a machine that errs."""
-    rng, gentle = world.rng, world.seed % 3 == 0
-    world.launch(rng.randint(4, 5) if world.sweep else rng.randint(1, 4), joining=bool(world.sweep))
-    if world.sweep:
-        world.at(1 + 4 * rng.random(), strike, world, wrong.go_wrong)
-    faults = schedules.GENTLE if gentle else wrong.FAULTS if world.sweep else schedules.FAULTS
-    for _ in range(rng.randint(1, 5)):
-        world.at(10 * rng.random(), strike, world, rng.choice(faults))
+    rng, gentle = world.rng, commands.begin(world)
     while world.now < 9:
         slot, hurried = len(world.promises.entries), rng.random() < 0.5
         world.run(3 * rng.random(), lambda: hurried and len(world.promises.entries) > slot)  # noqa: B023

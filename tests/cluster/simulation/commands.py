@@ -68,7 +68,7 @@ def make_world(seed):
     return world
 
 
-def run(world):
+def begin(world):
     """A third are gentle, so no step may be redone. A third have a machine that errs."""
     rng, gentle = world.rng, world.seed % 3 == 0
     world.launch(rng.randint(4, 5) if world.sweep else rng.randint(1, 4), joining=bool(world.sweep))
@@ -77,6 +77,11 @@ def run(world):
     faults = schedules.GENTLE if gentle else wrong.FAULTS if world.sweep else schedules.FAULTS
     for _ in range(rng.randint(1, 5)):
         world.at(10 * rng.random(), strike, world, rng.choice(faults))
+    return gentle
+
+
+def run(world):
+    rng, gentle = world.rng, begin(world)
     while world.now < 12:
         slot = len(world.promises.entries)
         # Half come right after an entry, and so between the writes of a commit or of a recovery.

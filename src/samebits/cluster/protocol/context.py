@@ -74,7 +74,7 @@ class Setup(Struct, frozen=True):
         differences = "; ".join(self.differences(run_spec, host_spec))
         return m.Failure(
             f"The run has another spec than this host (the run's values come first): {differences}."
-            " Use the run's config, or a new run directory, or fork the run.",
+            " Use the run's config, or a new run directory, or amend or fork the run.",
             Refused.exit_code,
         )
 
