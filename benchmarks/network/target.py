@@ -1,8 +1,7 @@
 """The 2B job on real hosts. Run the same line on each, with nothing else running there.
 
 It prints a JSON line for each event as it comes, with this host's bytes sent and its peak memory
-since the line before, and one for each generation. It uses only the public API, so that any release
-can be put first on PYTHONPATH.
+since the line before, and one for each generation. Release 0.2.0 can be put first on PYTHONPATH.
 
 To time a recovery, give --min-hosts one less than there are hosts, and --die on one of them.
 """
@@ -12,7 +11,6 @@ import math
 import os
 import signal
 import statistics
-import tempfile
 import threading
 import time
 from collections.abc import Sequence
@@ -24,9 +22,11 @@ import msgspec
 
 import samebits
 from samebits.job import load
+from samebits.layout.layout import Layout
+from samebits.training.local import run_steps
 
 TARGET = Path(__file__).parents[1] / "target.toml"
-SOLO_LAYERS, SOLO_ROWS, SOLO_STEPS = 4, 2, 5
+SOLO_LAYERS, SOLO_STEPS = (1, 8), 5
 
 
 def sent_by(interface: str) -> int:
@@ -60,22 +60,18 @@ class MemoryGauge:
 
 
 def solo(config: Path, ranks: int, overrides: Sequence[str]) -> dict[str, object]:
-    """This host's time for one row with no network: a few layers, scaled up by their FLOP."""
-    small = [*overrides, f"model.layers={SOLO_LAYERS}", f"train.batch={SOLO_ROWS}"]
-    records: list[samebits.StepRecord] = []
-    with tempfile.TemporaryDirectory() as folder:
-        samebits.train(
-            config,
-            folder,
-            ranks=ranks,
-            tp=ranks,
-            until=SOLO_STEPS,
-            overrides=[*small, "checkpoint.seconds=1e6"],
-            on_step=records.append,
-        )
-    whole, part = (load(config, each)[0].graph.flops for each in (overrides, small))
-    seconds = statistics.median(record.compute[0] for record in records[1:]) / SOLO_ROWS
-    return {"row_seconds": round(seconds * whole / part, 2), "digest": records[-1].digest[:16]}
+    """This host's time for one row with no network, and no update.
+
+    The whole state doesn't fit one host, so it is extended from two models with fewer layers.
+    """
+    seconds, layout = [], Layout((ranks,), ranks, (1,), micro_batch=1)
+    for layers in SOLO_LAYERS:
+        job, _ = load(config, [*overrides, f"model.layers={layers}", "train.batch=1"])
+        records = run_steps(job, layout, SOLO_STEPS)
+        seconds.append(statistics.mean(record.compute[0] for record in records[1:]))
+    slope, rest = statistics.linear_regression(SOLO_LAYERS, seconds)
+    whole = rest + slope * load(config, overrides)[0].spec.model["layers"]
+    return {"row_seconds": round(whole, 2), "digest": records[-1].digest[:16]}
 
 
 class Generation:
@@ -124,9 +120,12 @@ class Generation:
 
 
 class Observer:
-    """With `dies_above`, this host is killed at the first save of more hosts than that."""
+    """This host is killed after step `last`, or at the first save of over `dies_above` hosts."""
 
-    def __init__(self, interface: str, parameters: int, dies_above: int | None) -> None:
+    def __init__(
+        self, interface: str, parameters: int, dies_above: int | None, last: int | None
+    ) -> None:
+        self._last = last or math.inf
         self._interface, self._parameters, self._dies_above = interface, parameters, dies_above
         self._gauge, self._began, self._sent = MemoryGauge(), time.time(), sent_by(interface)
         self._saved: float | None = None
@@ -144,7 +143,8 @@ class Observer:
             generation.add(event, sent, gib)
             if kind in ("StepRecord", "Saved"):
                 self._print("So far", generation.summary())
-            if kind == "Saved" and len(generation.started.hosts) > (self._dies_above or math.inf):
+            spare = len(generation.started.hosts) > (self._dies_above or math.inf)
+            if (kind == "Saved" and spare) or (kind == "StepRecord" and event.step >= self._last):
                 self._print("Killed", {})
                 os.kill(os.getpid(), signal.SIGKILL)  # and each process dies with its parent
 
@@ -153,9 +153,9 @@ class Observer:
         print(json.dumps({"event": kind, "at": at} | facts), flush=True)
 
 
-def join(config: Path, run: str, interface: str, die: bool, overrides, **arguments) -> None:
+def join(config: Path, run: str, interface: str, die: bool, last, overrides, **arguments) -> None:
     parameters = sum(info.real_size for info in load(config, overrides)[0].graph.parameters)
-    observer = Observer(interface, parameters, arguments["min_hosts"] if die else None)
+    observer = Observer(interface, parameters, arguments["min_hosts"] if die else None, last)
     try:
         samebits.join(
             config, run, address=interface, overrides=overrides, on_event=observer, **arguments
@@ -172,6 +172,7 @@ def join(config: Path, run: str, interface: str, die: bool, overrides, **argumen
 @click.option("--ranks", default=8)
 @click.option("--min-hosts", default=16)
 @click.option("--until", default=5)
+@click.option("--last", type=int, help="Kill this host after that step, so that nothing is saved.")
 @click.option("--die", is_flag=True, help="Kill this host at the first save with a host to spare.")
 @click.option("--set", "overrides", multiple=True, metavar="KEY=VALUE")
 def main(run: str | None, config: Path, ranks: int, overrides: Sequence[str], **arguments) -> None:
