@@ -29,7 +29,7 @@ class Event(Struct, frozen=True, array_like=True):
 
 
 class Recording(Struct):
-    """`seconds` is the main thread's time under each name, without what was nested inside it.
+    """`seconds` is the computing thread's time under each name, without what was nested inside it.
 
     `transfers` and `traffic` are by direction, "send" or "receive". The first has each operation's
     start, end and bytes, and the second the bytes in each `TICK`.
@@ -45,9 +45,13 @@ class Timeline:
     def __init__(self) -> None:
         self.on = False
         self._lock = threading.Lock()
-        self._nested = 0.0  # of the main thread's innermost open span
+        self._nested = 0.0  # of the computing thread's innermost open span
         self._depth, self._helped = 0, 0.0
-        self._recording = _empty()
+        self._recording, self._followed = _empty(), threading.main_thread()
+
+    def follow_this_thread(self) -> None:
+        """It runs the passes, so its time is the one to account for."""
+        self._followed = threading.current_thread()
 
     def span(self, name: str, **details: float) -> AbstractContextManager[None]:
         return self._measure(name, details) if self.on else _NOTHING
@@ -78,19 +82,19 @@ class Timeline:
 
     @contextmanager
     def _measure(self, name: str, details: dict[str, float] | None) -> Iterator[None]:
-        if main := _in_main_thread():
+        if followed := threading.current_thread() is self._followed:
             self._count_help()
         outer, began = self._nested, perf_counter()
-        if main:
+        if followed:
             self._nested = 0.0
             self._depth += 1
         yield
-        if main:
+        if followed:
             self._count_help()
             self._depth -= 1
         ended = perf_counter()
         self._add(name, began, ended, details, self._nested)
-        if main:
+        if followed:
             self._nested = outer + ended - began
 
     def _count_help(self) -> None:
@@ -104,18 +108,14 @@ class Timeline:
     def _add(
         self, name: str, began: float, ended: float, details: dict[str, float] | None, nested: float
     ) -> None:
-        main = _in_main_thread()
+        current = threading.current_thread()
         with self._lock:
-            if main:
+            if current is self._followed:
                 self._recording.seconds[name] += ended - began - nested
             if details is not None:
-                thread = "" if main else threading.current_thread().name
+                thread = "" if current is threading.main_thread() else current.name
                 self._recording.events.append(Event(name, thread, began, ended, details))
 
 
 def _empty() -> Recording:
     return Recording([], defaultdict(float), defaultdict(dict), defaultdict(Counter))
-
-
-def _in_main_thread() -> bool:
-    return threading.current_thread() is threading.main_thread()

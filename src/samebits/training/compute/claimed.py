@@ -6,6 +6,7 @@ step, and its buckets leave as they are finished. Passes have a thread of their 
 """
 
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
@@ -58,7 +59,7 @@ class ClaimedCompute:
         self._shipping.submit(sums.sums[mesh.rank].will_use)
         self._running: dict[int, Future[Totals]] = {}
         self._pace, self._news = _Pace(), 0.0
-        self._halted = threading.Event()
+        self._halted, self._idle_since = threading.Event(), time.perf_counter()
 
     def allow(self, step: int) -> None:
         self._running[step] = self._computing.submit(self._claim_and_compute, step)
@@ -92,6 +93,9 @@ class ClaimedCompute:
 
     def _claim_and_compute(self, step: int) -> Totals:
         replica, accumulator = self._replica, self._accumulator
+        timeline = self._mesh.timeline
+        timeline.follow_this_thread()
+        timeline.since("step wait", self._idle_since)
         answer = self._claim(step, busy=0.0)
         replica.program(step, 1)  # made before the clock starts
         accumulator.begin_step(self._memory.copies[self._memory.turn_of(step)].quanta)
@@ -102,6 +106,7 @@ class ClaimedCompute:
             results.append(result)
         part = replica.finish(step, results)
         flags = accumulator.end_step()
+        self._idle_since = time.perf_counter()
         saturated = frozenset(name for name in flags if flags[name] & quanta.SATURATED)
         finite = not any(each & quanta.NOT_FINITE for each in flags.values())
         return replace(part, squares="0" if finite else None, saturated=saturated)
