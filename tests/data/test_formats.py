@@ -121,3 +121,9 @@ def test_headers_are_read_side_by_side_while_garbage_is_collected(tmp_path):
         gc.set_threshold(*thresholds)
         gc.callbacks.remove(switch_threads)
     assert [array.shape for array in arrays] == [(index + 1,) for index in range(32)] * 32
+
+
+def test_a_pattern_gives_each_file_once(tmp_path):
+    (path := tmp_path / "a/train/train/t.npy").parent.mkdir(parents=True)
+    np.save(path, some_tokens(9))
+    assert formats.find("**/train/**/*.npy", tmp_path) == [path]

@@ -21,6 +21,7 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_PUT(self):
+        self.server.begun.append(self.command)
         left = int(self.headers.get("Content-Length", 0))
         while left and (piece := self.rfile.read(min(left, 1 << 16))):
             left -= len(piece)
@@ -50,7 +51,7 @@ def server(monkeypatch):
     needs.module("obstore")
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.errors, server.taken, server.pause = [], 0, 0
-        server.requests, server.over = [], threading.Event()
+        server.begun, server.requests, server.over = [], [], threading.Event()
         for name, value in environment_for(server.server_port).items():
             monkeypatch.setenv(name, value)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -122,7 +123,7 @@ def impatient(patience, timeout=0.5):
 def test_an_upload_may_outlast_the_wait_for_an_answer(server):
     server.pause = 0.15
     assert impatient(patience=0).create("shard", [bytes(1 << 20)])
-    assert server.taken in (1, 2)  # It is sent a second time, but no more.
+    assert 1 <= server.taken <= server.begun.count("PUT") <= 2  # It is sent a second time at most.
 
 
 @pytest.mark.parametrize(("size", "sent"), [(1, ["PUT", "PUT"]), (1 << 20, ["PUT", "HEAD", "PUT"])])

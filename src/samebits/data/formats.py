@@ -96,7 +96,8 @@ def _matching(pattern: str, base: Path) -> Sequence[File]:
         return [path]
     if Path(f"{path}.idx").exists():
         return [Path(f"{path}.bin")]
-    matches = sorted(glob.glob(pattern, root_dir=base, recursive=True))
+    # With two of `**`, glob gives a file once for each way to reach it.
+    matches = sorted(set(glob.glob(pattern, root_dir=base, recursive=True)))
     return [(base / match).absolute() for match in matches if (base / match).is_file()]
 
 
