@@ -203,11 +203,9 @@ def _in_pytorch(graph: Graph, model: Imported, batch: Mapping[str, Array], jitte
 
     def take(name: str, gradient: Array) -> None:
         parts = [info for info in graph.parameters if model.places[info.name].tensor == name]
-        for info in parts:
-            key = _GRADIENT + info.name
-            sketches[key] = sketches.get(key, 0) + _sketch(_as_stored(model, info, gradient))
-        if not parts:
-            sketches[_GRADIENT + name] = _sketch(np.atleast_1d(gradient))
+        pieces = {info.name: _as_stored(model, info, gradient) for info in parts}
+        for part, piece in (pieces or {name: np.atleast_1d(gradient)}).items():
+            sketches[_GRADIENT + part] = sketches.get(_GRADIENT + part, 0) + _sketch(piece)
 
     trained = model.eager.train(batch, take, jitter)
     predicted = model.predicted if graph.output is not None else None

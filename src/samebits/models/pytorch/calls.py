@@ -40,12 +40,15 @@ class Call:
         return self.args.get(name)
 
     @contextmanager
-    def read_whole(self) -> Iterator[None]:
-        """Refuses the call if the rule that runs meanwhile leaves out one of its arguments."""
+    def read_whole(self, where: str = "") -> Iterator[None]:
+        """Refuses the call if the rule that runs meanwhile does, or leaves out an argument."""
         self.read.clear()
-        yield
-        for name in sorted(self.given.intersection(self.args) - self.read):
-            raise Refused(f"Its argument `{name}` is not supported.")
+        try:
+            yield
+            for name in sorted(self.given.intersection(self.args) - self.read):
+                raise Refused(f"Its argument `{name}` is not supported.")
+        except Refused as error:
+            raise self.refusal(f"{where}{error}") from None
 
     @property
     def size(self) -> int:

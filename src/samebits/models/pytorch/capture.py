@@ -6,7 +6,8 @@ import inspect
 import linecache
 import math
 import traceback
-from collections.abc import Container, Iterable, Iterator, Mapping
+import warnings
+from collections.abc import Container, Iterable, Mapping
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -15,6 +16,7 @@ import numpy as np
 import torch
 from torch.fx.experimental.proxy_tensor import make_fx
 
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.models.arrays import as_array
@@ -40,6 +42,12 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
     ) -> None:
         super().__init__()
         self.module, self.arguments = module, _arguments(module, fields, renamed)
+
+    def tensors(self, batch: Mapping[str, Array]) -> dict[str, Any]:
+        """Floats have the type of the parameters, and integers 64 bits."""
+        floats = next((p.dtype for p in self.parameters() if p.is_floating_point()), torch.float32)
+        dtypes = {"f": floats, "i": torch.int64, "b": torch.bool}
+        return {name: torch.tensor(x, dtype=dtypes[x.dtype.kind]) for name, x in batch.items()}
 
     def forward(self, batch: dict[str, Any]) -> dict[str, Any]:
         with _Watch(), gradients.without_checkpoints():
@@ -112,20 +120,6 @@ def _arguments(
     return arguments
 
 
-@contextlib.contextmanager
-def without_caches(module: Any) -> Iterator[None]:
-    """A transformers model would fill a cache of keys and values, which training never reads."""
-    configs = (getattr(part, "config", None) for part in module.modules())
-    caching: list[Any] = [each for each in configs if getattr(each, "use_cache", None) is True]
-    for config in caching:
-        config.use_cache = False
-    try:
-        yield
-    finally:
-        for config in caching:
-            config.use_cache = True
-
-
 def _users_line(frames: Iterable[tuple[FrameType, int]]) -> str:
     """The first of these frames that is outside PyTorch."""
     for frame, number in frames:
@@ -196,7 +190,7 @@ def _simpler(node: Any) -> Any:
     try:
         types = [each.meta["val"] for each in sources]
         tensors = [torch.empty(each.shape, dtype=each.dtype) for each in types]
-        with torch.backends.mkldnn.flags(enabled=False):
+        with warnings.catch_warnings(action="ignore"), torch.backends.mkldnn.flags(enabled=False):
             graph = make_fx(run, tracing_mode="fake")(*tensors)
     except Exception:  # Then the operation is refused by its own name.
         return None
@@ -204,9 +198,7 @@ def _simpler(node: Any) -> Any:
 
 
 def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
-    floats = next((p.dtype for p in wrapped.parameters() if p.is_floating_point()), torch.float32)
-    dtypes = {"float32": floats, "int32": torch.int64, "bool": torch.bool}
-    batch = {k: torch.zeros(rows, *f.shape, dtype=dtypes[f.dtype]) for k, f in fields.items()}
+    batch = wrapped.tensors({k: np.zeros((rows, *f.shape), f.dtype) for k, f in fields.items()})
     collecting = gc.isenabled()
     gc.disable()  # Export makes many objects that all stay alive, so collecting only costs time.
     try:

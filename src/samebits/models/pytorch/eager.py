@@ -5,7 +5,7 @@ import os
 import tempfile
 import warnings
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any
 from weakref import WeakSet
@@ -18,7 +18,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call
-from samebits.models.pytorch.capture import WithLoss, current_line, without_caches
+from samebits.models.pytorch.capture import WithLoss, current_line
 from samebits.models.pytorch.guards import without_state
 from samebits.system import machine
 
@@ -53,7 +53,8 @@ class _Plain(TorchDispatchMode):  # type: ignore[misc]
                     "without dropout. Pass training=self.training, or a rate of 0 after eval()."
                 )
             return args[0].fill_(args[1] if len(args) > 1 else 0.5)
-        if kwargs and (dtype := kwargs.get("dtype")) and _is_short(dtype):
+        dtype = (kwargs or {}).get("dtype") or torch.float32
+        if dtype.is_floating_point and dtype.itemsize < 4:
             if dtype not in self._ignored:
                 raise Refused(
                     f"The module rounds to {dtype} at {current_line()}, which a run doesn't do. "
@@ -64,10 +65,6 @@ class _Plain(TorchDispatchMode):  # type: ignore[misc]
         if self._noise and function.overloadpacket.__name__ in _PRODUCTS:
             result.mul_(torch.empty_like(result).normal_(1, _JITTER, generator=self._noise))
         return result
-
-
-def _is_short(dtype: Any) -> bool:
-    return bool(dtype.is_floating_point and dtype.itemsize < 4)
 
 
 class _Output(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -138,14 +135,20 @@ class Eager:
         """Whatever runs the module does so inside this, which undoes its changes."""
         parts = {part: vars(part) for part in self._parts}
         tensors = [(p, p.data, p.grad, p.requires_grad) for p in self._trains]
+        configs = (getattr(part, "config", None) for part in self._parts)
+        caching: list[Any] = [each for each in configs if getattr(each, "use_cache", None) is True]
         try:
             for part, attributes in self._parts.items():
                 part.__dict__ = _copied(attributes)
             for p, trains in self._trains.items():
                 p.grad, p.requires_grad = None, trains
-            with without_caches(self._wrapped.module), warnings.catch_warnings(action="ignore"):
+            for config in caching:  # A transformers model would fill a cache that nothing reads.
+                config.use_cache = False
+            with warnings.catch_warnings(action="ignore"):
                 yield
         finally:
+            for config in caching:
+                config.use_cache = True
             for part, attributes in parts.items():
                 part.__dict__ = attributes
             for p, data, gradient, trains in tensors:
@@ -178,19 +181,14 @@ class Eager:
             p.grad = None
 
         module = self._wrapped.module
-        trained = {name: p for name, p in module.named_parameters() if p.requires_grad}
-        hooks = [
-            p.register_post_accumulate_grad_hook(partial(pass_on, name))
-            for name, p in trained.items()
-        ]
-        try:
-            with torch.enable_grad(), _spilling(self._trains), _Plain(True, self._ignored, jitter):
+        with ExitStack() as undo, torch.enable_grad(), _spilling(self._trains):
+            for name, p in module.named_parameters():
+                if p.requires_grad:
+                    undo.enter_context(p.register_post_accumulate_grad_hook(partial(pass_on, name)))
+            with _Plain(True, self._ignored, jitter):
                 results = without_state(module, partial(self._results, batch))
                 if results["loss"].requires_grad:
                     results["loss"].backward()
-        finally:
-            for hook in hooks:
-                hook.remove()
         return {name: np.array(x.item(), float) for name, x in results.items()}
 
     def evaluate(
@@ -211,11 +209,8 @@ class Eager:
                 part.training = attributes["training"]
 
     def _results(self, batch: Mapping[str, Array]) -> dict[str, Any]:
-        floats = next(p.dtype for p in self._trains if p.is_floating_point())
-        dtypes = {"f": floats, "i": torch.int64, "b": torch.bool}
-        tensors = {k: torch.tensor(x, dtype=dtypes[x.dtype.kind]) for k, x in batch.items()}
         try:
-            return self._wrapped.results(tensors)
+            return self._wrapped.results(self._wrapped.tensors(batch))
         except Refused:
             raise
         except Exception as error:  # It runs the user's code, which may raise anything.

@@ -18,7 +18,7 @@ from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call, behind, in_order, is_op
 from samebits.models.pytorch.diagonals import elementwise, lower_triangle
 
-_DTYPES = {"float32": np.float32, "int32": np.int64, "bool": np.bool_}
+DTYPES = {"float32": np.float32, "int32": np.int64, "bool": np.bool_}
 
 
 def geometric(frequencies: Array) -> Array | None:
@@ -130,7 +130,7 @@ _RULES: Mapping[str, Callable[[Call], Any]] = {
     "cumsum": lambda c: np.cumsum(c[0], c["dim"]),
     "sum": _of_integers(lambda c: c[0].sum(tuple(c["dim"] or ()) or None).reshape(c.shape)),
     "matmul": lambda c: c[0] * c[1] if c[0].shape[-1] == 1 and c[1].ndim > 1 else None,
-    "outer": lambda c: np.multiply.outer(*(np.asarray(c[i], _DTYPES[c.dtype]) for i in range(2))),
+    "outer": lambda c: np.multiply.outer(*(np.asarray(c[i], DTYPES[c.dtype]) for i in range(2))),
     "pow": _power,
     "min": lambda c: None if c["other"] is None else np.minimum(c[0], c[1]),
     "not": lambda c: elementwise(np.logical_not, c[0]) if c.dtype == "bool" else None,
@@ -198,6 +198,6 @@ def fold(root: Call) -> None:
         except (LookupError, Refused):
             continue
         if value is not None:
-            if np.asarray(value).dtype != (dtype := _DTYPES[call.dtype]):
+            if np.asarray(value).dtype != (dtype := DTYPES[call.dtype]):
                 value = elementwise(partial(np.asarray, dtype=dtype), value)
             call.become("constant", value=np.broadcast_to(value, call.shape))

@@ -155,12 +155,10 @@ class Imported(Placed):
         for call in self._calls:
             if call.op != "constant" and not numbers_rows(call):
                 on.layer = call.layer
-                try:
+                with call.read_whole():
                     if output is None and call.op in (*LOSSES, "cross_entropy_loss"):
                         output = self._mark_output(scope, call)
                     scope.made[call] = self._translated(scope, call)
-                except Refused as error:
-                    raise call.refusal(error) from None
         on.layer = ""
         total = scope.made.get(self._calls[-1])
         if not isinstance(total, BatchTotal) or total.is_count:
@@ -205,22 +203,16 @@ class Imported(Placed):
                 call.op == "parameter" and call["name"] not in self._parameters
             ):
                 raise call.refusal(f"The metric {name} may read only layers that the loss reads.")
-            try:
+            with call.read_whole(f"In the metric {name}: "):
                 source = scope.made.get(call[0]) if call.op == "detach" else None
                 is_mean = isinstance(source, BatchTotal)
                 scope.made[call] = source if source and is_mean else self._translated(scope, call)
-            except Refused as error:
-                raise call.refusal(f"In the metric {name}: {error}") from None
         found = scope.scalar(root)
         if isinstance(found, BatchTotal) and found.is_count:
             raise Refused(f"The metric {name} must be a mean or a sum over the rows of the batch.")
         return found.whole() if isinstance(found, BatchTotal) else found
 
     def _translated(self, scope: Scope, call: Call) -> Value | BatchTotal:
-        with call.read_whole():
-            return self._by_rule(scope, call)
-
-    def _by_rule(self, scope: Scope, call: Call) -> Value | BatchTotal:
         axes = range(len(call.shape))
         if call.op == "input":
             return Value.of(scope.batch[call["name"]], axes, call)

@@ -12,7 +12,7 @@ import numpy as np
 from samebits.errors import Refused
 from samebits.graph.nodes import DType
 from samebits.models.pytorch.calls import ROWS, Call, in_order, resized
-from samebits.models.pytorch.folding import FOLDED
+from samebits.models.pytorch.folding import DTYPES, FOLDED
 
 _NAMES = {
     "reshape": "view reshape _unsafe_view view_as reshape_as unsqueeze squeeze flatten unflatten",
@@ -36,7 +36,6 @@ _CANONICAL = {name: op for op, names in _NAMES.items() for name in names.split()
 _FILLED = {"zeros": 0, "zero": 0, "empty": 0, "ones": 1, "full": None, "scalar_tensor": None}
 _READ = ("split", "narrow", "select", "copy", "fill", "broadcast_tensors")
 _SIZED = ("arange", "slice", "narrow", "split")  # Their numbers follow from their shapes.
-_NUMPY = {"float32": np.float32, "int32": np.int64, "bool": np.bool_}
 _ARITHMETIC = ("cast", "add", "sub", "rsub", "mul", "neg", "pow", "square", "sum", "cumsum")
 # Arguments that only choose the result's shape, or where and how it is computed.
 _IMPLIED = (
@@ -81,7 +80,7 @@ class Reader:
             slot = _Slot(self._typed(node.meta["val"], twin.meta["val"]).like(op, **args))
             slot.fixed = "" if op == "input" else _LASTING
             if op == "constant":
-                slot.call.args["value"] = np.asarray(args["value"], _NUMPY[slot.call.dtype])
+                slot.call.args["value"] = np.asarray(args["value"], DTYPES[slot.call.dtype])
             tied = op == "parameter" and made.setdefault(args["name"], slot)
             slots.append(tied or slot)
         return [self._current(each) for each in self._graph(small, large, slots)]
@@ -254,7 +253,7 @@ class Reader:
             return _Slot(out.like(op, **args, flaw=out.op))
         if kind in _FILLED:
             fill = args.get("fill_value", args.get("s", _FILLED[kind]))
-            value: Any = np.broadcast_to(np.array(fill).astype(_NUMPY[out.dtype]), out.shape)
+            value: Any = np.broadcast_to(np.array(fill).astype(DTYPES[out.dtype]), out.shape)
             return _Slot(out.like("constant", value=value))
         if op in ("copy", "fill"):
             source = list(args.values())[1]
