@@ -17,6 +17,7 @@ KNOWN = {
     "int8_products": "47e5f8dce8994879",
     "attention": "8b0b2b897044c1e3",
     "rows": "ad996d008b010a4b",
+    "integer_sums": "e17e82c3f8579501",
     "optimizers": "929e200a74a7dc6f",
     "functions": "4afbe384b8f79101",
 }
@@ -72,6 +73,14 @@ def _rows() -> Iterator[Array]:
     yield from (arrays, losses)
 
 
+def _integer_sums() -> Iterator[Array]:
+    sums, flags = np.empty((3, 37), np.int32), np.zeros(3, np.int32)
+    x, quanta = _values(3, 37), F32([0.001, 0.07, 1])
+    kernels.add_rounded(sums, flags, x, quanta, F32([0.3]), 1000, True)
+    kernels.add_rounded(sums, flags, np.rint(x), F32([1, 2, 1]), F32([0.5]), 1000, False)  # ties
+    yield from (sums, flags)
+
+
 def _optimizers() -> Iterator[Array]:
     weight, m, grad = arrays = _values(3, 41)
     v, rule = m * m, {"scale": 0.3, "lr": 0.1, "weight_decay": 0.1}
@@ -89,7 +98,10 @@ def _functions() -> Iterator[Array]:
 
 def answers() -> dict[str, str]:
     """A short hash of each family's results on fixed inputs."""
-    families = (_products, _int8_products, _attention, _rows, _optimizers, _functions)
+    families = (
+        *(_products, _int8_products, _attention, _rows),
+        *(_integer_sums, _optimizers, _functions),
+    )
     return {
         family.__name__[1:]: blake3(b"".join(x.tobytes() for x in family())).hexdigest(8)
         for family in families
