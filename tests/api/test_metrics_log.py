@@ -42,7 +42,8 @@ def job(model=None, data=DATA, batch=8):
 
 
 def logged(run):
-    return [replace(record, seconds=0, compute=()) for record in RunLog.open(run).steps()]
+    steps = RunLog.open(run).steps()
+    return [replace(record, seconds=0, compute=(), rows=(), times=None) for record in steps]
 
 
 @pytest.fixture(scope="module")

@@ -7,6 +7,7 @@ import sys
 import pytest
 
 import samebits
+from samebits.store import Steps
 from tests import jobs
 from tests.cluster.real import agent_of, kill, session
 from tests.processes import wait_for
@@ -70,3 +71,13 @@ def test_follow_lists_each_step_once_through_a_recovery(run):
     kill(agent_of(leader), number=signal.SIGKILL)
     steps = [json.loads(line)["step"] for line in watcher.ends_with(0).splitlines()]
     assert steps == list(range(1, 151))
+
+
+def test_a_live_job_goes_on_after_a_rewind_to_before_its_last_spot_checks(run):
+    run.train(2, 2, cluster__spot_checks=0.5)
+    run.wait(lambda: run.state.checks.cleared > 60, "a sweep")
+    samebits.rewind(run.url, 1)
+    reached = max(entry.records[-1].step for entry in run.entries(Steps))
+    run.wait(lambda: run.state.step > reached, "the steps again")
+    assert becomes(run, "training").seconds["redone"] > 0
+    run.stop()

@@ -61,7 +61,8 @@ def _crash_once(trap):
 
 def bits(run):
     return [
-        replace(each, seconds=0.0, compute=(), rows=()) for each in samebits.committed_steps(run)
+        replace(each, seconds=0.0, compute=(), rows=(), times=None)
+        for each in samebits.committed_steps(run)
     ]
 
 

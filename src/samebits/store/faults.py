@@ -142,19 +142,21 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             for name, since in self.since.items()
             if name not in hostnames
         )
-        # No check from before `step` may count for a host that joins there.
-        turns = {
-            kind: (min(a, step), min(b, step), min(c, step))
-            for kind, (a, b, c) in self.turns.items()
-        }
         return replace(
             self,
             cleared=cleared,
             machines=dict.fromkeys(hostnames, max(step, cleared)) | self.machines,
             since={name: min(self.since.get(name, step), step) for name in hostnames},
             gaps=_joined((*gaps, *left)),
-            turns=turns,
+            turns=self.turns_at(step),
         )
+
+    def turns_at(self, step: int) -> Turns:
+        """For a generation that begins at `step`. No later check may count for what it redoes."""
+        return {
+            kind: (min(a, step), min(b, step), min(c, step))
+            for kind, (a, b, c) in self.turns.items()
+        }
 
     def after_pass(self, passed: Passed, hostnames: Collection[str]) -> "Checks":
         checks = replace(self, passed=self.passed + passed.pieces, turns=self.turns | passed.turns)

@@ -55,7 +55,7 @@ def next_generation(
         settings.eval,
         cause,
         settings.trace,
-        state.checks.turns,
+        state.checks.turns_at(step),
         amendments=state.amendments_through(step),
     )
     checked = plan.workers if settings.cluster.spot_checks else []
