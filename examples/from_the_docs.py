@@ -515,6 +515,7 @@ def next_quanta(quanta, gradient, step):
         quanta[name][:, 0] = last
         rows = abs(gradient[name]).reshape(len(last), -1)
         wanted = rowsum(rows)[:, 0] * f32(0.25 / rows.shape[1] / math.sqrt(L))
+        wanted = np.maximum(wanted, last * f32(0.25))
         if step > 1:
             wanted = np.minimum(wanted, last * 2)
         last[:] = np.clip(wanted, bound(size * 8 / cap(name)), f32(2**100))

@@ -192,6 +192,18 @@ def test_sums_are_near_the_tree_s_at_any_scale_and_when_all_leaves_agree(scale):
         assert not rounded.step().metrics
 
 
+def test_quanta_that_are_far_too_coarse_become_fine_enough():
+    trainer = Reference(line_job(1.0))
+    trainer.step()
+    for arrays in trainer.arrays.values():
+        arrays[-1] *= 2.0**18
+    trainer._last = None  # or the change would be taken for a corruption
+    norms = [trainer.step().grad_norm for _ in range(8)]
+    assert norms[0] == 0 and norms[-1] == pytest.approx(
+        Reference(trainer.job).step().grad_norm, 0.2
+    )
+
+
 def test_saturation_is_in_the_step_s_record():
     job = line_job(1.0, wild=1e12)
     results = on_workers(

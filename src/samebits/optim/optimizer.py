@@ -129,7 +129,7 @@ def decide(
     mean = loss if count else None  # A mean of nothing is not a perfect 0.
     fraction = schedules.fraction(spec.schedule, spec.train.steps, step)
     applies = step not in spec.train.skip
-    floors = quanta.floors(spec.graph, peaks) if peaks and applies else {}
+    floors = quanta.floors(spec.graph, peaks) if peaks and applies and count else {}
     return Decision(step, mean, _single(norm), applies, scale, fraction, floors)
 
 

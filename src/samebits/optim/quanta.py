@@ -19,6 +19,7 @@ SATURATED, NOT_FINITE = 1, 2  # the flags of `kernels.add_rounded`
 
 _FRACTION = 0.25  # of a leaf's usual value. The sum then errs by 7% of its mean magnitude.
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
+_MOST_FALL = F32(0.25)  # or a sum that happens to cancel would leave the next no room
 _HEADROOM = 8  # a leaf may be this many times the peak of the whole last gradient
 _WAKING = 2.0**-6  # a parameter whose gradient is zero expects this part of the model's peak
 _FIRST = 2.0**-13  # of the first leaf's peak, before any row's size is known
@@ -58,10 +59,9 @@ def first(graph: Graph, peaks: Peaks) -> dict[str, float]:
 
 
 def floors(graph: Graph, peaks: Peaks) -> dict[str, float]:
-    """Each parameter's finest quantum after a step. There are none if no gradient had a size."""
-    most = caps(graph)
-    sizes = _expected(graph, peaks).items()
-    return {name: _bounded(size * _HEADROOM / most[name]) for name, size in sizes}
+    """Each parameter's finest quantum after a step. After sums of all zeros, it's the least."""
+    sizes = _expected(graph, peaks)
+    return {x: _bounded(sizes.get(x, 0) * _HEADROOM / cap) for x, cap in caps(graph).items()}
 
 
 def following(last: Array, gradient: Array, floor: float, leaves: int, step: int) -> Array:
@@ -70,6 +70,7 @@ def following(last: Array, gradient: Array, floor: float, leaves: int, step: int
     wanted = np.empty(len(rows), F32)
     kernels.row_sums(wanted, rows)
     wanted *= F32(_FRACTION / rows.shape[1] / math.sqrt(leaves))
+    wanted = np.maximum(wanted, last * _MOST_FALL)
     if step > 1:
         wanted = np.minimum(wanted, last * _MOST_RISE)
     return np.clip(wanted, F32(floor), F32(_MOST))
