@@ -57,3 +57,18 @@ large models are over by less than their bfloat16 copy of the weights.
 - **Owners compute the weight gradients,** from all replicas' operands in shared memory. It would remove the rings and their traffic, at the price of a barrier
   across replicas in every layer. This is the next thing to try.
 - **Recomputing the gate and up products,** which are 42% of M's activations. It is 12% more arithmetic.
+
+## What was removed later
+
+A gradient could lie in six places. These are the cost model's MiB for model M in bf16 on 16 ranks, with each taken away by itself.
+
+| Without | The default layout: 10,376 | `micro_batch = 1`, in waves: 8,031 | |
+|---|--:|--:|---|
+| the ring | 13,167 | 12,819 | kept |
+| waves | | 12,676 | kept |
+| the loss in the ring | 11,020 | 8,526 | removed |
+| the first subtree waiting where its sum will be | 10,376 | 8,414 | removed |
+
+The loss in the ring saved 6% here, and 11% at TP 1 above, for code in six files from the allocator to the accumulator. The waiting subtree saved 5%, in a layout
+that isn't the default. The long ring for a replica's second subtree went [with handing layers over](handing-over-layers.md#why-it-was-removed). The stack stays, since the tree needs it,
+and so does a lone replica's sum in place, which saves a whole float32 gradient.

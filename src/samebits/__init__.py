@@ -34,7 +34,7 @@ _HOMES = {
     "inference.exporting": ["export"],
     "inference.provenance": ["verify_export"],
     "job": ["Job"],
-    "layout.plan": ["plan"],
+    "planning.plan": ["plan"],
     "models": ["LoRA", "from_torch", "pretrained"],
     "state.record": ["StepRecord"],
     "trained.naming": ["state_dict"],

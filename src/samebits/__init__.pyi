@@ -49,10 +49,10 @@ from samebits.inference import score as score
 from samebits.inference.exporting import export as export
 from samebits.inference.provenance import verify_export as verify_export
 from samebits.job import Job as Job
-from samebits.layout.plan import plan as plan
 from samebits.models import LoRA as LoRA
 from samebits.models import from_torch as from_torch
 from samebits.models import pretrained as pretrained
+from samebits.planning.plan import plan as plan
 from samebits.state.record import StepRecord as StepRecord
 from samebits.trained.naming import state_dict as state_dict
 

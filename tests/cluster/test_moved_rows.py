@@ -13,7 +13,7 @@ from samebits.layout import balancing  # isort: skip
 from samebits.layout.assignment import BatchAssignment, by_pace  # isort: skip
 from samebits.layout.balancing import LoadBalancer  # isort: skip
 from samebits.zero import buckets  # isort: skip
-from samebits.zero.reduce_scatter import ReduceScatter  # isort: skip
+from samebits.zero.tree.reduce_scatter import ReduceScatter  # isort: skip
 
 
 def install(traps):

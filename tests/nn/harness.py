@@ -13,7 +13,7 @@ from samebits.arithmetic.tree import Span
 from samebits.config import Train
 from samebits.graph.nodes import Field
 from samebits.runtime.passes import ALL
-from samebits.runtime.program import Arena, Program, activation_bytes
+from samebits.runtime.program import Program, activation_bytes, private_arena
 from samebits.tensor_parallel.group import MOST_AHEAD, Alone
 from samebits.zero.buckets import local_shape
 
@@ -183,7 +183,7 @@ def run(
         for span in tree.split(root, micro or root.size):
             lo, hi = span.lo * graph.leaf_rows, span.hi * graph.leaf_rows
             sizes = activation_bytes(graph, hi - lo, tp, recompute, group_type is SharingGroup)
-            arena = Arena.private(sizes.own)
+            arena = private_arena(sizes.own)
             arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
             program = Program(
                 graph, hi - lo, group, copies, 7, recompute, arena=arena, passes=passes

@@ -11,7 +11,7 @@ from samebits.config import Optimizer
 from samebits.planning.costs import CostModel, least_traffic
 from samebits.planning.overhead import AGENT_BYTES
 from samebits.training.host_memory import HostMemory
-from samebits.zero import exponents
+from samebits.zero.tree import exponents
 from tests.training.harness import job_of, layout_of, llama, on_workers
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}

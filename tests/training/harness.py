@@ -16,6 +16,7 @@ from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker
 from samebits.zero import buckets
+from samebits.zero.tree import space
 
 
 def tokens(rows, seq, vocab, seed=0):
@@ -51,8 +52,11 @@ def on_workers(job, layout, function, checkpoint=None, small_buckets=True, spot_
     """
 
     def prepare(host):
-        small = {"OWNER_ELEMENTS": 256, "FLOPS_A_MESSAGE": 0, "RING_ELEMENTS": 0}
-        with patch.dict(vars(buckets), small if small_buckets else {}):
+        small = {"OWNER_ELEMENTS": 256, "FLOPS_A_MESSAGE": 0}
+        with (
+            patch.dict(vars(buckets), small if small_buckets else {}),
+            patch.dict(vars(space), {"RING_ELEMENTS": 0} if small_buckets else {}),
+        ):
             return HostMemory(job.spec, layout, host)
 
     def work(host, rank, memory, mesh):

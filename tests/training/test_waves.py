@@ -9,7 +9,6 @@ from hypothesis import strategies as st
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import BatchAssignment
 from samebits.planning.costs import CostModel
-from samebits.runtime.program import activation_bytes
 from tests.training.harness import (
     gather,
     job_of,
@@ -94,28 +93,11 @@ def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch, most):
     assert 0 < max(on_workers(job, layout, work)) <= most
 
 
-def test_the_loss_borrows_the_ring_and_takes_less_of_the_arena():
-    job = job_of(*llama(seq=32, dim=64, vocab=4000), batch=4, precision="bf16")
-
-    def work(worker):
-        result = take_steps(worker, [1, 2])
-        (program,) = worker._replica._programs.values()
-        return result, program.arena_bytes
-
-    results, sizes = zip(*on_workers(job, waves(2), work), strict=True)
-    assert gather(results) == reference(job, 2)
-    assert max(sizes) <= activation_bytes(job.spec.graph, 1, 1).own - 32 * 4000 * 2
-
-
-def test_two_waves_need_one_summed_gradient_and_none_for_an_untied_embedding():
+def test_an_untied_embedding_has_no_dense_summed_gradient():
     job = job_of(*llama(dim=64, layers=6, tied=False), batch=4)
 
     def work(worker):
-        result, sums = take_steps(worker, [1, 2]), worker.compute._reduce_scatter._sums
-        pool = sum(array.nbytes for arrays in sums.pool._free.values() for array in arrays)
-        assert "embed.weight" not in sums.gradients.dense
-        return result, pool / sum(array.nbytes for array in sums.gradients.dense.values())
+        assert "embed.weight" not in worker.optimizer.gradients.dense
+        return take_steps(worker, [1, 2])
 
-    results, fractions = zip(*on_workers(job, waves(2), work), strict=True)
-    assert gather(results) == reference(job, 2)
-    assert max(fractions) < 0.5
+    assert gather(on_workers(job, waves(2), work)) == reference(job, 2)

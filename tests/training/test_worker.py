@@ -18,8 +18,8 @@ from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.local import run_steps
 from samebits.training.worker import Worker
-from samebits.zero import reduce_scatter
-from samebits.zero.reduce_scatter import ReduceScatter
+from samebits.zero.tree import reduce_scatter
+from samebits.zero.tree.reduce_scatter import ReduceScatter
 from tests.training.harness import (
     gather,
     job_of,

@@ -8,8 +8,9 @@ from hypothesis import given
 from samebits.errors import Refused
 from samebits.state.blocks import blocks_of
 from samebits.zero import buckets as bucketing
-from samebits.zero.buckets import RING_BUCKETS, Buckets
+from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Partition, check_owners, relay_for
+from samebits.zero.tree.space import RING_BUCKETS, GradientSpace
 from tests.layout.test_assignment import layouts
 from tests.training.harness import job_of, layout_of, llama
 
@@ -87,7 +88,16 @@ def test_buckets_follow_a_ranks_compute_within_limits():
 
 
 def test_the_ring_is_small_and_has_room_for_neighbouring_buckets():
-    buckets = Buckets(graph_of(dim=512, layers=24, head_dim=32, ffn=1536), layout_of([4]))
-    assert buckets.ring_size < buckets.dense_size / 8
-    sizes = [buckets.size_of(bucket) for bucket in range(len(buckets.buckets))]
-    assert all(sum(sizes[at : at + RING_BUCKETS]) <= buckets.ring_size for at in range(len(sizes)))
+    graph, layout = graph_of(dim=512, layers=24, head_dim=32, ffn=1536), layout_of([4])
+    space = GradientSpace(graph, layout, Buckets(graph, layout))
+    assert space.ring_size < space.dense_size / 8
+    sizes = [space.size_of(bucket) for bucket in range(len(space.buckets))]
+    assert all(sum(sizes[at : at + RING_BUCKETS]) <= space.ring_size for at in range(len(sizes)))
+
+
+def test_with_many_hosts_only_the_first_and_last_buckets_are_small():
+    graph, layout = graph_of(dim=2048, layers=48, head_dim=32, ffn=3072), layout_of([1] * 256)
+    space = GradientSpace(graph, layout, Buckets(graph, layout))
+    sizes = [size for at in range(len(space.buckets)) if (size := space.size_of(at))]
+    assert len(sizes) < 25
+    assert max(sizes[0], sizes[-1]) < sum(sizes) / 40 and max(sizes) < sum(sizes) / 14

@@ -28,8 +28,8 @@ from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts, spread
 from samebits.errors import Damaged, Refused
 from samebits.job.amended import spec_once_had
-from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from samebits.state.record import StepRecord

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from samebits.arithmetic import kernels, selftest
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.runtime.program import Arena
+from samebits.runtime.program import private_arena
 from samebits.runtime.scoring import Scorer
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import machine, processes, shared
@@ -126,7 +126,7 @@ def load_weights(graph: Graph, source: WeightReader, threads: int) -> _Weights:
     """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
     nbytes = copy_bytes(graph.parameters)
     shared.require_memory(nbytes, "Loading the model")
-    weights, parts = lay_out(graph.parameters, Arena.private(nbytes).memory), []
+    weights, parts = lay_out(graph.parameters, private_arena(nbytes)), []
     for info in graph.parameters:
         most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
         parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]

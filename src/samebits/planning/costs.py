@@ -24,6 +24,7 @@ from samebits.zero.integer.memory import accumulator_bytes, local_shapes
 from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.snapshot import shards_at_once
 from samebits.zero.summed_gradients import summed_bytes
+from samebits.zero.tree.space import GradientSpace
 from samebits.zero.working_copy import bytes_of_copies
 
 # An embedding's gradient has a row for each token. Summing and sending it makes so many copies.
@@ -66,6 +67,9 @@ class CostModel:
     def __init__(self, spec: Spec, layout: Layout) -> None:
         self.spec, self.layout = spec, layout
         self.buckets = Buckets(spec.graph, layout)
+        self._space = GradientSpace(spec.graph, layout, self.buckets)
+        elsewhere = self._space.in_place.keys() | self._space.looked_up
+        self._summed = summed_bytes(spec.graph, () if spec.graph.integer_sums else elsewhere)
         self.assignment = BatchAssignment.even(layout, spec.graph.leaves)
         self._ramp = [BatchAssignment.even(layout, leaves) for leaves in spec.ramp_leaves]
         self.homes = whole_matrices.homes(spec, layout)
@@ -102,7 +106,7 @@ class CostModel:
         being_written = shards_at_once(len(layout.ranks)) * SHARD_BYTES
         tensors = Memory(
             weights=int(read_here * copies),
-            state=int(owned * (state_bytes(spec) + summed_bytes(spec.graph, self.buckets))),
+            state=int(owned * (state_bytes(spec) + self._summed)),
             snapshot=min(checkpoint_part(spec, layout, host), being_written),
             gradients=gradients,
             exchange=int(exchange),
@@ -117,7 +121,7 @@ class CostModel:
         ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
         rank_bytes = accumulator_bytes(graph, layout.tp) + self._sparse_bytes(1) * SPARSE_COPIES
         activations = sum(self._pass_bytes(1, rank in local) for rank in ranks)
-        summed = summed_bytes(graph, self.buckets)
+        summed = self._summed
         totals = (1 + self.spec.train.delay) * summed * len(ranks) / layout.size
         return rank_bytes * len(ranks), activations, totals + self._gradients_sent(host)
 
@@ -127,12 +131,13 @@ class CostModel:
         needs = (self._for_passes(each, host) for each in (self.assignment, *self._ramp))
         gradients, activations = max(needs, key=sum)
         waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
-        exchange = buckets.dtype.itemsize * self._dense * waiting * layout.ranks[host] / layout.size
+        exchange = (
+            self._space.dtype.itemsize * self._dense * waiting * layout.ranks[host] / layout.size
+        )
         if layout.waves and waiting:
-            exchange -= 4 * sum(map(self._dense_in, buckets.wait_in_place))
             # The subtree that arrives takes an array of the pool, which keeps one of each size.
             sizes = set(map(self._dense_in, range(len(buckets.buckets))))
-            exchange += buckets.dtype.itemsize * sum(sizes) * POOL_ROUNDING
+            exchange += self._space.dtype.itemsize * sum(sizes) * POOL_ROUNDING
         return gradients, activations, exchange
 
     def _dense_in(self, bucket: int) -> int:
@@ -144,14 +149,12 @@ class CostModel:
         gradients = activations = 0
         for rank in layout.ranks_on(host):
             passes = assignment.micro_batches(rank // layout.tp)
-            written = self.buckets.written_by(passes)
-            gradients += self.buckets.dtype.itemsize * sum(written.values())
+            written = self._space.written_by(passes)
+            gradients += self._space.dtype.itemsize * sum(written.values())
             if passes:
                 leaves = max(each.leaves.size for each in passes)
-                kinds = {(each.leaves.size, self.buckets.lent_to(each)) for each in passes}
-                activations += max(
-                    self._pass_bytes(size, rank in local, loan) for size, loan in kinds
-                )
+                sizes = {each.leaves.size for each in passes}
+                activations += max(self._pass_bytes(size, rank in local) for size in sizes)
                 gradients += self._sparse_bytes(sum(each.leaves.size for each in passes))
                 gradients += self._sparse_bytes(leaves) * (len(written) - 1 + SPARSE_COPIES)
         return gradients, activations
@@ -171,14 +174,14 @@ class CostModel:
 
     def level_bytes(self, host: int) -> int:
         """What one more stack level for every replica would take."""
-        return self.buckets.dtype.itemsize * self.buckets.dense_size * self.layout.ranks[host]
+        return self._space.dtype.itemsize * self._space.dense_size * self.layout.ranks[host]
 
     def moving_bytes(self, host: int, levels: int) -> int:
         """What the host takes more, if each replica gets a full micro-batch and so many levels."""
-        layout, memory, buckets = self.layout, self.memory(host), self.buckets
+        layout, memory = self.layout, self.memory(host)
         leaves = min(layout.micro_batch, self.spec.graph.leaves)
         rank = self._pass_bytes(leaves, layout.groups_fit_on(host))
-        rank += buckets.ring_size * buckets.dtype.itemsize
+        rank += self._space.ring_size * self._space.dtype.itemsize
         rank += self._sparse_bytes(leaves) * (1 + levels + SPARSE_COPIES)
         needed = rank * layout.ranks[host] + levels * self.level_bytes(host)
         return max(0, needed - memory.activations - memory.gradients)
@@ -228,11 +231,11 @@ class CostModel:
             self._waiting[tp_rank] = max(_most_waiting(x, self.hosts, tp_rank) for x in steps)
         return self._waiting[tp_rank]
 
-    def _pass_bytes(self, leaves: int, pooled: bool, loan: int = 0) -> int:
+    def _pass_bytes(self, leaves: int, pooled: bool) -> int:
         """One rank's arena, and its part of its group's memory, for a pass of so many leaves."""
         graph, tp = self.spec.graph, self.layout.tp
         rows = leaves * graph.leaf_rows
-        own, shared = activation_bytes(graph, rows, tp, self.layout.recompute, pooled, loan)
+        own, shared = activation_bytes(graph, rows, tp, self.layout.recompute, pooled)
         return own + shared // tp
 
     def _copy_bytes(self, host: int, bytes_of: Callable[[ParameterInfo], int]) -> int:

@@ -1,7 +1,7 @@
 """Turns a graph into one rank's calls: the tape forward, and then the tape backward."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import cast
 
@@ -64,7 +64,6 @@ class Lowering:
         self._parameters = {info.name: info for info in graph.parameters}
         self._penalties = penalties.find(graph) if passes.penalties else {}
         self._values: dict[int, View] = {}
-        self._given: set[int] = set()
         self._backwards: dict[int, Backward | None] = {}
         self._pending: dict[int, list[Gradient]] = defaultdict(list)
         self._seeds: dict[int, View] = {}  # each penalty's gradient
@@ -74,9 +73,6 @@ class Lowering:
         """Makes the program report the summed loss, each row's, and the mask of what counts."""
         self.forward(needed_nodes(self.graph.nodes, self.graph.results))
         self.report_metrics()
-        self.report_loss()
-
-    def report_loss(self) -> None:
         b, graph = self.b, self.graph
         losses = b.packed(self._values[graph.loss])
         by_row = by_leaf = b.row_sums(losses.reshape(b.leaves, -1))
@@ -89,7 +85,7 @@ class Lowering:
         b.call(_report, b.run, self._values[graph.mask])
 
     def report_metrics(self) -> None:
-        """Those that this program has computed. In a pipeline, just one stage has each."""
+        """Those that this program has computed."""
         for each in self.graph.metrics:
             if each.node in self._values:
                 self.b.call(_report_metric, self.b.run, each.name, self._values[each.node])
@@ -105,17 +101,6 @@ class Lowering:
     def give(self, index: int, value: View) -> None:
         """Sets a node's value, in place of the calls that would compute it."""
         self._values[index] = value
-        self._given.add(index)
-
-    def value(self, index: int) -> View:
-        return self._values[index]
-
-    def give_gradient(self, index: int, gradient: View) -> None:
-        self._pending[index].append(gradient)
-
-    def gradient(self, index: int) -> View:
-        """A node's gradient, once backward has passed all its readers."""
-        return self._sum(index, self._pending.pop(index))
 
     def forward(self, indices: Iterable[int]) -> None:
         b, graph = self.b, self.graph
@@ -164,20 +149,16 @@ class Lowering:
         return widened
 
     def backward(self, recompute: bool) -> None:
-        graph = self.graph
-        nodes = learning_nodes(graph.nodes, graph.types, graph.loss)
-        self.backward_over(nodes, 0, blocks_of(graph) if recompute else {})
-
-    def backward_over(self, indices: Iterable[int], use: int, blocks: Mapping[int, range]) -> None:
-        """Some of the learning nodes, last first. Their first parameter is the graph's `use`."""
         b, graph, pending = self.b, self.graph, self._pending
-        for index in indices:
+        blocks = blocks_of(graph) if recompute else {}
+        use = 0
+        for index in learning_nodes(graph.nodes, graph.types, graph.loss):
             if index == graph.loss:
                 pending[index].append(b.filled(b.shape(graph.types[index]), 1.0))
             if index in blocks and index not in self._fresh:
                 # The backward calls will read these new values, so the first ones needn't be kept.
                 self._fresh = blocks[index]
-                self.forward(i for i in self._fresh if i in self._values and i not in self._given)
+                self.forward(i for i in self._fresh if i in self._values)
             penalty = self._penalties.get(index)
             if graph.nodes[index].op == "parameter":
                 if penalty:
@@ -188,7 +169,7 @@ class Lowering:
             elif not penalty:
                 self._pass_back(index, pending)
             elif index == penalty[0]:
-                self._seeds[index] = b.packed(self.gradient(index))
+                self._seeds[index] = b.packed(self._sum(index, pending.pop(index)))
 
     def _pass_back(self, index: int, pending: dict[int, list[Gradient]]) -> None:
         """Turns a node's pending gradients into its inputs'."""

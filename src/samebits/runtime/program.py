@@ -21,53 +21,34 @@ from samebits.system import pages
 from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 
-class Loan(NamedTuple):
-    """Memory that a pass may use once it has called `take`, and until its first weight gradient."""
-
-    memory: Array
-    take: Callable[[], None]
-
-
-class Arena(NamedTuple):
-    """Memory for activations. Programs that never run at the same time can share one."""
-
-    memory: Array
-    loan: Loan | None = None
-
-    @classmethod
-    def private(cls, nbytes: int) -> "Arena":
-        try:
-            return cls(pages.zeros(nbytes))
-        except (OSError, OverflowError):
-            raise Refused(
-                f"This machine can't give {text.size(nbytes)} for activations. Set a smaller "
-                "layout.micro_batch, or layout.recompute = true."
-            ) from None
+def private_arena(nbytes: int) -> Array:
+    """Memory for activations. Programs that never run at the same time can share an arena."""
+    try:
+        return pages.zeros(nbytes)
+    except (OSError, OverflowError):
+        raise Refused(
+            f"This machine can't give {text.size(nbytes)} for activations. Set a smaller "
+            "layout.micro_batch, or layout.recompute = true."
+        ) from None
 
 
 class Bound:
     """A builder's calls on real arrays. `outside` gives those that are not in the arena."""
 
     def __init__(
-        self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Arena | None
+        self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Array | None
     ) -> None:
-        loan = arena.loan if arena else None
-        plan = schedule(b, len(loan.memory) if loan else 0)
-        calls, self._offsets, nbytes, shared_bytes, borrowed = plan
-        self._borrowed = {x: loan.memory[at:] for x, at in borrowed.items()} if loan else {}
+        calls, self._offsets, nbytes, shared_bytes = schedule(b)
         self.arena_bytes, self.shared_bytes = nbytes, shared_bytes
         # A smaller pass can outgrow the arena: each rank keeps whole what is too small to share.
-        self._memory = (
-            arena if arena and len(arena.memory) >= nbytes else Arena.private(nbytes)
-        ).memory
+        if arena is None or len(arena) < nbytes:
+            arena = private_arena(nbytes)
+        self._memory = arena
         self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
         self._outside = outside
         self.run = b.run
         self.run.group = group
         self.calls = [call.mapped(self._array).bind() for call in calls]
-        if loan and borrowed:
-            borrows = (any(x.buffer.root in borrowed for x in call.views()) for call in calls)
-            self.calls.insert(indexOf(borrows, True), loan.take)
 
     def __call__(self, calls: Iterable[Callable[[], object]] | None = None) -> list[Array]:
         """Make all the calls, or else the first of them."""
@@ -77,8 +58,6 @@ class Bound:
 
     def _array(self, view: View) -> Array:
         buffer = view.buffer.root
-        if buffer in self._borrowed:
-            return view.on(self._borrowed[buffer][: buffer.nbytes])
         if buffer.outside is None:
             memory = self._shared if buffer.shared else self._memory
             return view.on(memory[self._offsets[buffer] :][: buffer.nbytes])
@@ -144,7 +123,7 @@ class Program:
         seed: int = 0,
         recompute: bool = False,
         training: bool = True,
-        arena: Arena | None = None,
+        arena: Array | None = None,
         passes: Passes = ALL,
     ) -> None:
         b = _for_loss(graph, rows, GroupRank.of(group), training, recompute, passes)
@@ -213,11 +192,11 @@ class PassBytes(NamedTuple):
 
 
 def activation_bytes(
-    graph: Graph, rows: int, tp: int, recompute: bool = False, shares: bool = True, loan: int = 0
+    graph: Graph, rows: int, tp: int, recompute: bool = False, shares: bool = True
 ) -> PassBytes:
-    key = rows, tp, shares, recompute, loan
+    key = rows, tp, shares, recompute
     if key not in graph.known_sizes:
         ranks = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
-        plans = [schedule(_for_loss(graph, rows, rank, True, recompute), loan) for rank in ranks]
+        plans = [schedule(_for_loss(graph, rows, rank, True, recompute)) for rank in ranks]
         graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
     return PassBytes(*graph.known_sizes[key])

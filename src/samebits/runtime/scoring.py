@@ -10,7 +10,7 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.lowering import Lowering
-from samebits.runtime.program import Arena, Bound, working_copy
+from samebits.runtime.program import Bound, working_copy
 from samebits.tensor_parallel.group import Group, GroupRank
 
 
@@ -33,7 +33,7 @@ class Scorer:
         rows: int,
         group: Group,
         weights: Mapping[str, Array],
-        arena: Arena | None = None,
+        arena: Array | None = None,
         entropy: bool = False,
         metrics: bool = False,
     ) -> None:

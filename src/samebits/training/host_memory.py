@@ -3,6 +3,7 @@
 import numpy as np
 
 from samebits.graph.graph import Graph
+from samebits.layout.assignment import BatchAssignment
 from samebits.layout.layout import Layout
 from samebits.runtime.program import PassBytes, activation_bytes
 from samebits.spec import Spec
@@ -14,6 +15,8 @@ from samebits.training.kept_memory import KeptMemory
 from samebits.zero.integer.memory import IntegerMemory, accumulator_bytes
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.snapshot import upload_slots
+from samebits.zero.summed_gradients import SummedGradients
+from samebits.zero.tree.memory import TreeMemory
 from samebits.zero.whole_matrices import MatrixMemory
 from samebits.zero.working_copy import bytes_of_copies
 
@@ -49,6 +52,8 @@ class HostMemory(ZeroMemory):
         sizes = activation_bytes(
             graph, rows, layout.tp, layout.recompute, layout.groups_fit_on(host)
         )
+        self._graph = graph
+        self.even_assignment = BatchAssignment.even(layout, graph.leaves)
         kept = kept or KeptMemory()
         self.speeds = (speeds or RememberedSpeeds()).values
         self.board = shared.WorkBoard(len(ranks))
@@ -60,6 +65,8 @@ class HostMemory(ZeroMemory):
                 spaces = kept.accumulators(len(ranks), accumulator_bytes(graph, layout.tp))
                 buckets = len(self.buckets.buckets)
                 self.integers = IntegerMemory(graph, layout, host, buckets, spaces)
+            else:
+                self.tree = TreeMemory(spec, layout, host, self.buckets)
             # The room doesn't depend on the number of hosts, so that a resize can keep it.
             least = min((self._rows_at_once(graph, rank // layout.tp) for rank in ranks), default=0)
             least = rows if graph.integer_sums else least  # since any replica may claim a leaf
@@ -82,6 +89,13 @@ class HostMemory(ZeroMemory):
         self.totals_in = Barriers([len(ranks)])
         self.result_out = Barriers([1])
         self.upload_slots = upload_slots(len(layout.ranks))
+
+    def summed_gradients(self, rank: int) -> SummedGradients:
+        """Room for what `rank` owns of the batch's gradient. For that rank to ask."""
+        pieces = self.partition.owned_by(rank)
+        if self._graph.integer_sums:
+            return SummedGradients(self._graph, pieces)
+        return self.tree.summed_gradients(rank, pieces)
 
     def _rows_at_once(self, graph: Graph, replica: int) -> int:
         sizes = (each.leaves.size for each in self.even_assignment.micro_batches(replica))

@@ -13,7 +13,6 @@ from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.layout.layout import Layout
-from samebits.layout.stages import Stage
 from samebits.optim.clipping import add_squares
 from samebits.state import digest, metrics, worst_rows
 from samebits.training.host_memory import HostMemory
@@ -43,10 +42,10 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     partial_digest: bytes = b""
     mismatch: str = ""
     held: tuple[int, float] = (0, 0.0)  # what ranks had waiting for the link: see `Mesh.held`
-    # Speeds, which hosts offer at the start and rank 0 answers with, and the next stages if new.
+    # Speeds, which hosts offer at the start and rank 0 answers with, and any new assignment.
     paces: dict[int, float] = {}
     byte: float = 0.0
-    stages: tuple[Stage, ...] = ()
+    subtrees: tuple[tuple[Span, ...], ...] = ()
     named: NamedSums = {}  # the sums for metrics, layers' norms and held-out sets
     checks: Tally = Tally()
     rows: dict[int, int] = {}  # that each host computed

@@ -76,7 +76,7 @@ class Worker:
             WeightAllGather(layout, rank, memory, mesh, turn) for turn in range(len(memory.copies))
         ]
         shards = [each.own for each in self._all_gathers]
-        self.optimizer = ShardedOptimizer(spec, layout, rank, memory, shards)
+        self.optimizer = ShardedOptimizer(spec, rank, memory, memory.summed_gradients(rank), shards)
         self._matrices = WholeMatrices(layout, rank, memory, memory.matrices, mesh)
         self._totals = TotalsAllReduce(layout, rank, memory, mesh)
         self._replica = Replica(job, layout, memory, mesh, self._all_gathers, self._checks)

@@ -2,8 +2,9 @@
 
 In the order of `training.worker.Worker.step`:
 
-    accumulator        backward adds a replica's micro-batches into its gradient buffers
-    reduce_scatter     each full bucket is summed at its owners, while backward goes on
+    tree/              the reduce-scatter of the gradients to their owners, while backward runs
+    integer/           or the same for `train.gradients = "integer"`
+    summed_gradients   where either leaves an owner's rows of the batch's gradient
     whole_matrices     with Muon, each matrix visits one host to be orthogonalized
     sharded_optimizer  an owner updates its shard, once the step's totals are all-reduced
     all_gather         the new weights go to every host, while the next forward pass begins
@@ -11,15 +12,11 @@ In the order of `training.worker.Worker.step`:
 And what those stand on:
 
     partition          which rank owns each block, and which relays for it on other hosts
-    buckets            which gradients leave together, and where they lie
-    shipments          how a host's ranks tell each other of finished buckets
-    owner_sums         how an owner adds subtrees, in whatever order they arrive
-    exponents          gradients in fewer bytes, for a slow link
-    memory             the weights, gradient buffers and barriers that a host's ranks share
+    buckets            which gradients leave together
+    memory             the partition and the weights, which a host's ranks share
+    working_copy       those weights, held once for each host, and not for each rank
+    differences        new weights in fewer bytes, between machines
     snapshot           a shard as a checkpoint sees it
 
-As in DeepSpeed's stage 2, a replica with one micro-batch keeps only a few buckets of its gradient.
-Sums follow one fixed tree over the batch, so owners receive subtrees directly and nothing is summed
-around a ring. The working weights are held once for each host, not for each rank. The ranks with
-one `tp_rank` are a data-parallel group.
+The ranks with one `tp_rank` are a data-parallel group.
 """

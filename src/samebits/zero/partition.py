@@ -103,6 +103,9 @@ class Partition:
         for (info, owner), run in groupby(assigned, key=lambda each: each[:2]):
             yield Piece(info, owner, tuple(block for _, _, block in run))
 
+    def owned_by(self, rank: int) -> list[Piece]:
+        return [piece for runs in self.runs for piece in runs.get(rank, {}).values()]
+
     def piece(self, parameter: str, owner: int) -> Piece | None:
         return self.runs[self.bucket_of[parameter]].get(owner, {}).get(parameter)
 

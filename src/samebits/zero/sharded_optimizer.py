@@ -17,7 +17,6 @@ from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
 from samebits.graph.nodes import ParameterInfo, Shape
 from samebits.job import Job
-from samebits.layout.layout import Layout
 from samebits.optim import clipping, optimizer
 from samebits.spec import Spec
 from samebits.state import digest, metrics
@@ -78,15 +77,14 @@ class ShardedOptimizer:
     def __init__(
         self,
         spec: Spec,
-        layout: Layout,
         rank: int,
         memory: ZeroMemory,
+        gradients: SummedGradients,
         shards: list[list[WeightShard]],
     ) -> None:
         self._spec, self._rank, self._turn_of = spec, rank, memory.turn_of
-        pieces = [piece for runs in memory.partition.runs for piece in runs.get(rank, {}).values()]
-        self.gradients = SummedGradients(spec.graph, layout.tp, rank, memory, pieces)
-        held = _allocate(spec, pieces, memory)
+        self.gradients = gradients
+        held = _allocate(spec, memory.partition.owned_by(rank), memory)
         # Those of the next step, for integer sums.
         self.quanta = {
             name: arrays[-1][:, 0]

@@ -1,56 +1,47 @@
 """An owner's rows of the whole batch's gradient, from the reduce-scatter until the update."""
 
 import math
-from collections.abc import Callable, Sequence
-from itertools import accumulate
+from collections.abc import Callable, Container, Mapping, Sequence, Set
 
 import numpy as np
 
 from samebits.arithmetic.kernels import Array
 from samebits.graph.graph import Graph
 from samebits.runtime.gradients import Sparse
-from samebits.zero.buckets import Buckets
-from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
 
 
-def summed_bytes(graph: Graph, buckets: Buckets) -> int:
-    """What all owners allocate together."""
+def summed_bytes(graph: Graph, elsewhere: Container[str] = ()) -> int:
+    """What all owners allocate together, if the parameters `elsewhere` need nothing."""
     shapes = {info.name: info.shape for info in graph.parameters}
-    return 4 * sum(math.prod(shapes[name]) for name in _with_room(graph, buckets))
+    return 4 * sum(math.prod(shapes[name]) for name in _with_room(graph, elsewhere))
 
 
-def _with_room(graph: Graph, buckets: Buckets) -> list[str]:
+def _with_room(graph: Graph, elsewhere: Container[str]) -> list[str]:
     names = dict.fromkeys(use.parameter for use in graph.uses)
-    elsewhere = buckets.looked_up | buckets.in_place.keys()
     return [name for name in names if name not in elsewhere]
 
 
 class SummedGradients:
-    """By parameter. An embedding's may be `sparse`, since a step looks up few of its rows."""
+    """By parameter. Those `in_place` lie where backward wrote them, and those `looked_up` are
+    `sparse`, since a step looks up few of an embedding's rows."""
 
     def __init__(
-        self, graph: Graph, tp: int, rank: int, memory: ZeroMemory, pieces: Sequence[Piece]
+        self,
+        graph: Graph,
+        pieces: Sequence[Piece],
+        in_place: Mapping[str, Array] = {},
+        looked_up: Set[str] = frozenset(),
     ) -> None:
-        buckets, owned = memory.buckets, {piece.info.name: piece for piece in pieces}
-        self.dense: dict[str, Array] = {}
+        self._shapes = {piece.info.name: piece.shape for piece in pieces}
+        self.dense = dict(in_place)
         self.sparse: dict[str, Sparse] = {}
-        self._shapes = {name: piece.shape for name, piece in owned.items()}
-        for name in owned.keys() & buckets.in_place:
-            whole = memory.gradients[rank].dense(buckets.in_place[name], 0)
-            self.dense[name] = whole[owned[name].local_rows(tp)]
-
-        # The rest lie in the order of their first uses, as in a bucket.
-        sizes = {x: math.prod(owned[x].shape) for x in _with_room(graph, buckets) if x in owned}
-        self._space = np.zeros(sum(sizes.values()), np.float32)
-        self._starts = dict(zip(sizes, accumulate(sizes.values(), initial=0), strict=False))
-        for name in sizes:
-            self.dense[name] = self.end_to_end([name]).reshape(self._shapes[name])
-
-    def end_to_end(self, names: Sequence[str]) -> Array:
-        """Those of parameters whose first uses follow each other, as one array."""
-        size = sum(math.prod(self._shapes[name]) for name in names)
-        return self._space[self._starts[names[0]] :][:size]
+        names = [x for x in _with_room(graph, in_place.keys() | looked_up) if x in self._shapes]
+        sizes = [math.prod(self._shapes[name]) for name in names]
+        space = np.zeros(sum(sizes), np.float32)  # one allocation, large enough for huge pages
+        for name, size in zip(names, sizes, strict=True):
+            self.dense[name] = space[:size].reshape(self._shapes[name])
+            space = space[size:]
 
     def reader(self, name: str, rows: slice) -> Callable[[], Array]:
         """What gives these of the owned rows, in any step."""

@@ -15,7 +15,6 @@ from samebits.tensor_parallel.barriers import Lives
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.
 _LINE = 64
 _GAP = 5 * _LINE
-_LEAST_BORROWED = 16  # a buffer that takes less than this part of a loan isn't worth moving there
 
 
 def arena_lives(calls: Sequence[Call]) -> Lives:
@@ -50,27 +49,6 @@ def _from_both_ends(lives: Lives) -> tuple[dict[Buffer, int], int]:
             depth[lives[buffer][0] : lives[buffer][1] + 1] = offsets[buffer] + _room(buffer)
     top = int(depths.sum(0).max())
     return low | {x: top - offset - _room(x) for x, offset in high.items()}, top
-
-
-def borrowing(lives: Lives, nbytes: int, until: int) -> dict[Buffer, int]:
-    """Offsets in `nbytes` of other memory, which is idle before the moment `until`.
-
-    It gets the largest buffers of the moments that are fuller than any later one: the loss's.
-    """
-    needed = _needed(lives)
-    fuller = needed > needed[until:].max()
-    early = [
-        x
-        for x, (first, last) in lives.items()
-        if last < until and x.nbytes * _LEAST_BORROWED >= nbytes and fuller[first : last + 1].any()
-    ]
-    offsets: dict[Buffer, int] = {}
-    for x in sorted(early, key=lambda x: -x.nbytes):
-        beside = (y for y in offsets if lives[y][0] <= lives[x][1] and lives[x][0] <= lives[y][1])
-        offset = max((offsets[y] + _room(y) for y in beside), default=0)
-        if offset + x.nbytes <= nbytes:
-            offsets[x] = offset
-    return offsets
 
 
 def _needed(lives: Lives) -> NDArray[np.int64]:

@@ -22,11 +22,9 @@ class Schedule(NamedTuple):
     offsets: dict[Buffer, int]
     arena_bytes: int
     shared_bytes: int  # of the group's memory, in which the shared buffers have their offsets
-    borrowed: dict[Buffer, int]  # the offsets of those that lie in a loan, and not in the arena
 
 
-def schedule(b: Builder, loan: int = 0) -> Schedule:
-    """`loan` is the bytes of other memory that it may use until its first weight gradient."""
+def schedule(b: Builder) -> Schedule:
     calls, passes = b.calls, b.passes
     if passes.recompute:
         calls = recompute.cheap_results(calls)
@@ -45,10 +43,6 @@ def schedule(b: Builder, loan: int = 0) -> Schedule:
         parts = divide.own_parts(b, calls) if passes.divide else map(barriers.whole, calls)
         calls, shared_lives = barriers.synchronized(b.run, list(parts))
     place = allocate.reusing if passes.allocate else allocate.side_by_side
-    lives, borrowed = allocate.arena_lives(calls), {}
-    if loan and passes.allocate:
-        until = next((index for index, each in enumerate(calls) if each.weight_gradient), 0)
-        borrowed = allocate.borrowing(lives, loan, until)
-    offsets, arena_bytes = place({x: life for x, life in lives.items() if x not in borrowed})
+    offsets, arena_bytes = place(allocate.arena_lives(calls))
     shared_offsets, shared_bytes = place(shared_lives)
-    return Schedule(calls, offsets | shared_offsets, arena_bytes, shared_bytes, borrowed)
+    return Schedule(calls, offsets | shared_offsets, arena_bytes, shared_bytes)

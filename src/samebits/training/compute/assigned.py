@@ -15,10 +15,10 @@ from samebits.training.compute.replica import Replica
 from samebits.training.host_memory import HostMemory
 from samebits.training.totals import Totals, TotalsAllReduce, in_decimal
 from samebits.transport.mesh import Mesh
-from samebits.zero.accumulator import GradientAccumulator
-from samebits.zero.reduce_scatter import ReduceScatter
 from samebits.zero.sharded_optimizer import ShardedOptimizer
-from samebits.zero.shipments import Shipments
+from samebits.zero.tree.accumulator import GradientAccumulator
+from samebits.zero.tree.reduce_scatter import ReduceScatter
+from samebits.zero.tree.shipments import Shipments
 
 
 class AssignedCompute:
@@ -37,8 +37,10 @@ class AssignedCompute:
         self._spec, self._layout, self._memory, self._mesh = spec, layout, memory, mesh
         self._replica, rank = replica, mesh.rank
         self._rebalancing = Rebalancing(spec, layout, memory, mesh, totals)
-        self._accumulator = GradientAccumulator(layout, rank, memory, replica.clock)
-        self._reduce_scatter = ReduceScatter(spec.graph, layout, rank, memory, optimizer, mesh)
+        self._accumulator = GradientAccumulator(layout, rank, memory.tree, replica.clock)
+        self._reduce_scatter = ReduceScatter(
+            spec.graph, layout, rank, memory, memory.tree, optimizer, mesh
+        )
         self._thread = ThreadPoolExecutor(1, "gradients")
         self._reducing: Future[int | None] | None = None
         self._told: Subtrees = ()
@@ -58,13 +60,10 @@ class AssignedCompute:
     def passes(self, step: int) -> Totals:
         replica, accumulator = self._replica, self._accumulator
         self._steps += 1
-        overlap = self._micro_batches and self._memory.buckets.move_early
+        overlap = self._micro_batches and self._memory.tree.space.move_early
         self._reducing = self._thread.submit(self._reduce_behind, step) if overlap else None
         accumulator.begin(self._shipments, self._steps)
-        programs = [
-            replica.program(step, each.leaves.size, accumulator.loan(each))
-            for each in self._micro_batches
-        ]
+        programs = [replica.program(step, each.leaves.size) for each in self._micro_batches]
         replica.clock.restart()
         results = []
         for each, program in zip(self._micro_batches, programs, strict=True):
@@ -82,7 +81,7 @@ class AssignedCompute:
         self._reduce_scatter.expect(leaves)  # which peers may send once they have these totals
         together = self._rebalancing.step if self._steps else self._rebalancing.start
         total = together(part, leaves)
-        self._told = total.stages
+        self._told = total.subtrees
         return total
 
     def between_passes(self, function: Callable[[], Result]) -> Result:
@@ -94,11 +93,11 @@ class AssignedCompute:
     def adopt(self, assignment: BatchAssignment) -> None:
         """Compute this from the next step on."""
         layout, memory, rank = self._layout, self._memory, self._mesh.rank
-        if layout.replicas == 1 and len(assignment.subtrees[0]) > 1:  # see `Buckets.in_place`
+        if layout.replicas == 1 and len(assignment.subtrees[0]) > 1:  # see `GradientSpace`
             raise ValueError("A lone replica sums in place, so its batch must be one subtree.")
         self.assignment = assignment
         self._micro_batches = self.assignment.micro_batches(rank // layout.tp)
-        memory.gradients[rank].will_use(self._micro_batches)
+        memory.tree.gradients[rank].will_use(self._micro_batches)
         parts = self.assignment.parts_on(memory.host, rank % layout.tp)
         self._shipments = Shipments(parts, len(memory.buckets.buckets), rank)
 

@@ -74,4 +74,4 @@ class Rebalancing:
         if speeds := self.balancer.speeds():
             total = replace(total, paces=dict(enumerate(speeds.paces)), byte=speeds.byte)
         before, self._told = self._told, self.balancer.assignment.subtrees
-        return total if before == self._told else replace(total, stages=self._told)
+        return total if before == self._told else replace(total, subtrees=self._told)

@@ -11,7 +11,7 @@ from samebits.data import Dataset
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.runtime.gradients import Accumulator
-from samebits.runtime.program import Arena, Loan, Program
+from samebits.runtime.program import Program, private_arena
 from samebits.runtime.scoring import Scorer
 from samebits.state import held_out, metrics, worst_rows
 from samebits.system import shared
@@ -52,8 +52,8 @@ class Replica:
         # Where ranks outnumber cores, the kernel's scheduler evens them out.
         self._steals = mesh.spin and layout.ranks[memory.host] > 1
         seen_by_all = memory.arenas[mesh.rank]
-        self._arena = Arena(seen_by_all) if self._steals else Arena.private(len(seen_by_all))
-        self._programs: dict[tuple[int, int, bool], Program] = {}
+        self._arena = seen_by_all if self._steals else private_arena(len(seen_by_all))
+        self._programs: dict[tuple[int, int], Program] = {}
         self._scorer = cache(self._new_scorer)
 
     def start_stealing(self) -> None:
@@ -62,10 +62,10 @@ class Replica:
             first = self._layout.ranks_on(self._memory.host).start
             self._memory.board.join(self._mesh.rank - first)
 
-    def program(self, step: int, leaves: int, loan: Loan | None = None) -> Program:
+    def program(self, step: int, leaves: int) -> Program:
         """For passes of so many leaves, on the working copy that `step` reads."""
         spec, turn = self._job.spec, self._memory.turn_of(step)
-        if (key := (turn, leaves, loan is None)) not in self._programs:
+        if (key := (turn, leaves)) not in self._programs:
             with self._span("lower"):
                 self._programs[key] = Program(
                     spec.graph,
@@ -74,11 +74,11 @@ class Replica:
                     self._memory.copies[turn].weights,
                     spec.train.seed,
                     self._layout.recompute,
-                    arena=self._arena._replace(loan=loan),
+                    arena=self._arena,
                 )
             if self._steals:
                 with self._span("first touch"):
-                    shared.will_use(self._arena.memory[: self._programs[key].arena_bytes])
+                    shared.will_use(self._arena[: self._programs[key].arena_bytes])
         return self._programs[key]
 
     def forward(self, program: Program, step: int, leaves: Span) -> None:

@@ -21,9 +21,9 @@ from samebits.optim.clipping import add_squares
 from samebits.runtime.gradients import Sparse, add_sparse
 from samebits.system.loop import Callback
 from samebits.transport.mesh import Mesh
-from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer
+from samebits.zero.tree.space import GradientSpace
 
 # A dense bucket's is the owner's piece of each use, end to end, in an array from `room_for`.
 Value = Array | Sparse
@@ -63,13 +63,13 @@ class OwnerSums:
     def __init__(
         self,
         root: Span,
-        buckets: Buckets,
+        space: GradientSpace,
         pieces: Sequence[Sequence[tuple[int, Piece]]],
         optimizer: ShardedOptimizer,
     ) -> None:
         self.pool = Pool()
         self.targets: dict[int, list[Target]] = {}
-        self.root, self._buckets, self._optimizer = root, buckets, optimizer
+        self.root, self._space, self._optimizer = root, space, optimizer
         seen: dict[str, int] = {}
         for bucket, owned in enumerate(pieces):
             edges = accumulate((math.prod(piece.shape) for _, piece in owned), initial=0)
@@ -78,12 +78,6 @@ class OwnerSums:
                 self.targets.setdefault(bucket, []).append(target)
                 seen[piece.info.name] = bucket
         self.gradients = optimizer.gradients
-        self._places = {
-            bucket: self.gradients.end_to_end([each.piece.info.name for each in targets])
-            for bucket, targets in self.targets.items()
-            if bucket in buckets.wait_in_place
-        }
-        self._unused = dict(self._places)
         self._lock = threading.Lock()
         self._waiting: dict[tuple[int, Span], Value] = {}
         self._whole: dict[int, Value] = {}
@@ -92,13 +86,11 @@ class OwnerSums:
 
     def nbytes(self, bucket: int) -> int:
         """The size of a dense bucket's value."""
-        return int(self.targets[bucket][-1].within.stop) * self._buckets.dtype.itemsize
+        return int(self.targets[bucket][-1].within.stop) * self._space.dtype.itemsize
 
     def room_for(self, bucket: int) -> Array:
-        """For a value of a dense bucket. Only the thread that calls `wait` may ask."""
-        if bucket in self._unused:
-            return self._unused.pop(bucket)
-        return self.pool.take(self.nbytes(bucket)).view(self._buckets.dtype)
+        """For a value of a dense bucket."""
+        return self.pool.take(self.nbytes(bucket)).view(self._space.dtype)
 
     def add(self, bucket: int, node: Span, value: Value) -> None:
         """Take over a subtree's gradient. Raises ValueError if it can't be part of this step."""
@@ -112,7 +104,7 @@ class OwnerSums:
                 terms.append(self._waiting.pop((bucket, sibling)))
                 node = parent
             if len(terms) > 1:
-                value = self._sum(terms, self._places.get(bucket))
+                value = self._sum(terms)
             if node != self.root:
                 self._waiting[bucket, node] = value
                 return
@@ -135,23 +127,20 @@ class OwnerSums:
             pending.wait()
         with self._lock:
             squares, self._squares, self._wake = self._squares, {}, None
-        self._unused = dict(self._places)
         return add_squares(squares.values())
 
     @np.errstate(all="ignore")  # the step's totals report what isn't finite
-    def _sum(self, terms: list[Value], place: Array | None) -> Value:
+    def _sum(self, terms: list[Value]) -> Value:
         """A subtree and its siblings on the way up. Which one is on the left changes no sum."""
-        total, sums = terms[0], self._buckets.sums
+        total, sums = terms[0], self._space.sums
         if isinstance(total, tuple):
             for term in terms[1:]:
                 total = add_sparse(total, cast(Sparse, term), sums)
         else:
             arrays = cast("list[Array]", terms)
-            total = next((array for array in arrays if array is place), total)
             kernels.add(total, arrays, sums=sums)
-            for array in arrays:
-                if array is not total:
-                    self.pool.give(array)
+            for array in arrays[1:]:
+                self.pool.give(array)
         return total
 
     @np.errstate(all="ignore")
@@ -175,7 +164,7 @@ class OwnerSums:
             if target.after is None:
                 dense[name].fill(0)
             dense[name][rows] += values
-        elif value is not self._places.get(bucket):
+        else:
             for target in targets:
                 out = dense[target.piece.info.name].reshape(-1)
                 earlier = [] if target.after is None else [out]

@@ -1,28 +1,22 @@
-"""Where backward writes: it adds a replica's micro-batches by the tree, as they come.
-
-A gradient that waits for a later micro-batch lies at a level of a stack. One that can leave at once
-goes to a ring buffer, whose buckets are written over as soon as they have left.
-"""
+"""Where backward writes: it adds a replica's micro-batches by the tree, as they come."""
 
 from collections.abc import Callable
-from functools import partial
 
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import MicroBatch
 from samebits.layout.layout import Layout
 from samebits.runtime.gradients import Writer, add_sparse
-from samebits.runtime.program import Loan
 from samebits.system.stopwatch import Stopwatch
-from samebits.zero.memory import ZeroMemory
-from samebits.zero.shipments import Shipment, Shipments
+from samebits.zero.tree.memory import TreeMemory
+from samebits.zero.tree.shipments import Shipment, Shipments
 
 
 class GradientAccumulator:
     """Takes one rank's gradients, and queues each bucket of a subtree once it is finished."""
 
-    def __init__(self, layout: Layout, rank: int, memory: ZeroMemory, clock: Stopwatch) -> None:
-        self.buffers, self.buckets = memory.gradients[rank], memory.buckets
+    def __init__(self, layout: Layout, rank: int, memory: TreeMemory, clock: Stopwatch) -> None:
+        self.buffers, self.space = memory.gradients[rank], memory.space
         self._queue = memory.queues[rank % layout.tp]
         self._clock = clock
         self._shipments: Shipments | None = None
@@ -42,29 +36,21 @@ class GradientAccumulator:
 
     def place(self, bucket: int, micro_batch: MicroBatch) -> int:
         """Where the micro-batch writes this bucket. It may have to wait for room in the ring."""
-        uses, sparse = self.buckets.buckets[bucket]
-        if (level := self.buckets.level_of(micro_batch)) is not None:
+        uses, sparse = self.space.buckets[bucket]
+        if (level := self.space.level_of(micro_batch)) is not None:
             return level if sparse else self.buffers.at_level(level)
         shipment, _ = self._own[bucket, micro_batch.subtree]
         if sparse:  # Its size depends on the data, so each has a place of its own, before the ring.
             self._claim(range(-bucket - 1, -bucket), shipment)
             return self.buffers.levels
-        size = self.buckets.size_of(bucket)
-        start = self._head if self._head + size <= self.buckets.ring_size else 0
+        size = self.space.size_of(bucket)
+        start = self._head if self._head + size <= self.space.ring_size else 0
         self._head = start + size
         self._claim(range(start, self._head), shipment)
         return self.buffers.in_ring(start, uses[0])
 
-    def loan(self, micro_batch: MicroBatch) -> Loan | None:
-        nbytes = self.buckets.lent_to(micro_batch)
-        take = partial(self._free, range(self.buckets.ring_size))
-        return Loan(self.buffers.ring[:nbytes], take) if nbytes else None
-
     def _claim(self, room: range, shipment: Shipment) -> None:
-        self._free(room)
-        self._in_ring.append((room, shipment))
-
-    def _free(self, room: range) -> None:
+        """Wait until what lay there has left."""
         kept = []
         for taken, earlier in self._in_ring:
             if taken.stop <= room.start or room.stop <= taken.start:
@@ -72,7 +58,7 @@ class GradientAccumulator:
             elif not self._queue.is_released(earlier, self._steps):
                 with self._clock.paused("buffer wait"):
                     self._queue.wait_for_release(earlier, self._steps)
-        self._in_ring = kept
+        self._in_ring = [*kept, (room, shipment)]
 
     def finished(self, bucket: int, subtree: Span, place: int) -> None:
         self._queue.written(*self._own[bucket, subtree], place, self._count, self._steps)
@@ -83,7 +69,7 @@ class MicroBatchAccumulator:
 
     def __init__(self, accumulator: GradientAccumulator, micro_batch: MicroBatch) -> None:
         self._accumulator, self._micro_batch = accumulator, micro_batch
-        self._buffers, self._buckets = accumulator.buffers, accumulator.buckets
+        self._buffers, self._space = accumulator.buffers, accumulator.space
         self._addends = tuple(map(self._buffers.at_level, micro_batch.addends))
         self._bucket = self._place = -1
 
@@ -99,15 +85,15 @@ class MicroBatchAccumulator:
         everything = slice(0, 2**31 - 1)
         for level in self._micro_batch.addends:
             earlier = self._buffers.read_sparse(use, level, everything)
-            rows, values = add_sparse(earlier, (rows, values), self._buckets.sums)
+            rows, values = add_sparse(earlier, (rows, values), self._space.sums)
         self._buffers.write_sparse(use, self._place_of(use), rows, values)
         self._done(use)
 
     def _place_of(self, use: int) -> int:
-        if (bucket := self._buckets.bucket_of[use]) != self._bucket:
+        if (bucket := self._space.bucket_of[use]) != self._bucket:
             self._bucket, self._place = bucket, self._accumulator.place(bucket, self._micro_batch)
         return self._place
 
     def _done(self, use: int) -> None:
-        if self._micro_batch.finishes and use == self._buckets.buckets[self._bucket].uses[-1]:
+        if self._micro_batch.finishes and use == self._space.buckets[self._bucket].uses[-1]:
             self._accumulator.finished(self._bucket, self._micro_batch.subtree, self._place)

@@ -27,12 +27,13 @@ from samebits.runtime.gradients import Sparse, add_sparse
 from samebits.system.loop import Callback
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh
-from samebits.zero import exponents
 from samebits.zero.memory import ZeroMemory
-from samebits.zero.owner_sums import OwnerSums, Value
 from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer
-from samebits.zero.shipments import Shipment, Shipments
+from samebits.zero.tree import exponents
+from samebits.zero.tree.memory import TreeMemory
+from samebits.zero.tree.owner_sums import OwnerSums, Value
+from samebits.zero.tree.shipments import Shipment, Shipments
 
 _LABEL = struct.Struct("<3I")  # the bucket, and the subtree's first leaf and end
 Places = tuple[int, ...]  # where each part of a shipment lies, in its rank's buffers
@@ -53,27 +54,26 @@ class ReduceScatter:
         graph: Graph,
         layout: Layout,
         rank: int,
-        memory: ZeroMemory,
+        zero: ZeroMemory,
+        memory: TreeMemory,
         optimizer: ShardedOptimizer,
         mesh: Mesh,
     ) -> None:
         self._rank, self._tp, self._memory, self._mesh = rank, layout.tp, memory, mesh
-        self._buckets = memory.buckets
+        self._space = memory.space
         self._queue = memory.queues[rank % layout.tp]
 
         def pieces(uses: range, owner: int) -> list[tuple[int, Piece]]:
-            found = (
-                (use, memory.partition.piece(graph.uses[use].parameter, owner)) for use in uses
-            )
+            found = ((use, zero.partition.piece(graph.uses[use].parameter, owner)) for use in uses)
             return [(use, piece) for use, piece in found if piece]
 
-        owners = [owner for owner in memory.relayed[rank] if owner % layout.tp == rank % layout.tp]
+        owners = [owner for owner in zero.relayed[rank] if owner % layout.tp == rank % layout.tp]
         self._relayed = [
             {owner: owned for owner in owners if (owned := pieces(bucket.uses, owner))}
-            for bucket in self._buckets.buckets
+            for bucket in self._space.buckets
         ]
-        own = [pieces(bucket.uses, rank) for bucket in self._buckets.buckets]
-        self._sums = OwnerSums(Span(0, graph.leaves), self._buckets, own, optimizer)
+        own = [pieces(bucket.uses, rank) for bucket in self._space.buckets]
+        self._sums = OwnerSums(Span(0, graph.leaves), self._space, own, optimizer)
         self._shipments: Shipments | None = None
         self._bound: dict[tuple[int, Places], tuple[list[_Frame], Callable[[], None]]] = {}
         self._packer, self._unpacker = exponents.Packer(), exponents.Unpacker()
@@ -94,7 +94,7 @@ class ReduceScatter:
             self._shipments, self._bound = shipments, {}
         for shipment, places in self._queue.read(shipments, steps):
             release = partial(self._queue.release, shipment, steps)
-            if self._buckets.buckets[shipment.bucket].sparse:
+            if self._space.buckets[shipment.bucket].sparse:
                 self._ship_sparse(shipment, places, step)
                 release()
             else:
@@ -139,9 +139,7 @@ class ReduceScatter:
             for use, piece in pieces:
                 parts = self._parts(shipment, places, use, piece)
                 if len(parts) > 1:
-                    frame.merges.append(
-                        kernels.add.bind(parts[0], parts, merges, self._buckets.sums)
-                    )
+                    frame.merges.append(kernels.add.bind(parts[0], parts, merges, self._space.sums))
                 frame.buffers.append(parts[0])
         return frames
 
@@ -155,13 +153,13 @@ class ReduceScatter:
         def as_a_subtree() -> None:
             value = sums.room_for(bucket)
             for target, parts in terms:
-                kernels.add(value[target.within], parts, merges, self._buckets.sums)
+                kernels.add(value[target.within], parts, merges, self._space.sums)
             sums.add(bucket, shipment.node, value)
 
         if shipment.node != sums.root or any(each.after is not None for each in targets):
             return as_a_subtree
         calls = [
-            kernels.add.bind(out.reshape(-1), parts, merges, self._buckets.sums)
+            kernels.add.bind(out.reshape(-1), parts, merges, self._space.sums)
             for target, parts in terms
             if not np.may_share_memory(
                 out := sums.gradients.dense[target.piece.info.name], parts[0]
@@ -179,9 +177,7 @@ class ReduceScatter:
         label = _LABEL.pack(shipment.bucket, *shipment.node)
         for owner, ((use, piece),) in self._relayed[shipment.bucket].items():
             rows, values = self._sparse_sum(shipment, places, use, piece)
-            packed = (
-                values.copy() if self._buckets.dtype == values.dtype else kernels.to_bf16(values)
-            )
+            packed = values.copy() if self._space.dtype == values.dtype else kernels.to_bf16(values)
             self._mesh.send(owner, step, "sparse gradients", [label, rows, packed], bulk=True)
         for target in self._sums.targets.get(shipment.bucket, ()):
             rows, values = self._sparse_sum(shipment, places, target.use, target.piece)
@@ -197,7 +193,7 @@ class ReduceScatter:
             ((rows, values),) = parts.values()
         else:
             with np.errstate(all="ignore"):  # what isn't finite is for the step's totals to report
-                add = partial(add_sparse, sums=self._buckets.sums)
+                add = partial(add_sparse, sums=self._space.sums)
                 rows, values = tree.fold(shipment.node, parts, add)
         return rows.astype(np.int32), values
 
@@ -223,16 +219,16 @@ class ReduceScatter:
     def _dense(self, bucket: int, data: Array) -> Value:
         if len(data) != (expected := self._sums.nbytes(bucket)):
             raise ValueError(f"bucket {bucket} takes {expected} bytes, and not {len(data)}")
-        return data.view(self._buckets.dtype)
+        return data.view(self._space.dtype)
 
     def _unpacked(self, bucket: int, data: Array) -> Value:
-        value = self._sums.pool.take(self._sums.nbytes(bucket)).view(self._buckets.dtype)
+        value = self._sums.room_for(bucket)
         self._unpacker.unpack(data.data, [value[x.within] for x in self._sums.targets[bucket]])
         self._sums.pool.give(data)
         return value
 
     def _sparse(self, bucket: int, data: Array) -> Value:
-        row, dtype = self._sums.targets[bucket][0].piece.shape[1:], self._buckets.dtype
+        row, dtype = self._sums.targets[bucket][0].piece.shape[1:], self._space.dtype
         count = len(data) // (4 + math.prod(row) * dtype.itemsize)
         rows, values = data[: 4 * count].view(np.int32), data[4 * count :].view(dtype)
         return rows, (values if dtype == np.float32 else kernels.widened(values)).reshape(

@@ -48,7 +48,7 @@ def test_frames_keep_their_bytes_while_they_wait_in_line(monkeypatch):
         worker.weights()
         worker._totals.all_reduce(Totals("the first weights have left", worker.rank))
         line.add, line.release, worker.mesh.send = adding, releasing, sending
-        assert worker._memory.buckets.ring_size < worker._memory.buckets.dense_size / 2
+        assert worker._memory.tree.space.ring_size < worker._memory.tree.space.dense_size / 2
         return take_steps(worker, [1, 2, 3]), kinds
 
     results, kinds = zip(*on_workers(job, layout_of([1, 1, 1]), work), strict=True)

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic import kernels
-from samebits.zero import exponents
+from samebits.zero.tree import exponents
 from tests.training.harness import (
     gather,
     job_of,
