@@ -184,7 +184,7 @@ def run(
             lo, hi = span.lo * graph.leaf_rows, span.hi * graph.leaf_rows
             sizes = activation_bytes(graph, hi - lo, tp, recompute, group_type is SharingGroup)
             arena = private_arena(sizes.own)
-            arena.memory[...] = 0xFF  # NaN, in case anything is read before it is written
+            arena[...] = 0xFF  # NaN, in case anything is read before it is written
             program = Program(
                 graph, hi - lo, group, copies, 7, recompute, arena=arena, passes=passes
             )
