@@ -202,5 +202,5 @@ def test_late_integer_sums_are_amended_as_they_are_forked():
     samebits.fork("late", "job.toml", "child", overrides=late | change)
     samebits.train_reference("job.toml", "child", overrides=late | change)
     samebits.amend("late", change)
-    samebits.train_reference(None, "late")
+    samebits.train(None, "late", ranks=2, hosts=2)
     assert bits("late", 4) == bits("child")
