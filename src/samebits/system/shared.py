@@ -242,12 +242,12 @@ class Barriers:
 
     def __init__(self, parties: list[int]) -> None:
         self._parties = parties
-        self._arrivals = Counters(max(1, len(parties)))
+        self._arrivals = array(max(1, len(parties)) * _LINE, np.uint32)  # nobody waits on these
         self._rounds = Counters(max(1, len(parties)))
 
     def arrive(self, index: int = 0) -> None:
-        if self._arrivals.add(index) == self._parties[index]:
-            self._arrivals.set(index, 0)
+        if wait.add(self._arrivals, index * _LINE, 1) == self._parties[index]:
+            wait.store(self._arrivals, index * _LINE, 0)
             self._rounds.add(index)
 
     def wait(self, index: int, rounds: int, spin: bool = False) -> None:

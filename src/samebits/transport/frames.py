@@ -11,7 +11,7 @@ first has proved the secret, and the third shows that the first was no recording
 import hmac
 import os
 import struct
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Sequence
 from typing import NamedTuple, TypeVar
 
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -44,7 +44,9 @@ class Header(NamedTuple):
     checksum: int
 
 
-def checksum(parts: Iterable[memoryview]) -> int:
+def checksum(parts: Sequence[memoryview]) -> int:
+    if len(parts) < 2:
+        return xxh3_64_intdigest(parts[0] if parts else b"")
     state = xxh3_64()
     for part in parts:
         state.update(part)
@@ -56,7 +58,7 @@ def pack_header(tag: Tag, parts: list[memoryview]) -> bytes:
     return fields + _NUMBER.pack(xxh3_64_intdigest(fields))
 
 
-def unpack_header(raw: bytes, limit: int) -> Header:
+def unpack_header(raw: bytes | bytearray, limit: int) -> Header:
     """A header has a checksum of its own, so that a damaged size or tag is never acted on."""
     fields = raw[: _FIELDS.size]
     if raw[_FIELDS.size :] != _NUMBER.pack(xxh3_64_intdigest(fields)):

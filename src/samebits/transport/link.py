@@ -42,6 +42,37 @@ class Receiver(Protocol):
     def closed(self, link: "Link", reason: str) -> None: ...
 
 
+class _Buffers:
+    """What is left to send, or to fill, and its `size` in bytes."""
+
+    __slots__ = ("parts", "size")
+
+    def __init__(self, parts: list[memoryview]) -> None:
+        self.parts, self.size = parts, sum(map(len, parts))
+
+    def advance(self, count: int) -> None:
+        self.size -= count
+        if not self.size:
+            return
+        parts, whole = self.parts, 0
+        while count >= len(parts[whole]):
+            count -= len(parts[whole])
+            whole += 1
+        self.parts = [parts[whole][count:], *parts[whole + 1 :]]
+
+    def fill(self, data: memoryview) -> memoryview:
+        """Returns what is left over of `data`."""
+        count = min(len(data), self.size)
+        for part in self.parts:
+            if len(part) > len(data):
+                part[: len(data)] = data
+                self.advance(count)
+                return data[:0]
+            part[:], data = data[: len(part)], data[len(part) :]
+        self.size = 0
+        return data
+
+
 class Link:
     """Frames sent before the link is open wait their turn. `send` is for any thread."""
 
@@ -55,8 +86,8 @@ class Link:
         self._closed = self._blocked = self._at_header = False
         self._awaited = 1  # the socket's low-water mark
         self._lock = threading.Lock()
-        self._outgoing: deque[tuple[deque[memoryview], Callback | None]] = deque()
-        self._incoming: deque[memoryview] = deque()
+        self._outgoing: deque[tuple[_Buffers, Callback | None]] = deque()
+        self._incoming = _Buffers([])
         self._reader = self._frames()
         self._redial: Callable[[str], None] | None = None
         self._peer_listens: tuple[Address, float] | None = None
@@ -126,7 +157,7 @@ class Link:
 
     def send(self, tag: Tag, parts: list[memoryview], sent: Callback | None = None) -> None:
         """Queue a frame. `sent` runs once the kernel has it all, and `parts` are free again."""
-        frame = deque([memoryview(frames.pack_header(tag, parts)), *parts])
+        frame = _Buffers([memoryview(frames.pack_header(tag, parts)), *parts])
         with self._lock:
             if not self._closed:
                 self._outgoing.append((frame, sent))
@@ -157,7 +188,7 @@ class Link:
             self._loop.unwatch(self._sock)
             self._sock.close()
         self._sock = None
-        self._incoming.clear()
+        self._incoming = _Buffers([])
 
     def _fail(self, reason: str) -> None:
         redial, self._redial = self._redial, None
@@ -171,7 +202,7 @@ class Link:
     def _attach(self, sock: socket.socket, reader: Reader[None]) -> None:
         self._sock, self._reader = sock, reader
         self._loop.watch(sock, self._ready)
-        self._incoming.extend(next(reader))
+        self._incoming = _Buffers(next(reader))
 
     def _say(self, proof: bytes) -> None:
         """A part of the proof always fits an empty socket. The reader meets any failure."""
@@ -186,12 +217,13 @@ class Link:
         with self._lock:
             self.opened = True
             self._write()
-        raw = memoryview(bytearray(frames.HEADER_BYTES))
+        raw = bytearray(frames.HEADER_BYTES)
+        for_header = [memoryview(raw)]
         while True:
             self._at_header = True
-            yield [raw]
+            yield for_header
             self._at_header = False
-            header = frames.unpack_header(bytes(raw), self.receiver.limit)
+            header = frames.unpack_header(raw, self.receiver.limit)
             parts, arrived = self.receiver.frame(self, header)
             if header.size:
                 yield parts
@@ -208,8 +240,8 @@ class Link:
             self._await_the_rest()
 
     def _await_the_rest(self) -> None:
-        missing = sum(map(len, self._incoming)) if self.opened and not self._at_header else 1
-        awaited = min(missing, _MOST_AWAITED)
+        in_a_frame = self.opened and not self._at_header
+        awaited = min(self._incoming.size, _MOST_AWAITED) if in_a_frame else 1
         if self._sock and awaited != self._awaited:
             self._awaited = awaited
             self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, awaited)
@@ -223,7 +255,7 @@ class Link:
                 if self._at_header:
                     count = len(data := sock.recv(_READ_AHEAD))
                 else:
-                    count = sock.recvmsg_into(itertools.islice(incoming, _MAX_BUFFERS))[0]
+                    count = sock.recvmsg_into(incoming.parts[:_MAX_BUFFERS])[0]
             except BlockingIOError:
                 return
             except OSError as error:
@@ -235,8 +267,8 @@ class Link:
             if data:
                 self._hand_out(sock, memoryview(data))
             else:
-                _advance(incoming, count)
-                if not incoming:
+                incoming.advance(count)
+                if not incoming.size:
                     self._resume()
             # Most likely nothing is left, and the loop calls again if there is.
             if len(data) < _READ_AHEAD:
@@ -244,21 +276,15 @@ class Link:
 
     def _hand_out(self, sock: socket.socket, data: memoryview) -> None:
         """Give the reader all that was read ahead, unless it ends the connection first."""
-        incoming = self._incoming
         while data and self._sock is sock:
-            if (size := len(part := incoming[0])) > len(data):
-                part[: len(data)] = data
-                incoming[0] = part[len(data) :]
-                return
-            part[:], data = data[:size], data[size:]
-            incoming.popleft()
-            if not incoming:
+            data = self._incoming.fill(data)
+            if not self._incoming.size:
                 self._resume()
 
     def _resume(self) -> None:
         """The reader's buffers are full."""
         try:
-            self._incoming.extend(next(self._reader))
+            self._incoming = _Buffers(next(self._reader))
         except BadFrame as error:
             self._fail(str(error))
 
@@ -266,16 +292,17 @@ class Link:
         """Send what the kernel will take. The caller holds the lock."""
         if self._sock is None:
             return
-        # After a failed write the reader drains what has come, and then meets the same failure.
-        with suppress(OSError):
-            while self._outgoing:
-                frame, sent = self._outgoing[0]
-                parts = itertools.islice(frame, _MAX_BUFFERS)
-                _advance(frame, self._sock.sendmsg(parts, (), socket.MSG_NOSIGNAL))
-                if not frame:
-                    self._outgoing.popleft()
-                    if sent:
-                        sent()
+        while self._outgoing:
+            frame, sent = self._outgoing[0]
+            try:
+                count = self._sock.sendmsg(frame.parts[:_MAX_BUFFERS], (), socket.MSG_NOSIGNAL)
+            except OSError:  # It is full, or the reader drains it and then meets the same failure.
+                break
+            frame.advance(count)
+            if not frame.size:
+                self._outgoing.popleft()
+                if sent:
+                    sent()
         if self._blocked != bool(self._outgoing):
             self._blocked = not self._blocked
             self._loop.want_writes(self._sock, self._blocked)
@@ -355,10 +382,3 @@ def views(buffers: Sequence[object]) -> list[memoryview]:
     """The bytes of contiguous buffers, without a copy."""
     whole: Iterable[memoryview] = map(memoryview, buffers)  # type: ignore[arg-type]
     return [view.cast("B") for view in whole if view.nbytes]
-
-
-def _advance(parts: deque[memoryview], count: int) -> None:
-    while parts and count >= len(parts[0]):
-        count -= len(parts.popleft())
-    if count:
-        parts[0] = parts[0][count:]
