@@ -34,65 +34,13 @@ from samebits.store.contents import CheckpointReader
 from samebits.system.loop import Loop
 from samebits.transport import frames
 from samebits.transport.link import Link
+from tests import fuzzed_frames
 from tests.audit.runs import contents, make_run
 from tests.data import writers
+from tests.mutations import NUMBERS, mutate_bytes, mutate_json
 
 MEMORY = 2 << 30
 SECONDS_A_ROUND = 10
-NUMBERS = [0, 1, 2, 3, 7, 64, 255, -1, 2**20, 2**31 - 1, 2**31, 2**40, 2**47, 2**63, 2**64, 10**400]
-OTHERS = [None, True, "", "../x", "\0", "é" * 99, 1e308, -1e308, 5e-324, 0.5, [], {}, [[]], [None]]
-
-
-def mutate_bytes(choose, data, within=None):
-    data = bytearray(data)
-    for _ in range(choose.choice([1, 1, 2, 5])):
-        at = choose.randrange(min(len(data), within or len(data)) + 1)
-        match choose.randrange(7):
-            case 0:
-                del data[at:]
-            case 1:
-                del data[at : at + choose.randrange(9)]
-            case 2:
-                data[at:at] = choose.choice(
-                    [b"[" * 9999, b'{"a":' * 9999, b"9" * 20, b"\xff", b"-"]
-                )
-            case 3 | 4:
-                width = choose.choice([1, 2, 4, 8])
-                number = choose.choice(NUMBERS) % 256**width
-                data[at : at + width] = number.to_bytes(width, "little")
-            case _:
-                data[at : at + 1] = bytes(
-                    byte ^ 1 << choose.randrange(8) for byte in data[at : at + 1]
-                )
-    return bytes(data)
-
-
-def places(value):
-    """Every (container, key) in a JSON value."""
-    if isinstance(value, dict | list):
-        for key in list(value) if isinstance(value, dict) else range(len(value)):
-            yield value, key
-            yield from places(value[key])
-
-
-def mutate_json(choose, data):
-    if choose.random() < 0.15:
-        return mutate_bytes(choose, data)
-    document = json.loads(data)
-    for _ in range(choose.choice([1, 1, 1, 3])):
-        everywhere = list(places(document))
-        holder, key = choose.choice(everywhere)
-        kind, dice = type(holder[key]), choose.random()
-        alike = [other[k] for other, k in everywhere if type(other[k]) is kind]
-        if dice < 0.1:
-            del holder[key]
-        elif dice < 0.4:
-            holder[key] = json.loads(json.dumps(choose.choice(alike)))
-        else:
-            pool = NUMBERS + OTHERS
-            pool = [value for value in pool if type(value) is kind or dice > 0.9] or pool
-            holder[key] = json.loads(json.dumps(choose.choice(pool)))
-    return json.dumps(document).encode()
 
 
 def unsealed(path):
@@ -246,6 +194,11 @@ TARGETS = {
     specs: 1500,
     token_files: 2000,
     wire_frames: 2000,
+    fuzzed_frames.weights: 3000,
+    fuzzed_frames.packed_gradients: 3000,
+    fuzzed_frames.integer_sums: 3000,
+    fuzzed_frames.spot_check_pieces: 4000,
+    fuzzed_frames.totals: 4000,
 }
 
 
@@ -275,7 +228,8 @@ def main(name, folder, rounds, seed):
 
     target, outcomes = next(t for t in TARGETS if t.__name__ == name), Counter()
     attempt = target(Path(folder), random.Random(int(seed)))
-    resource.setrlimit(resource.RLIMIT_AS, (MEMORY, MEMORY))
+    if "ASAN_OPTIONS" not in os.environ:  # It maps terabytes, and has a cap of its own.
+        resource.setrlimit(resource.RLIMIT_AS, (MEMORY, MEMORY))
     signal.signal(signal.SIGPROF, overtime)
     for _ in range(int(rounds)):
         signal.setitimer(signal.ITIMER_PROF, SECONDS_A_ROUND)

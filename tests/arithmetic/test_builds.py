@@ -23,6 +23,23 @@ from tests.arithmetic.cases import CASES, NON_FINITE, check_packed_int8, run
 
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
+KERNEL_TESTS = [
+    f"arithmetic/test_{name}.py"
+    for name in ("kernels", "add_rounded", "non_finite", "refusals", "selftest", "wait")
+]
+POOL_TESTS = [
+    "arithmetic/test_thread_pool.py::test_two_callers_take_turns_while_the_threads_change",
+    "system/test_work_board.py::test_each_output_is_computed_once",
+]
+CODER_TESTS = [
+    "zero/test_integer_coding.py",
+    "zero/test_differences.py",
+    "zero/tree/test_exponents.py",
+    *(
+        f"test_fuzz.py::test_a_parser_accepts_or_refuses[{target}]"
+        for target in ("weights", "packed_gradients", "integer_sums", "spot_check_pieces")
+    ),
+]
 CROSS = """
 [binaries]
 c = 'aarch64-linux-gnu-gcc'
@@ -43,16 +60,15 @@ def build(folder, target, *options, **environment):
         subprocess.run(command, check=True, env=os.environ | environment | {"PATH": path})
 
 
-def run_tests_on(module, folder, selection, **environment):
-    """Runs this package's tests on a copy of samebits that has `module` as its native part."""
+def run_tests_on(module, folder, files, selection, **environment):
+    """Runs these tests on a copy of samebits that has `module` as its native part."""
     package = shutil.copytree(Path(samebits.__file__).parent, folder / "copy" / "samebits")
     copied = shutil.copy(module, package / "arithmetic" / Path(_native.__file__).name)
     script = (
         "import sys, pytest; from samebits.arithmetic import _native\n"
         f"sys.exit(_native.__file__ != {str(copied)!r} or pytest.main(sys.argv[1:]))"
     )
-    names = "kernels", "non_finite", "refusals", "selftest", "wait"
-    files = [HERE / f"test_{name}.py" for name in names]
+    files = [HERE.parent / file for file in files]
     options = ["-xqs", "-pno:cacheprovider", f"--basetemp={folder / 'tmp'}", "-k", selection]
     environment = os.environ | environment | {"PYTHONPATH": str(package.parent)}
     subprocess.run([sys.executable, "-c", script, *files, *options], check=True, env=environment)
@@ -60,20 +76,36 @@ def run_tests_on(module, folder, selection, **environment):
 
 def test_clang_gives_the_same_bits(tmp_path):
     build(tmp_path / "build", "_native.abi3.so", CC=needs.program("clang"))
-    run_tests_on(
-        tmp_path / "build" / "_native.abi3.so", tmp_path, "not flushes and not random_models"
-    )
+    module = tmp_path / "build" / "_native.abi3.so"
+    run_tests_on(module, tmp_path, KERNEL_TESTS, "not flushes and not random_models")
+
+
+def sanitized(folder, sanitizers, library, optimization):
+    """The module, and the library that Python must preload for it."""
+    gcc = needs.program("gcc")
+    options = f"-Db_sanitize={sanitizers}", "-Db_lundef=false", f"-Doptimization={optimization}"
+    build(folder, "_native.abi3.so", *options, "-Dc_args=-fno-sanitize-recover=all", CC=gcc)
+    runtime = subprocess.check_output([gcc, f"-print-file-name={library}"], text=True).strip()
+    return folder / "_native.abi3.so", runtime
 
 
 def test_the_sanitizers_find_nothing(tmp_path):
-    gcc = needs.program("gcc")
-    runtime = subprocess.check_output([gcc, "-print-file-name=libasan.so"], text=True).strip()
-    flags = "-Dc_args=-fno-sanitize-recover=all"
-    options = "-Db_sanitize=address,undefined", "-Db_lundef=false", "-Doptimization=0", flags
-    build(tmp_path / "build", "_native.abi3.so", *options, CC=gcc)
-    module = tmp_path / "build" / "_native.abi3.so"
-    selection = "not flushes and not large and not random_models and not overflowing"
-    run_tests_on(module, tmp_path, selection, LD_PRELOAD=runtime, ASAN_OPTIONS="detect_leaks=0")
+    module, runtime = sanitized(tmp_path / "build", "address,undefined", "libasan.so", 0)
+    run_tests_on(
+        module,
+        tmp_path,
+        KERNEL_TESTS + POOL_TESTS + CODER_TESTS,
+        "not flushes and not large and not random_models and not overflowing",
+        LD_PRELOAD=runtime,
+        ASAN_OPTIONS="detect_leaks=0:allocator_may_return_null=1:max_allocation_size_mb=2048",
+        PYTHONMALLOC="malloc",  # Python's own pools would hide an overrun of a short `bytes`.
+    )
+
+
+def test_the_threads_have_no_data_race(tmp_path):
+    module, runtime = sanitized(tmp_path / "build", "thread", "libtsan.so", 0)
+    options = {"LD_PRELOAD": runtime, "TSAN_OPTIONS": "halt_on_error=1"}
+    run_tests_on(module, tmp_path, POOL_TESTS, "not large", **options)
 
 
 class Array(ctypes.Structure):

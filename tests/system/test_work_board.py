@@ -60,10 +60,11 @@ def product(a, b, out):
 
 
 @pytest.mark.parametrize("threads", [1, 3])
-def test_each_output_is_computed_once(threads):
+@pytest.mark.parametrize(("columns", "rounds"), [(301, 30), (5, 6)], ids=["large", "narrow"])
+def test_each_output_is_computed_once(threads, columns, rounds):
     def accumulated(a, b, out):
-        for _ in range(30):
-            kernels.matmul(out, a, b, addends=[out])
+        for _ in range(rounds):
+            kernels.matmul(out[:, :columns], a, b[:, :columns], addends=[out[:, :columns]])
             kernels.add(a, [a, a])
         return out.tobytes()
 

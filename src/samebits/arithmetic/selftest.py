@@ -75,9 +75,10 @@ def _rows() -> Iterator[Array]:
 
 def _integer_sums() -> Iterator[Array]:
     sums, flags = np.empty((3, 37), np.int32), np.zeros(3, np.int32)
-    x, quanta = _values(3, 37), F32([0.001, 0.07, 1])
-    kernels.add_rounded(sums, flags, x, quanta, F32([0.3]), 1000, True)
-    kernels.add_rounded(sums, flags, np.rint(x), F32([1, 2, 1]), F32([0.5]), 1000, False)  # ties
+    x, quanta = _values(3, 37), np.array([[0.001, 0.07, 1], [1, 2, 1]], F32)
+    offsets = np.array([[0.3], [0.5]], F32)
+    kernels.add_rounded(sums, flags, x, quanta[0], offsets[0], 1000, True)
+    kernels.add_rounded(sums, flags, np.rint(x), quanta[1], offsets[1], 1000, False)  # with ties
     yield from (sums, flags)
 
 

@@ -45,9 +45,9 @@ class Dispatcher:
             self._given.pop(step, None)
         return None
 
-    def _others_finish(self, replica: int, step: int, now: float, deadline: float) -> int:
+    def _others_finish(self, replica: int, step: int, now: float, deadline: float) -> float:
         """How many more leaves those that are still in the step could finish by the deadline."""
         others = (self._left < step) & (self._leaf_seconds > 0)
         others[replica] = False
         starts = np.maximum(self._free_at, now + self._notice)[others]
-        return int((np.maximum(deadline - starts, 0) // self._leaf_seconds[others]).sum())
+        return float((np.maximum(deadline - starts, 0) // self._leaf_seconds[others]).sum())

@@ -18,7 +18,7 @@ from samebits.state import digest, metrics, worst_rows
 from samebits.training.host_memory import HostMemory
 from samebits.training.spot_checks import tally
 from samebits.training.spot_checks.tally import Tally
-from samebits.transport.mesh import Mesh
+from samebits.transport.mesh import Mesh, Transfer, sent_by
 
 Key = TypeVar("Key")
 NamedSums = dict[str, tuple[str | None, int]]
@@ -172,11 +172,11 @@ class TotalsAllReduce:
         mesh, number = self._mesh, self._rounds
         if self._rank:
             mesh.send(0, number, "totals", [msgspec.msgpack.encode(ours)])
-            return _decode(mesh.receive(0, number, "result").wait())
+            return _received(0, mesh.receive(0, number, "result"))
         if not self._heads:
             return ours
         arriving = [mesh.receive(head, number, "totals") for head in self._heads]
-        total = merge(self.root, [ours, *(_decode(each.wait()) for each in arriving)])
+        total = merge(self.root, [ours, *map(_received, self._heads, arriving)])
         total = total if total.mismatch else answer(total)
         encoded = msgspec.msgpack.encode(total)
         for sent in [mesh.send(head, number, "result", [encoded]) for head in self._heads]:
@@ -191,6 +191,11 @@ class TotalsAllReduce:
     def _read(self, slot: int) -> Totals:
         space = self._memory.totals[slot].data
         return _decode(space[4 : 4 + int.from_bytes(space[:4], "little")])
+
+
+def _received(rank: int, transfer: Transfer) -> Totals:
+    with sent_by(rank, "totals"):
+        return _decode(transfer.wait())
 
 
 def _decode(raw: bytes | bytearray | memoryview) -> Totals:

@@ -5,7 +5,8 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import lru_cache, partial
 from typing import TypeVar
 
@@ -32,6 +33,15 @@ class PeerLost(Unavailable):
 
     def __str__(self) -> str:
         return f"Lost rank {self.rank}: {self.reason}."
+
+
+@contextmanager
+def sent_by(rank: int, what: str) -> Iterator[None]:
+    """Around decoding a frame. One that passed its checksum and doesn't fit loses its sender."""
+    try:
+        yield
+    except ValueError as error:
+        raise PeerLost(rank, f"it sent {what} that don't fit: {error}") from None
 
 
 class Transfer:

@@ -17,7 +17,7 @@ from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
-from samebits.transport.mesh import Mesh, Transfer
+from samebits.transport.mesh import Mesh, Transfer, sent_by
 from samebits.zero.differences import Decoder, Encoder
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Partition, Piece, relay_for
@@ -188,24 +188,25 @@ class _Decoding:
 
     def expect(self, owner: int, step: int, message: Message) -> None:
         """Before the message can have been sent."""
-        then = partial(self._arrived, message)
+        then = partial(self._arrived, owner, message)
         self._arriving[message] = self._mesh.receive(owner, step, message.op, then=then)
 
-    def _arrived(self, message: Message) -> None:
+    def _arrived(self, owner: int, message: Message) -> None:
         data = self._arriving.pop(message).data
         if self._queued - self._decoded >= MOST_UNDECODED_BYTES:
-            self._decode(self._at_once, message, data)
+            self._decode(self._at_once, owner, message, data)
         else:
             self._queued += len(data)
-            self._thread.submit(self._decode_behind, message, data)
+            self._thread.submit(self._decode_behind, owner, message, data)
 
-    def _decode_behind(self, message: Message, data: bytearray) -> None:
-        self._decode(self._behind, message, data)
+    def _decode_behind(self, owner: int, message: Message, data: bytearray) -> None:
+        self._decode(self._behind, owner, message, data)
         self._decoded += len(data)
 
-    def _decode(self, decoder: Decoder, message: Message, data: bytearray) -> None:
+    def _decode(self, decoder: Decoder, owner: int, message: Message, data: bytearray) -> None:
         try:
-            with self._mesh.timeline.span("decode", bucket=message.buckets[-1], bytes=len(data)):
+            span = self._mesh.timeline.span("decode", bucket=message.buckets[-1], bytes=len(data))
+            with span, sent_by(owner, "weights"):
                 message.decode(decoder, data)
             message.arrive(self._copy)
         except BaseException as error:

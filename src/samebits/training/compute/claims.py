@@ -3,6 +3,7 @@
 The group's first rank asks, and hands the answer on to the others.
 """
 
+import math
 import struct
 import time
 from collections.abc import Callable
@@ -61,6 +62,8 @@ class Claims:
             replica, step, busy, seconds = _CLAIM.unpack(claim)
             if replica >= self._layout.replicas:
                 raise BadFrame(f"it claimed a leaf for replica {replica}, which doesn't exist")
+            if not math.isfinite(busy + seconds):
+                raise BadFrame(f"it claimed a leaf with times of {busy} and {seconds} s")
             leaves, now = self._spec.leaves(step), time.monotonic()
             leaf = self._dispatcher.claim(replica, step, leaves, now, busy, seconds)
             reply = _LEAF.pack(_NONE if leaf is None else leaf)

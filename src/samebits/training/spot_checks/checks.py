@@ -20,7 +20,7 @@ from samebits.training.spot_checks.pieces import Piece, Redo
 from samebits.training.spot_checks.sampler import Sampler
 from samebits.training.spot_checks.schedule import Coverage, Schedule, cleared_by
 from samebits.training.spot_checks.tally import Tally
-from samebits.transport.mesh import Mesh
+from samebits.transport.mesh import Mesh, sent_by
 from samebits.zero.partition import relay_for
 
 BYTE_SECONDS = 2e-9  # to send and receive a byte, which other threads do, on a link that keeps up
@@ -70,15 +70,16 @@ class SpotChecks:
             return tally
         with self._mesh.timeline.span("spot checks"):
             began, agreed, difference = time.thread_time(), 0, None
-            received = [each for rank in self._givers(step - 1) for each in self._take(rank, step)]
-            for piece in received:
-                redone = Redo(piece)
+            received = [(x, each) for x in self._givers(step - 1) for each in self._take(x, step)]
+            for giver, piece in received:
+                with sent_by(giver, "pieces"):
+                    redone = Redo(piece)
                 if redone.hash == piece.result.hash:
                     agreed += 1
                 elif not difference and redone.is_defined():
                     ours = self._result(redone.hash)
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
-        nbytes = max(_size(self._given), _size(received))
+        nbytes = max(_size(self._given), _size([piece for _, piece in received]))
         turns = self._coverage.turns(new.union(self._schedule.taken))
         moving = FRAME_SECONDS * (self._layout.size > 1) + nbytes * self._byte_seconds()
         cost = self._cost + time.thread_time() - began + moving
@@ -132,7 +133,8 @@ class SpotChecks:
     def _take(self, giver: int, step: int) -> list[Piece]:
         if giver == self._mesh.rank:
             return self._given or []
-        return pieces.decode(self._mesh.receive(giver, step - 1, "pieces").wait())
+        with sent_by(giver, "pieces"):
+            return pieces.decode(self._mesh.receive(giver, step - 1, "pieces").wait())
 
     def _third(self, difference: Difference) -> int | None:
         original, checker = difference.original, difference.checker
@@ -147,8 +149,9 @@ class SpotChecks:
             mesh.send(third, *tag, pieces.encode(disputed))
         if mesh.rank != third:
             return None
-        (piece,) = pieces.decode(mesh.receive(giver, *tag).wait())
-        return replace(difference, third=self._result(Redo(piece).hash))
+        with sent_by(giver, "pieces"):
+            (piece,) = pieces.decode(mesh.receive(giver, *tag).wait())
+            return replace(difference, third=self._result(Redo(piece).hash))
 
     def _result(self, hash: str) -> Result:
         return Result(self._host, self._mesh.rank, machine.current_cpu(), hash)

@@ -7,7 +7,7 @@ large call it is a random block, cut along the axes that the kernel's threads ma
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from random import Random
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -56,7 +56,7 @@ class Slot(msgspec.Struct, frozen=True, array_like=True):
     """One array of a piece. It has an `offset` in the piece's inputs if the kernel reads it."""
 
     shape: tuple[int, ...]
-    dtype: str
+    dtype: Annotated[str, msgspec.Meta(pattern=r"\A<(f4|u2|i4|u4)\Z")]
     transposed: bool
     offset: int | None
     written: bool
@@ -67,11 +67,18 @@ class Slot(msgspec.Struct, frozen=True, array_like=True):
             return np.empty(self.shape, self.dtype)
         return np.ndarray(self.shape, self.dtype, inputs, self.offset, order=order)  # type: ignore[arg-type]
 
+    def fits(self, inputs: int) -> bool:
+        """A call that couldn't be cut to `MOST_BYTES` writes about as much as it reads."""
+        nbytes = math.prod(self.shape) * np.dtype(self.dtype).itemsize
+        if self.offset is None:
+            return 0 <= nbytes <= MOST_BYTES + 4 * inputs
+        return 0 <= self.offset <= inputs - nbytes
+
 
 class Recipe(msgspec.Struct, frozen=True, array_like=True):
     kind: Kind
     slots: list[Slot | None]
-    integers: tuple[int, ...]
+    integers: tuple[Annotated[int, msgspec.Meta(ge=-(2**31), lt=2**31)], ...]
     reals: tuple[float, ...]
     nbytes: int
 
@@ -133,7 +140,11 @@ class Redo:
             if slot and array is not None and slot.written:
                 arrays[place] = output = array if slot.offset is None else array.copy()
                 self._outputs.append(output)
-        _native.bind(recipe.kind.kernel, tuple(arrays), recipe.integers, recipe.reals)()
+        try:
+            call = _native.bind(recipe.kind.kernel, tuple(arrays), recipe.integers, recipe.reals)
+        except TypeError:
+            raise ValueError(f"a call of {recipe.kind.kernel} lacks an array") from None
+        call()
         self.hash = _hash(self._outputs)
 
     def is_defined(self) -> bool:
@@ -152,10 +163,14 @@ def encode(pieces: Sequence[Piece]) -> list[object]:
 
 
 def decode(frame: bytearray) -> list[Piece]:
+    """Raises ValueError if the frame is damaged, as `Redo` does for a call that no kernel takes."""
     end = 4 + int.from_bytes(frame[:4], "little")
     pieces, rest = [], np.frombuffer(frame, np.uint8)[padded_size(end, _LINE) :]
     for recipe, result in msgspec.msgpack.decode(frame[4:end], type=list[tuple[Recipe, Result]]):
-        pieces.append(Piece(recipe, result, rest[: recipe.nbytes]))
+        inputs = rest[: recipe.nbytes]
+        if not all(slot.fits(len(inputs)) for slot in recipe.slots if slot):
+            raise ValueError(f"an array of {recipe.kind.kernel} is larger than its piece")
+        pieces.append(Piece(recipe, result, inputs))
         rest = rest[recipe.nbytes :]
     return pieces
 

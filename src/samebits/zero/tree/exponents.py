@@ -5,27 +5,24 @@ the sign and mantissa are noise. native/exponents.h splits the two. Zstandard's 
 the distances, two to a symbol, and the rest goes as it is. journal/cheap-bytes.md has the options.
 """
 
-import struct
 from collections.abc import Sequence
 
 import numpy as np
-import zstandard
 
 from samebits.arithmetic._native import join_exponents, split_exponents
 from samebits.arithmetic.kernels import Array
-from samebits.zero.differences import HUFFMAN
+from samebits.zero.streams import Streams
 
 SAVED_BYTES = 0.67  # of each value, of either width
 LEAST_ELEMENTS = 1 << 14  # in a frame, or the calls cost more than the bytes that they save
 _GROUP = 256  # values, as in exponents.h
-_SIZE = struct.Struct("<Q")  # of the packed codes
 
 
 class Packer:
     """For one thread."""
 
     def __init__(self) -> None:
-        self._compress = zstandard.ZstdCompressor(compression_params=HUFFMAN).compress
+        self._streams = Streams()
         self._codes = self._side = memoryview(b"")
 
     def pack(self, arrays: Sequence[Array]) -> list[memoryview | bytes]:
@@ -40,37 +37,26 @@ class Packer:
             used += split_exponents(array, array.itemsize, place, self._side[used:])
             coded += size
             rests.append(array.data.cast("B")[: array.nbytes - array.size])
-        codes = self._compress(self._codes[:coded])
-        return [*rests, _SIZE.pack(len(codes)), codes, self._compress(self._side[:used])]
+        return [*rests, *self._streams.pack([self._codes[:coded], self._side[:used]])]
 
 
 class Unpacker:
     """For one thread."""
 
     def __init__(self) -> None:
-        self._decompress = zstandard.ZstdDecompressor().decompress
+        self._streams = Streams()
 
     def unpack(self, data: memoryview, arrays: Sequence[Array]) -> None:
         """Fill arrays like those that were packed. Raises ValueError if `data` doesn't fit them."""
         packed = data[sum(array.nbytes - array.size for array in arrays) :]
         code_bytes = sum(map(_code_bytes, arrays))
-        try:
-            (size,), packed = _SIZE.unpack_from(packed), packed[_SIZE.size :]
-            codes = self._stream(packed[:size], code_bytes)
-            side = self._stream(packed[size:], 3 * code_bytes)
-        except (struct.error, zstandard.ZstdError) as error:
-            raise ValueError(str(error)) from None
+        codes, side = self._streams.unpack(packed, [code_bytes, 3 * code_bytes])
         for array in arrays:
             rest, size = array.nbytes - array.size, _code_bytes(array)
             used = join_exponents(array, array.itemsize, data[:rest], codes[:size], side)
             data, codes, side = data[rest:], codes[size:], side[used:]
         if side:
             raise ValueError(f"it packed {len(side)} exponents too many")
-
-    def _stream(self, data: memoryview, most: int) -> memoryview:
-        if not 0 <= zstandard.frame_content_size(data) <= most:
-            raise ValueError(f"a stream has more than {most} bytes")
-        return memoryview(self._decompress(data))
 
 
 def _code_bytes(array: Array) -> int:

@@ -94,6 +94,10 @@ class OwnerSums:
 
     def add(self, bucket: int, node: Span, value: Value) -> None:
         """Take over a subtree's gradient. Raises ValueError if it can't be part of this step."""
+        if isinstance(value, tuple):
+            rows, owned = value[0], self.targets[bucket][0].piece.shape[0]
+            if not ((rows >= 0) & (rows < owned)).all():
+                raise ValueError(f"a row is outside the {owned} that this rank owns")
         with self._lock:
             if (bucket, node) in self._waiting or bucket in self._whole or bucket in self._squares:
                 raise ValueError(f"bucket {bucket} already has leaves {node.lo} to {node.hi - 1}")
