@@ -58,7 +58,8 @@ def test_a_rank_that_hangs_is_named_with_its_stack_and_the_job_goes_on_after_it(
     assert not any(line.startswith("rank") for line in rest)
     assert who in launcher.output and check(run) == 75
     run.release("batch")
-    assert len(becomes(run, "training").generations) == 1
+    assert run.goes_on().generation == 1
+    assert becomes(run, "training").seconds["waiting"] > 3
     run.stop()
     assert samebits.status(run.url).condition == "stopped"
 

@@ -16,7 +16,7 @@ from samebits.state.record import RATE_STEPS
 
 _LOST = {
     "redone": "redone",
-    "waiting": "waiting for hosts",
+    "waiting": "waiting or stalled",
     "starting": "restarting",
     "saving": "saving",
 }

@@ -12,7 +12,7 @@ class Times(Struct, frozen=True, array_like=True):
 
     - `kept`: the steps that count;
     - `redone`: those that a fault or a rewind undid;
-    - `waiting`: from a generation's last step to the start of the next, as while hosts are away;
+    - `waiting`: from a generation's last step to the start of the next, and in a step that stalled;
     - `starting`: from there until the ranks have loaded the checkpoint;
     - `saving`: saves held up training;
     - `stopped`: no job was meant to run. This is no part of any share.

@@ -52,7 +52,7 @@ class CommitTracker:
         self.differing: m.Finding | None = None  # a redone step, if that is the failure
         self.stopping = False
         self.stopped = False
-        self.stalls = 0
+        self.stalls = self._stalls_timed = 0  # how often a step was overdue
         self.moved_at = self.saved_at = now
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
@@ -192,8 +192,11 @@ class CommitTracker:
         return max(trained, WRITES_ASSUMED * write) / len(self._streaks)
 
     def _times_after(self, record: StepRecord) -> Times:
-        self._times = self._times.plus(kept=record.seconds)
-        left = max(self._last_step - record.step, 0) * median_low(self._step_seconds)
+        usual = median_low(self._step_seconds)
+        stalled = max(record.seconds - usual, 0.0) if self.stalls > self._stalls_timed else 0.0
+        self._stalls_timed = self.stalls
+        self._times = self._times.plus(kept=record.seconds - stalled, waiting=stalled)
+        left = max(self._last_step - record.step, 0) * usual
         return replace(self._times, left=round(left / (self._times.shares().get("kept") or 1), 3))
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
