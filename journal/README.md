@@ -91,6 +91,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 ## The store and audits
 
 - [Changing a run in place](amendments.md)
+- [Watching a run from its store](watching-a-run.md)
 - [The run log: finding its end, and going on past damage](run-log.md)
 - [Shards: small files, written side by side](shards.md)
 - [Saving without a copy of the state](saving-without-a-copy.md)
