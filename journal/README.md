@@ -109,6 +109,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Giving text transformers' tokens](tokenizers.md)
 - [A fork's place in the data, and data without targets](rows-and-targets.md)
 - [Preparing corpora and chats](corpora-and-chats.md)
+- [A second look at chats, tokenizers, adapters and forks, by a model](data-sweep.md)
 - [The order of a mixture](mixtures.md)
 - [Token files in a bucket](data-in-a-bucket.md)
 - [Output that can't stop training](output-and-tensorboard.md)
