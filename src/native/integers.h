@@ -1,62 +1,167 @@
-// Integer sums as a byte each. The byte ESCAPE stands for the next of a second stream, of int32s.
+// A Rice code for integer sums, written a bit plane at a time so that vectors can do it.
+//
+// Values are folded to 0, 1, 2, ... for 0, -1, 1, ... A group of 256 has its count of low bits, a
+// plane for each of those bits, and then the rest of each value in unary. That goes level by level:
+// one bit for each value that reached the level before, set if it goes on.
 #pragma once
-#include "differences.h"
+#include "vector.h"
 
-enum { ESCAPE = -128, INTEGER_GROUP = 64 }; // a group without escapes takes only vector loops
+enum { CODED_GROUP = 256, MASKS = CODED_GROUP / 64, MASK_VECTORS = 64 / LANES, ALL_ZERO = 255 };
+enum { PLANE_BYTES = CODED_GROUP / 8, GROUP_VECTORS = CODED_GROUP / LANES };
 
-// Returns the number of escapes, which has room for `count`.
-static long pack_integers(const int32_t *restrict values, long count, int8_t *restrict codes,
-                          int32_t *restrict escapes) {
-    long escaped = 0;
-    for (long first = 0; first < count; first += INTEGER_GROUP) {
-        const long end = first + INTEGER_GROUP < count ? first + INTEGER_GROUP : count;
-        uint32_t spread = 0;
-        __builtin_prefetch(values + first + 16 * INTEGER_GROUP);
-        for (long i = first; i < end; i++) {
-            codes[i] = values[i];
-            spread |= ((uint32_t)values[i] + 127) | ((uint32_t)values[i] + 128);
-        }
-        for (long i = first; spread > 255 && i < end; i++) {
-            const int large = (uint32_t)values[i] + 127 > 254;
-            codes[i] = large ? ESCAPE : codes[i];
-            escapes[escaped] = values[i];
-            escaped += large;
-        }
+// A bit for each lane that is over `level`.
+INLINE uint64_t lanes_over(Words x, int level) {
+#if defined(AVX512)
+    return _mm512_cmpgt_epi32_mask((__m512i)x, _mm512_set1_epi32(level));
+#elif defined(ISA_avx2)
+    return _mm256_movemask_ps((Floats)((Mask)x > level));
+#else
+    const Mask bits = ((Mask)x > level) & (Mask){1, 2, 4, 8};
+    return bits[0] | bits[1] | bits[2] | bits[3];
+#endif
+}
+
+// Adds `amount` to the lanes whose bit is set.
+INLINE Words add_where(Words x, uint64_t lanes, uint32_t amount) {
+#if defined(AVX512)
+    return (Words)_mm512_mask_add_epi32((__m512i)x, lanes, (__m512i)x, _mm512_set1_epi32(amount));
+#else
+    return x + ((Words)(((uint32_t)lanes >> (Words)lane_numbers() & 1) != 0) & amount);
+#endif
+}
+
+// Moves the bits at `places` to the low end, or with `back` from there.
+INLINE uint64_t move_bits(uint64_t bits, uint64_t places, int back) {
+#if defined(__BMI2__)
+    return back ? _pdep_u64(bits, places) : _pext_u64(bits, places);
+#else
+    uint64_t moved = 0;
+    for (uint64_t low = 1; places; places &= places - 1, low <<= 1)
+        moved |= back ? (bits & low ? places & -places : 0) : (bits & places & -places ? low : 0);
+    return moved;
+#endif
+}
+
+// Bits on their way to `at`, which always has all but the last few.
+typedef struct {
+    char *at;
+    uint64_t bits, count;
+} Writer;
+
+INLINE void put_bits(Writer *w, uint64_t bits, uint64_t count) {
+    const uint64_t word = w->bits | bits << w->count, over = bits >> 1 >> (63 - w->count);
+    const uint64_t full = (w->count + count) / 64;
+    memcpy(w->at, &word, 8);
+    w->at += 8 * full;
+    w->bits = over | (word & (full - 1));
+    w->count = (w->count + count) % 64;
+}
+
+INLINE uint64_t word_at(const char *at) {
+    uint64_t word;
+    memcpy(&word, at, 8);
+    return word;
+}
+
+// The 64 bits from bit `first` on.
+INLINE uint64_t bits_at(const char *bytes, uint64_t first) {
+    const char *at = bytes + first / 8;
+    return word_at(at) >> first % 8 | word_at(at + 1) << (8 - first % 8);
+}
+
+INLINE uint64_t mask_over(const Words *x, uint32_t bits, int level) {
+    uint64_t found = 0;
+    UNROLLED(i, MASK_VECTORS) found |= lanes_over(x[i] & bits, level) << i * LANES;
+    return found;
+}
+
+INLINE void add_by_mask(Words *x, uint64_t mask, uint32_t amount) {
+    UNROLLED(i, MASK_VECTORS) x[i] = add_where(x[i], mask >> i * LANES, amount);
+}
+
+// So many that the rest of a value is under 2 on average, which bounds a group's size.
+INLINE int low_bits_for(Floats sizes) {
+    float total = 0;
+    UNROLLED(i, LANES) total += sizes[i];
+    const uint64_t mean = total * (2.0f / CODED_GROUP);
+    return total ? min(63 - __builtin_clzll(mean | 1), 31) : ALL_ZERO;
+}
+
+// Returns the end of what it wrote.
+INLINE char *encode_group(char *at, Row values) {
+    Words x[GROUP_VECTORS];
+    Floats sizes[2] = {0};
+    UNROLLED(i, CODED_GROUP / 16) prefetch(values.at + 4096 + 64 * i);
+    UNROLLED(i, GROUP_VECTORS) {
+        const Mask value = (Mask)load(values, i * LANES);
+        sizes[i % 2] += absolute(converted(value, Floats));
+        x[i] = (Words)value << 1 ^ (Words)(value >> 31);
     }
-    return escaped;
+    const int low = low_bits_for(sizes[0] + sizes[1]);
+    *at++ = low;
+    if (low == ALL_ZERO) return at;
+    for (int bit = 0; bit < low; bit++, at += PLANE_BYTES)
+        UNROLLED(i, MASKS) {
+            const uint64_t plane = mask_over(x + i * MASK_VECTORS, 1u << bit, 0);
+            memcpy(at + 8 * i, &plane, 8);
+        }
+    UNROLLED(i, GROUP_VECTORS) x[i] >>= low;
+    Writer writer = {at};
+    uint64_t reached[MASKS] = {-1, -1, -1, -1};
+    for (int level = 0; reached[0] | reached[1] | reached[2] | reached[3]; level++)
+        UNROLLED(i, MASKS) {
+            const uint64_t go_on = mask_over(x + i * MASK_VECTORS, -1, level);
+            put_bits(&writer, move_bits(go_on, reached[i], 0), __builtin_popcountll(reached[i]));
+            reached[i] = go_on;
+        }
+    put_bits(&writer, 0, 0);
+    return writer.at + ceil_div(writer.count, 8);
 }
 
-// Returns the number of escapes that it used, or -1 if the codes need more than `most`.
-static long add_integers(uint32_t *restrict sums, long count, const int8_t *restrict codes,
-                         const char *restrict escapes, long most) {
-    long used = 0;
-    for (long i = 0; i < count; i++) sums[i] += codes[i];
-    for (const int8_t *at = codes; (at = memchr(at, ESCAPE, codes + count - at)); at++) {
-        uint32_t value;
-        if (used == most) return -1;
-        memcpy(&value, escapes + 4 * used++, 4);
-        sums[at - codes] += value - ESCAPE;
+// Returns the end of what it used, or NULL if that is past `end`. It may read CODE_SLACK further.
+INLINE const char *add_group(Row sums, const char *at, const char *end) {
+    const int low = (uint8_t)*at++;
+    if (low == ALL_ZERO) return at <= end ? at : NULL;
+    if (low > 31 || low * PLANE_BYTES > end - at) return NULL;
+    Words x[GROUP_VECTORS] = {0};
+    UNROLLED(i, CODED_GROUP / 16) prefetch(sums.at + 2048 + 64 * i);
+    for (int bit = 0; bit < low; bit++, at += PLANE_BYTES)
+        UNROLLED(i, MASKS) add_by_mask(x + i * MASK_VECTORS, word_at(at + 8 * i), 1u << bit);
+    uint64_t reached[MASKS] = {-1, -1, -1, -1}, used = 0;
+    while (reached[0] | reached[1] | reached[2] | reached[3]) {
+        UNROLLED(i, MASKS) {
+            const uint64_t bits = bits_at(at, used);
+            used += __builtin_popcountll(reached[i]);
+            reached[i] = move_bits(bits, reached[i], 1);
+            add_by_mask(x + i * MASK_VECTORS, reached[i], 1u << low);
+        }
+        if (used > 8 * (end - at)) return NULL;
     }
-    return used;
+    UNROLLED(i, GROUP_VECTORS) {
+        const Words sum = (Words)load(sums, i * LANES) + (x[i] >> 1 ^ -(x[i] & 1));
+        store(sums, i * LANES, (Floats)sum);
+    }
+    return at + ceil_div(used, 8);
 }
 
-static PyObject *integers_pack(PyObject *module, PyObject *args) {
-    Py_buffer v[3];
-    if (!PyArg_ParseTuple(args, "y*w*w*", v, v + 1, v + 2)) return NULL;
-    long count = v[1].len, escapes = -1;
-    PyThreadState *state = PyEval_SaveThread();
-    if (v[0].len == 4 * count && v[2].len >= 4 * count)
-        escapes = pack_integers(v[0].buf, count, v[1].buf, v[2].buf);
-    PyEval_RestoreThread(state);
-    return finish_differences(v, 3, escapes);
+// Runs `body` on each `group` of array 0. Whole ones get a copy of it, for a constant size.
+#define CODED_GROUPS(body)                                                                         \
+    for (long first = 0, count = job->array->size[0]; at && first < count; first += CODED_GROUP) { \
+        Row group = {job->array->at + 4 * first, CODED_GROUP, 0};                                  \
+        if (first + CODED_GROUP <= count) body;                                                    \
+        else group.size = count - first, body;                                                     \
+    }
+
+// Codes array 0 into array 1, which has the room that job.h asks for. Returns the bytes written.
+static int encode_integers(const Job *job) {
+    char *at = job->array[1].at;
+    CODED_GROUPS(at = encode_group(at, group))
+    return at - job->array[1].at;
 }
 
-static PyObject *integers_add(PyObject *module, PyObject *args) {
-    Py_buffer v[3];
-    if (!PyArg_ParseTuple(args, "w*y*y*", v, v + 1, v + 2)) return NULL;
-    long count = v[1].len, escapes = -1;
-    PyThreadState *state = PyEval_SaveThread();
-    if (v[0].len == 4 * count) escapes = add_integers(v[0].buf, count, v[1].buf, v[2].buf, v[2].len / 4);
-    PyEval_RestoreThread(state);
-    return finish_differences(v, 3, 4 * escapes == v[2].len ? escapes : -1);
+// Adds to array 0 what array 1 begins with. Returns the bytes used, or -1 if there are too few.
+static int add_integers(const Job *job) {
+    const char *at = job->array[1].at, *end = at + job->array[1].size[0] - CODE_SLACK;
+    CODED_GROUPS(at = add_group(group, at, end))
+    return at ? at - job->array[1].at : -1;
 }

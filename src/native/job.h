@@ -58,6 +58,10 @@ typedef struct {
 #define X(name, ...) KERNEL_##name,
 enum { KERNELS(X) KERNEL_COUNT };
 #undef X
+// Two loops that aren't kernels, since their bytes are no part of a result. A code needs room for
+// CODE_BYTES a value, with 256 values more, and for CODE_SLACK.
+enum { ENCODE_INTEGERS = KERNEL_COUNT, ADD_INTEGERS, LOOP_COUNT };
+enum { CODE_BYTES = 5, CODE_SLACK = 48 };
 
 enum { RELU, SILU, GELU, GELU_TANH, SIGMOID, TANH, EXP, ACTIVATION_COUNT };
 enum { FORMAT_FP32, FORMAT_BF16, FORMAT_INT8 };              // as in precision.py

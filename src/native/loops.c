@@ -1,5 +1,6 @@
 // Every loop, compiled once for each instruction set. The build defines ISA_<name> and LOOPS.
 #include "attention.h"
+#include "integers.h"
 #include "matmul.h"
 #include "rounding.h"
 #include "rows.h"
@@ -21,12 +22,12 @@ static int amx_pack(const Job *job) {
 
 static int amx_matmul_rounded(const Job *job) { return rounded_product(job, amx_matmul); }
 
-const Loop LOOPS[KERNEL_COUNT] = {
+const Loop LOOPS[LOOP_COUNT] = {
     [KERNEL_matmul] = amx_matmul,
     [KERNEL_matmul_rounded] = amx_matmul_rounded,
     [KERNEL_pack] = amx_pack,
 };
 #else
 #define X(name, ...) name,
-const Loop LOOPS[KERNEL_COUNT] = {KERNELS(X)};
+const Loop LOOPS[LOOP_COUNT] = {KERNELS(X) encode_integers, add_integers};
 #endif

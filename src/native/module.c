@@ -2,7 +2,6 @@
 #include "check.h"
 #include "differences.h"
 #include "exponents.h"
-#include "integers.h"
 #include "processor.h"
 #include "thread_pool.h"
 
@@ -185,6 +184,30 @@ static PyObject *bind_kernel(PyObject *module, PyObject *args) {
     return result;
 }
 
+// Runs a loop of integers.h on (values, bytes), and returns its count of bytes.
+static PyObject *run_coder(PyObject *args, const char *format, int loop) {
+    Py_buffer values, bytes;
+    if (!PyArg_ParseTuple(args, format, &values, &bytes)) return NULL;
+    Array arrays[] = {{values.buf, .size = {values.len / 4}}, {bytes.buf, .size = {bytes.len}}};
+    const long room = loop == ENCODE_INTEGERS ? CODE_BYTES * (values.len / 4 + 256) : 0;
+    int count = -1;
+    PyThreadState *state = PyEval_SaveThread();
+    if (values.len < 1 << 30 && bytes.len >= room + CODE_SLACK)
+        count = usable[chosen].loops[loop](&(Job){.arrays = 2, .array = arrays});
+    PyEval_RestoreThread(state);
+    PyBuffer_Release(&values);
+    PyBuffer_Release(&bytes);
+    return count < 0 ? REFUSE("the bytes don't fit these integers") : PyLong_FromLong(count);
+}
+
+static PyObject *integers_encode(PyObject *module, PyObject *args) {
+    return run_coder(args, "y*w*", ENCODE_INTEGERS);
+}
+
+static PyObject *integers_add(PyObject *module, PyObject *args) {
+    return run_coder(args, "w*y*", ADD_INTEGERS);
+}
+
 // Parses (words, index, ...) and returns that word, or NULL with an exception set. The caller's
 // reference keeps the array's memory alive during the call.
 static Word *word_of(PyObject *args, const char *format, void *a, void *b, void *c) {
@@ -266,9 +289,9 @@ static PyMethodDef functions[] = {
      "split_exponents(values, width, codes, side): the bytes written to side."},
     {"join_exponents", exponents_join, METH_VARARGS,
      "join_exponents(values, width, rest, codes, side): the bytes used of side."},
-    {"pack_integers", integers_pack, METH_VARARGS,
-     "pack_integers(values, codes, escapes): the number of escapes."},
-    {"add_integers", integers_add, METH_VARARGS, "add_integers(sums, codes, escapes)"},
+    {"encode_integers", integers_encode, METH_VARARGS,
+     "encode_integers(values, room): the number of bytes written."},
+    {"add_integers", integers_add, METH_VARARGS, "add_integers(sums, bytes): the number read."},
     {NULL},
 };
 

@@ -11,7 +11,7 @@
 
 typedef struct {
     const char *name;
-    Loop loops[KERNEL_COUNT];
+    Loop loops[LOOP_COUNT];
 } InstructionSet;
 
 static InstructionSet usable[7]; // the newest first; x86-64 has the most
@@ -21,7 +21,7 @@ static int usable_count;
 static void offer_over(const char *name, const Loop *loops, const Loop *others) {
     InstructionSet *set = &usable[usable_count++];
     set->name = name;
-    for (int i = 0; i < KERNEL_COUNT; i++) set->loops[i] = loops[i] ? loops[i] : others[i];
+    for (int i = 0; i < LOOP_COUNT; i++) set->loops[i] = loops[i] ? loops[i] : others[i];
 }
 
 static void offer(const char *name, const Loop *loops) { offer_over(name, loops, NULL); }
@@ -47,7 +47,7 @@ static inline int has_avxvnni(void) {
 static void find_instruction_sets(void) {
 #if defined(__x86_64__)
 #define HAS __builtin_cpu_supports
-    int avx2 = HAS("avx2") && HAS("fma");
+    int avx2 = HAS("avx2") && HAS("fma") && HAS("bmi2");
     int avx512 = avx2 && HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl");
 #ifdef HAS_AMX
     if (avx512 && HAS("avx512vnni") && may_use_amx()) offer_over("amx", loops_amx, loops_avx512vnni);

@@ -1,44 +1,40 @@
 """A host's integer sums, coded without loss in about as many bits as their entropy.
 
-native/integers.h makes a byte of each, and lists the few that don't fit one. Zstandard's Huffman
-coder then packs both streams.
+native/integers.h has the code. journal/integer-sums.md compares it with Huffman's.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
-from samebits.arithmetic._native import add_integers, pack_integers
+from samebits.arithmetic._native import add_integers, encode_integers
 from samebits.arithmetic.kernels import Array
-from samebits.zero.streams import Streams
+
+_SLACK = bytes(48)  # as in job.h: the decoder reads past the last byte that it needs
+_AT_ONCE = 1 << 20  # values
+_ROOM = 5 * (_AT_ONCE + 256) + len(_SLACK)
 
 
 class Encoder:
     """For one thread."""
 
     def __init__(self) -> None:
-        self._streams = Streams()
-        self._codes, self._escapes = np.empty(0, np.int8), np.empty(0, np.int32)
+        self._room = np.empty(_ROOM, np.uint8)
 
     def encode(self, arrays: Sequence[Array]) -> list[bytes]:
-        """Contiguous arrays of int32, end to end."""
-        if (count := sum(array.size for array in arrays)) > len(self._codes):
-            self._codes, self._escapes = np.empty(count, np.int8), np.empty(count, np.int32)
-        done = escaped = 0
-        for array in arrays:
-            codes = self._codes[done : done + array.size]
-            escaped += pack_integers(array, codes, self._escapes[escaped:])
-            done += array.size
-        return self._streams.pack([self._codes[:count].data, self._escapes[:escaped].data])
+        """A frame for contiguous arrays of int32."""
+        room = self._room
+        return [*(room[: encode_integers(run, room)].tobytes() for run in _runs(arrays)), _SLACK]
 
 
-class Decoder:
-    """For one thread."""
+def add(sums: Sequence[Array], frame: memoryview) -> None:
+    """Add a frame to arrays like those that it was made of. Raises ValueError if it doesn't fit."""
+    for run in _runs(sums):
+        frame = frame[add_integers(run, frame) :]
+    if frame != _SLACK:
+        raise ValueError(f"{len(frame)} bytes are left over, and not {len(_SLACK)} zeros")
 
-    def __init__(self) -> None:
-        self._streams = Streams()
 
-    def add(self, sums: Array, data: memoryview) -> None:
-        """Add what `encode` gave to the flat `sums`. Raises ValueError if it doesn't fit them."""
-        codes, escapes = self._streams.unpack(data, [sums.size, sums.nbytes])
-        add_integers(sums, codes, escapes)
+def _runs(arrays: Iterable[Array]) -> Iterator[Array]:
+    for flat in (array.reshape(-1) for array in arrays):
+        yield from (flat[start : start + _AT_ONCE] for start in range(0, len(flat), _AT_ONCE))

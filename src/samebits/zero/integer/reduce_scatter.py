@@ -5,7 +5,6 @@ one frame to each. A frame says how many leaves it has, so an owner needs no pla
 a bucket is whole when its leaves add up to the step's.
 """
 
-import math
 import struct
 import threading
 from functools import partial, reduce
@@ -20,7 +19,7 @@ from samebits.spec import Spec
 from samebits.system.loop import Callback
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh, Transfer
-from samebits.zero.integer.coding import Decoder, Encoder
+from samebits.zero.integer import coding
 from samebits.zero.integer.memory import IntegerMemory
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
@@ -38,13 +37,10 @@ class Reduced(NamedTuple):
 
 
 class _Total:
-    """An owner's pieces of one bucket and step, end to end. Hold `changed` to touch it."""
+    """An owner's pieces of one bucket and step. Hold `changed` to touch it."""
 
     def __init__(self, pieces: list[Piece]) -> None:
-        sizes = [math.prod(piece.shape) for piece in pieces]
-        self.flat = np.zeros(sum(sizes), np.int32)
-        parts = np.split(self.flat, np.cumsum(sizes)[:-1])
-        self.parts = [x.reshape(piece.shape) for x, piece in zip(parts, pieces, strict=True)]
+        self.parts = [np.zeros(piece.shape, np.int32) for piece in pieces]
         self.leaves = 0
         self.changed = threading.Condition()
 
@@ -84,7 +80,7 @@ class IntegerReduceScatter:
             for bucket, pieces in self._own.items()
         }
         self._leaving: list[list[Transfer]] = [[] for _ in runs]
-        self._encoder, self._decoder = Encoder(), Decoder()
+        self._encoder = coding.Encoder()
         self._steps = 0
         mesh.listen(_OPERATION, self._room_for)
 
@@ -156,5 +152,5 @@ class IntegerReduceScatter:
         with total.changed:
             if total.leaves + leaves > self._spec.leaves(step):
                 raise ValueError(f"step {step} has fewer than {total.leaves + leaves} leaves")
-            self._decoder.add(total.flat, frame[_LABEL.size :])
+            coding.add(total.parts, frame[_LABEL.size :])
             total.count(leaves)
