@@ -192,6 +192,20 @@ def test_sums_are_near_the_tree_s_at_any_scale_and_when_all_leaves_agree(scale):
         assert not rounded.step().metrics
 
 
+def test_first_leaves_without_targets_leave_step_1_its_gradient():
+    class Masked(Line):
+        def forward(self, batch):
+            return nn.mse_loss(self.down(self.up(batch["x"])), batch["y"], mask=batch["mask"])
+
+    data = {"x": np.full((8, 8), 1e-7), "y": np.full((8, 1), 1e-7), "mask": np.ones((8, 1), bool)}
+    jobs = [Train(9, 4, max_tp=2, gradients=kind) for kind in ("integer", "fp32")]
+    data["mask"][Job(Masked(), data, jobs[0]).spec.order(data["y"], Span(0, 2))] = False
+    rounded, exact = (Job(Masked(), data, train) for train in jobs)
+    found = sharded(rounded, layout_of([2, 2], tp=2, micro_batch=1), range(1, 3))
+    assert found == reference(rounded, 2)
+    assert found.steps[0][1] == pytest.approx(reference(exact, 1).steps[0][1], rel=0.01, abs=0)
+
+
 def test_quanta_that_are_far_too_coarse_become_fine_enough():
     trainer = Reference(line_job(1.0))
     trainer.step()

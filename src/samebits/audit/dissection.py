@@ -130,10 +130,12 @@ class Dissection:
         if not self.graph.integer_sums:
             sums = self.sums(visit)
             return sums, self._by_parameter(sums.by_use)
+        leaves = self.rows // self.graph.leaf_rows
         if self.step == 1:
-            for name, quantum in first_quanta(self.graph, self.leaf(0).backward()).items():
+            by_leaf = (self.leaf(number).backward() for number in range(leaves))
+            for name, quantum in first_quanta(self.graph, by_leaf).items():
                 self._quanta[name].fill(quantum)
-        integers = IntegerSums(self.graph, self._quanta, self.rows // self.graph.leaf_rows)
+        integers = IntegerSums(self.graph, self._quanta, leaves)
 
         def add(number: int, leaf: Leaf, by_use: list[Array]) -> None:
             visit(number, leaf, by_use)

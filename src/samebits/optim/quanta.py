@@ -7,7 +7,7 @@ row's last gradient, and is never so fine that a leaf near the parameter's peak 
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -52,9 +52,10 @@ def peak(gradient: Array) -> float:
     return found if math.isfinite(found) else math.inf
 
 
-def first(graph: Graph, peaks: Peaks) -> dict[str, float]:
-    """Each parameter's quantum for all its rows, from the `peaks` of the run's first leaf."""
-    expected = _expected(graph, peaks) or dict.fromkeys(caps(graph), 1.0)
+def first(graph: Graph, by_leaf: Iterable[Peaks]) -> dict[str, float]:
+    """Each parameter's quantum for all its rows, from step 1's first leaf that has a gradient."""
+    sizes = (_expected(graph, peaks) for peaks in by_leaf)
+    expected = next(filter(None, sizes), dict.fromkeys(caps(graph), 1.0))
     return {name: _bounded(size * _FIRST) for name, size in expected.items()}
 
 

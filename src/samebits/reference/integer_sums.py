@@ -10,12 +10,16 @@ from samebits.optim import quanta
 from samebits.optim.optimizer import Floats
 
 
-def first_quanta(graph: Graph, by_use: Iterable[Floats]) -> dict[str, float]:
-    """Each parameter's, from the gradients of the run's first leaf."""
-    peaks: dict[str, float] = {}
-    for use, gradient in zip(graph.uses, by_use, strict=True):
-        peaks[use.parameter] = max(peaks.get(use.parameter, 0.0), quanta.peak(gradient))
-    return quanta.first(graph, peaks)
+def first_quanta(graph: Graph, by_leaf: Iterable[Iterable[Floats]]) -> dict[str, float]:
+    """Each parameter's, from the gradients of as few of step 1's leaves as it takes."""
+
+    def peaks_of(by_use: Iterable[Floats]) -> dict[str, float]:
+        peaks: dict[str, float] = {}
+        for use, gradient in zip(graph.uses, by_use, strict=True):
+            peaks[use.parameter] = max(peaks.get(use.parameter, 0.0), quanta.peak(gradient))
+        return peaks
+
+    return quanta.first(graph, map(peaks_of, by_leaf))
 
 
 class IntegerSums:

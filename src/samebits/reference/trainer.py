@@ -177,10 +177,11 @@ class Reference:
 
     @np.errstate(all="ignore")
     def _integer_sums(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
-        if step == 1:
-            for name, quantum in first_quanta(self.graph, self._pass(1, Span(0, 1))[2]).items():
-                self.arrays[name][-1].fill(quantum)
         leaves = self.spec.leaves(step)
+        if step == 1:
+            by_leaf = (self._pass(1, Span(leaf, leaf + 1))[2] for leaf in range(leaves))
+            for name, quantum in first_quanta(self.graph, by_leaf).items():
+                self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
         sums, losses, targets = IntegerSums(self.graph, sizes, leaves), {}, 0
         for leaf in range(leaves):

@@ -214,10 +214,14 @@ class Worker:
 
     def _set_first_quanta(self, compute: ClaimedCompute) -> None:
         """No gradient has been seen yet, so every replica measures the first leaf's."""
-        peaks = compute.between_passes(compute.first_peaks)
-        total = self._totals.all_reduce(Totals("the first leaf", self.rank, peaks=peaks))
+
+        def peaks_of(leaf: int) -> quanta.Peaks:
+            peaks = compute.between_passes(partial(compute.first_peaks, leaf))
+            return self._totals.all_reduce(Totals(f"leaf {leaf}", self.rank, peaks=peaks)).peaks
+
+        first = quanta.first(self._spec.graph, map(peaks_of, range(self._spec.leaves(1))))
         self._detach()
-        self.optimizer.set_quanta(quanta.first(self._spec.graph, total.peaks))
+        self.optimizer.set_quanta(first)
         for later in range(1 + self._delay):
             self._share(1 + later, later)
 

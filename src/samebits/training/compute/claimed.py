@@ -82,9 +82,9 @@ class ClaimedCompute:
     def halt(self) -> None:
         self._halted.set()
 
-    def first_peaks(self) -> dict[str, float]:
-        """Of this rank's slices of the gradient of the run's first leaf, in float32."""
-        replica, leaf = self._replica, Span(0, 1)
+    def first_peaks(self, number: int) -> dict[str, float]:
+        """Of this rank's slices of the gradient of a leaf of step 1, in float32."""
+        replica, leaf = self._replica, Span(number, number + 1)
         finder = PeakFinder(self._spec.graph, self._memory.integers.sums[self._mesh.rank])
         program = replica.program(1, 1)
         replica.forward(program, 1, leaf)
