@@ -83,12 +83,12 @@ def packed_gradients(_, choose):
 
 def integer_sums(_, choose):
     values = np.random.default_rng(0).integers(-150, 150, 131, np.int32)
-    sound, decoder = b"".join(coding.Encoder().encode([values])), coding.Decoder()
+    sound = b"".join(coding.Encoder().encode([values]))
 
     def attempt():
-        frame = mutate_streams(choose, sound, 1)
+        frame = memoryview(mutate_bytes(choose, sound))
         with refusing():
-            decoder.add(np.zeros_like(values), frame)
+            coding.add([np.zeros_like(values)], frame)
 
     return attempt
 
