@@ -9,6 +9,7 @@ from typing import Any
 __version__ = "0.2.0"
 
 _HOMES = {
+    "api.kernels": ["check_kernels"],
     "api.reference": ["train_reference"],
     "api.template": ["init"],
     "api.tracking": ["TensorBoard"],

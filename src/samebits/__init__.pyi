@@ -3,6 +3,7 @@
 from samebits import data as data
 from samebits import models as models
 from samebits import nn as nn
+from samebits.api.kernels import check_kernels as check_kernels
 from samebits.api.reference import train_reference as train_reference
 from samebits.api.template import init as init
 from samebits.api.tracking import TensorBoard as TensorBoard

@@ -61,6 +61,11 @@ def instruction_sets() -> tuple[str, ...]:
     return tuple(usable)
 
 
+def dropped() -> list[str]:
+    """Those that this processor has, but that gave other bits in the probe."""
+    return [isa for isa in _native.instruction_sets() if isa not in instruction_sets()]
+
+
 def instruction_set() -> str:
     """The one in use."""
     return _Choice.isa
@@ -85,15 +90,15 @@ def configure(isa: str | None = None, threads: int = 1) -> None:
 
 
 @contextmanager
-def using_threads(threads: int) -> Iterator[None]:
+def using_threads(threads: int, isa: str | None = None) -> Iterator[None]:
     """For work in a user's own process, which has one set of these threads for all callers."""
     with _Choice.lock:
-        before = _Choice.threads
-        configure(_Choice.isa, threads)
+        before = _Choice.isa, _Choice.threads
+        configure(isa or _Choice.isa, threads)
         try:
             yield
         finally:
-            configure(_Choice.isa, before)
+            configure(*before)
 
 
 configure()

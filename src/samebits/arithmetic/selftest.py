@@ -109,6 +109,10 @@ def answers() -> dict[str, str]:
     }
 
 
+def wrong_answers() -> list[str]:
+    return [name for name, answer in answers().items() if answer != KNOWN[name]]
+
+
 def check() -> None:
     """Raises Diverged unless this thread, with the kernels now chosen, computes the known bits."""
     smallest = np.ones(1, np.uint32).view(F32)
@@ -117,7 +121,7 @@ def check() -> None:
             "This process flushes subnormal numbers to zero, which changes bits. Something it "
             "loaded set that mode: torch.set_flush_denormal, or a library built with -ffast-math."
         )
-    if wrong := [name for name, answer in answers().items() if answer != KNOWN[name]]:
+    if wrong := wrong_answers():
         raise Diverged(
             f"The self-test got wrong bits in {', '.join(wrong)} with the "
             f"{kernels.instruction_set()} kernels. The cause is a changed rounding mode, a bad "

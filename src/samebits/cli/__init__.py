@@ -16,7 +16,7 @@ from samebits.system.limits import out_of_files
 from samebits.system.signals import fatal_by_default
 
 COMMANDS = (
-    *("init", "prepare", "plan", "train", "join", "reference"),
+    *("init", "prepare", "kernels", "plan", "train", "join", "reference"),
     *("status", "log", "rows", "trace", "amend", "rewind", "readmit", "prune", "fork"),
     *("eval", "score", "generate", "export"),
     *("verify", "replay", "inspect", "diff", "report"),
