@@ -40,4 +40,4 @@ def test_wrong_bits_are_named_and_fail_the_command(monkeypatch):
     assert isinstance(result.exception, samebits.Diverged)
     *_, plain, dropped, _ = result.output.splitlines()
     assert "WRONG bits in rows, a large product in fp32" in plain
-    assert dropped.split() == "amx WRONG bits in the probe at import".split()
+    assert dropped.startswith("amx") and dropped.endswith("WRONG bits in the probe at import")

@@ -178,6 +178,31 @@ def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):
             check_attention_masks()
 
 
+ARM_SETS = """
+#include <stdio.h>
+#include "processor.h"
+static int any(const Job *job) { return 0; }
+#define LOOPS(name) const Loop loops_##name[] = {[0 ... KERNEL_COUNT] = any};
+LOOPS(plain) LOOPS(neon) LOOPS(neondot) LOOPS(neoni8mm)
+int main(void) {
+    find_instruction_sets();
+    for (int i = 0; i < usable_count; i++) puts(usable[i].name);
+}
+"""
+
+
+@pytest.mark.skipif(platform.machine() == "aarch64", reason="it needs the cross-compiler")
+def test_each_arm_processor_is_offered_what_it_has(tmp_path):
+    gcc, qemu = needs.program("aarch64-linux-gnu-gcc"), needs.program("qemu-aarch64")
+    (tmp_path / "sets.c").write_text(ARM_SETS)
+    flags = "-static", f"-I{ROOT}/src/native", "-DHAS_NEONDOT", "-DHAS_NEONI8MM"
+    subprocess.run([gcc, *flags, tmp_path / "sets.c", "-o", tmp_path / "sets"], check=True)
+    names = ["neoni8mm", "neondot", "neon", "plain"]
+    for lacks, cpu in enumerate(["max", "neoverse-n1", "cortex-a72"]):
+        offered = subprocess.check_output([qemu, "-cpu", cpu, tmp_path / "sets"], text=True)
+        assert offered.split() == names[lacks:]
+
+
 def check_attention_masks():
     kinds = "documents", "windows", "padding", "anything"
     try:
