@@ -21,7 +21,7 @@ from benchmarks.generate import SMOL
 from benchmarks.peer.setup import Setup
 from samebits.arithmetic.tree import Span
 from samebits.data import Tokens, sample_order
-from samebits.state.blocks import blocks_of
+from samebits.graph.blocks import blocks_of
 from samebits.system import machine
 
 TEXT = "".join(topics.values())

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from samebits import job as jobs
 from samebits.arithmetic import kernels
 from samebits.reference.trainer import Reference
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import Generation, RunLog, Steps, open_store
 
 EXAMPLES = Path(__file__).parents[1] / "examples"

@@ -22,7 +22,7 @@ from benchmarks import options
 from benchmarks.fleet import Fleet, Oracle
 from benchmarks.network.report import check
 from benchmarks.watch import family, first_cores, memory
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 
 NARROW = Path(__file__).parent / "network" / "narrow.toml"
 TURN_SECONDS = 0.05

@@ -12,8 +12,8 @@ import zstandard
 from samebits import Refused
 from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
-from samebits.state import digest
-from samebits.state.spot_checks import Kind, Result
+from samebits.results import digest
+from samebits.results.spot_checks import Kind, Result
 from samebits.training import totals as adding
 from samebits.training.spot_checks import pieces
 from samebits.training.spot_checks.tally import Tally

@@ -13,8 +13,8 @@ from benchmarks.network.target import sent_by
 from samebits.cluster.events import Event, Started
 from samebits.job import load
 from samebits.planning.costs import checkpoint_bytes
+from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.state.record import StepRecord
 
 
 def sent_once(spec: Spec, hosts: int, to_bucket: bool) -> float:

@@ -20,7 +20,7 @@ import samebits
 from benchmarks import options
 from benchmarks.network.report import WARM_UP, check, spread
 from samebits.job import load
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import RunLog, open_store
 from samebits.system import machine
 from tests.cluster.network import Network

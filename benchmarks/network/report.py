@@ -14,8 +14,8 @@ import samebits
 from benchmarks import options
 from samebits.layout.layout import Layout
 from samebits.planning.costs import least_traffic
+from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.state.record import StepRecord
 from samebits.store import Generation, RunLog, Saved, Steps
 
 WARM_UP = 2  # steps of each generation, which connect the ranks and fault their memory in

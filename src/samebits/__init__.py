@@ -32,13 +32,13 @@ _HOMES = {
     "data.prepare": ["prepare"],
     "errors": ["Damaged", "Diverged", "NonFinite", "Refused", "SamebitsError", "Unavailable"],
     "inference": ["evaluate", "generate", "load", "predict", "score"],
-    "inference.exporting": ["export"],
-    "inference.provenance": ["verify_export"],
+    "exporting.export": ["export"],
+    "exporting.provenance": ["verify_export"],
     "job": ["Job"],
     "planning.plan": ["plan"],
     "models": ["LoRA", "from_torch", "pretrained"],
-    "state.record": ["StepRecord"],
-    "trained.naming": ["state_dict"],
+    "results.record": ["StepRecord"],
+    "trained_model.naming": ["state_dict"],
 }
 __all__ = sorted(name for names in _HOMES.values() for name in names)
 

@@ -42,19 +42,19 @@ from samebits.errors import NonFinite as NonFinite
 from samebits.errors import Refused as Refused
 from samebits.errors import SamebitsError as SamebitsError
 from samebits.errors import Unavailable as Unavailable
+from samebits.exporting.export import export as export
+from samebits.exporting.provenance import verify_export as verify_export
 from samebits.inference import evaluate as evaluate
 from samebits.inference import generate as generate
 from samebits.inference import load as load
 from samebits.inference import predict as predict
 from samebits.inference import score as score
-from samebits.inference.exporting import export as export
-from samebits.inference.provenance import verify_export as verify_export
 from samebits.job import Job as Job
 from samebits.models import LoRA as LoRA
 from samebits.models import from_torch as from_torch
 from samebits.models import pretrained as pretrained
 from samebits.planning.plan import plan as plan
-from samebits.state.record import StepRecord as StepRecord
-from samebits.trained.naming import state_dict as state_dict
+from samebits.results.record import StepRecord as StepRecord
+from samebits.trained_model.naming import state_dict as state_dict
 
 __version__: str

@@ -14,12 +14,12 @@ import samebits
 from samebits import job as jobs
 from samebits.cli import log
 from samebits.errors import Refused
-from samebits.state import metrics
+from samebits.results import metrics
 from samebits.store import RunLog
 from tests import needs
 from tests.frozen.jobs import Reporting
 from tests.jobs import ROOT
-from tests.state.test_metrics import DATA, Model
+from tests.results.test_metrics import DATA, Model
 from tests.training.harness import tokens
 
 SETTINGS = {"eval.every": 2, "eval.norms_every": 3, "checkpoint.every": 2}

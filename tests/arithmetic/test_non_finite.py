@@ -6,8 +6,8 @@ import pytest
 from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
+from samebits.calls.group import Alone
 from samebits.runtime.decoding import Decoder
-from samebits.tensor_parallel.group import Alone
 from tests.arithmetic import cases
 from tests.arithmetic.cases import CASES, F32, NON_FINITE, bits
 from tests.arithmetic.test_attention_masks import both_passes, inputs

@@ -4,7 +4,7 @@ import time
 from msgspec.structs import replace
 
 import samebits
-from samebits.state.times import Times
+from samebits.results.times import Times
 from samebits.store import Ended, Generation, Host, RunLog, Steps
 from samebits.store.downtime import times_at
 from tests.audit.runs import command

@@ -4,7 +4,7 @@ import pytest
 
 from samebits.cli.display import show
 from samebits.cluster.host.launch import Outcome
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ import samebits
 from samebits.data import auto_tokenizer
 from samebits.data.prepare import prepare
 from samebits.data.tokenizer import load_tokenizer
-from samebits.trained.model import Trained
+from samebits.trained_model.model import Trained
 from tests import needs
 from tests.data.tokenizers import (
     CHAT,

@@ -5,9 +5,9 @@ import numpy as np
 import samebits
 from samebits import nn
 from samebits.arithmetic import kernels
+from samebits.calls.group import Alone
 from samebits.inference.opening import open_model
 from samebits.runtime.program import Predictor
-from samebits.tensor_parallel.group import Alone
 
 SEQ = 24
 _MODELS = {

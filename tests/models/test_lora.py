@@ -12,7 +12,7 @@ from samebits.models.hf.load import PublishedWeights
 from tests import needs
 from tests.inference.runs import Classifier, points, training_logits
 from tests.models.folders import loaded, saved
-from tests.state import test_metrics
+from tests.results import test_metrics
 
 PROMPT = [5, 400, 17, 3, 99, 250]
 

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic.tree import Span
+from samebits.calls.group import Alone
 from samebits.config import Train
 from samebits.job import Job
 from samebits.models import pretrained
 from samebits.models.hf import gpt2, llama
 from samebits.reference.trainer import Reference
 from samebits.runtime.program import Predictor
-from samebits.tensor_parallel.group import Alone
 from tests import needs
 from tests.models.folders import DISTIL, FAMILIES, SMOL, downloaded, loaded, saved
 

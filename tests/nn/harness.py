@@ -10,11 +10,11 @@ import numpy as np
 from samebits import nn
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
+from samebits.calls.group import MOST_AHEAD, Alone
 from samebits.config import Train
 from samebits.graph.nodes import Field
 from samebits.runtime.passes import ALL
 from samebits.runtime.program import Program, activation_bytes, private_arena
-from samebits.tensor_parallel.group import MOST_AHEAD, Alone
 from samebits.zero.buckets import local_shape
 
 

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from samebits import nn
+from samebits.calls.group import Alone
 from samebits.runtime.program import Predictor
-from samebits.tensor_parallel.group import Alone
 from tests.nn import harness
 from tests.nn.peer import torch
 

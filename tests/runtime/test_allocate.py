@@ -5,9 +5,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from samebits.calls.views import Buffer
 from samebits.runtime.passes import allocate
 from samebits.runtime.program import activation_bytes
-from samebits.runtime.views import Buffer
 from tests.training.harness import job_of, llama
 
 

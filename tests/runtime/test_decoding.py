@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
+from samebits.calls.group import Alone
 from samebits.config import Train
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
@@ -12,7 +13,6 @@ from samebits.runtime import decoding
 from samebits.runtime.decoding import Decoder, position_limit
 from samebits.runtime.ops import attention
 from samebits.runtime.program import Predictor
-from samebits.tensor_parallel.group import Alone
 from tests.nn import harness
 
 VOCAB, LENGTH = 37, 90

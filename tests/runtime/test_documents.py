@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from samebits import nn
+from samebits.calls.group import Alone
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.decoding import Decoder
 from samebits.runtime.program import Predictor
-from samebits.tensor_parallel.group import Alone
 from tests import needs
 from tests.nn import harness
 

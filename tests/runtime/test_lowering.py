@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.runtime.builder import call
+from samebits.calls.builder import call
 from samebits.runtime.passes import penalties
 from samebits.runtime.program import activation_bytes
 from tests.nn import harness

@@ -7,10 +7,10 @@ import pytest
 
 from samebits.arithmetic import kernels, panels
 from samebits.arithmetic.precision import Format
+from samebits.calls.group import GroupRank
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
 from samebits.runtime.passes import ALL, pack_once, pipeline
-from samebits.tensor_parallel.group import GroupRank
 from tests.arithmetic.cases import Draw
 from tests.nn import harness
 

@@ -8,12 +8,12 @@ import pytest
 from samebits import config, nn
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import PRECISIONS, Format
+from samebits.calls.group import GroupRank
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
 from samebits.runtime.passes import ALL, NONE, Passes, chunk_loss, pipeline
 from samebits.tensor_parallel import barriers
-from samebits.tensor_parallel.group import GroupRank
 from tests.nn import harness
 
 NAMES = [each.name for each in fields(Passes)]

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
+from samebits.calls.group import Alone
 from samebits.errors import Refused
 from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2, GPT2Config
@@ -11,7 +12,6 @@ from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.passes import chunk_loss, divide
 from samebits.runtime.program import Program, activation_bytes
 from samebits.tensor_parallel import barriers, linear
-from samebits.tensor_parallel.group import Alone
 from tests.nn import harness, peer
 from tests.nn.peer import torch
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import (
     Generation,
     Host,

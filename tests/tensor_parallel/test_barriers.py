@@ -6,12 +6,12 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
+from samebits.calls.group import MOST_AHEAD, GroupRank
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
 from samebits.runtime.passes import allocate, divide, pipeline
 from samebits.tensor_parallel import barriers, linear
-from samebits.tensor_parallel.group import MOST_AHEAD, GroupRank
 from tests.nn import harness
 from tests.nn.test_random_models import LENGTH, VOCAB, Random
 

@@ -8,10 +8,10 @@ import pytest
 
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
+from samebits.calls.group import MOST_AHEAD
 from samebits.errors import Refused
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.program import Program
-from samebits.tensor_parallel.group import MOST_AHEAD
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
 from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.spawn import run_ranks

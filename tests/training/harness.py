@@ -10,7 +10,7 @@ from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.reference.trainer import Reference
-from samebits.state import digest
+from samebits.results import digest
 from samebits.store import open_store, read_manifest, write_manifest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory

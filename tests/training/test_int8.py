@@ -7,10 +7,10 @@ import pytest
 
 from samebits import nn
 from samebits.arithmetic.precision import Format
+from samebits.calls.group import Alone
 from samebits.reference.trainer import Reference
 from samebits.runtime.decoding import Decoder
 from samebits.runtime.program import Predictor
-from samebits.tensor_parallel.group import Alone
 from tests.nn import harness
 from tests.training.harness import job_of, layout_of, llama, reference, sharded
 

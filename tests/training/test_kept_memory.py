@@ -1,6 +1,6 @@
 """The memory for activations and weights passes from one generation of ranks to the next."""
 
-from samebits.state import digest
+from samebits.results import digest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_memory import KeptMemory

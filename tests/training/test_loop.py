@@ -1,5 +1,5 @@
 from samebits.config import Evaluation
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.training.loop import StepPart, take_steps
 from tests.training.harness import job_of, llama
 

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 
 from samebits.errors import Refused
-from samebits.state.blocks import blocks_of
+from samebits.graph.blocks import blocks_of
 from samebits.zero import buckets as bucketing
 from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Partition, check_owners, relay_for

@@ -27,8 +27,8 @@ from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
 from samebits.job.amended import change_for
 from samebits.reference.trainer import Reference
+from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
-from samebits.state.record import StepRecord
 from samebits.store.checkpoints import none_whole
 from samebits.store.lease import require_idle
 from samebits.system.processes import Guard

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from samebits.errors import Refused
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.userfiles import destination
 
 _WRITE_SECONDS = 1.0

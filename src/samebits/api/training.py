@@ -19,8 +19,8 @@ from samebits.job import Job, resolve
 from samebits.job.amended import as_at_the_start, later_specs, open_data, spec_once_had
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
+from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
-from samebits.state.record import StepRecord
 from samebits.store import RunLog, Store, open_store
 from samebits.store.memo import StoreMemo
 from samebits.store.once import check_once

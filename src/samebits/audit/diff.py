@@ -7,8 +7,8 @@ from samebits.audit.status import Run
 from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import Floats
+from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
-from samebits.state.record import StepRecord
 from samebits.store import Amended, RunLog
 from samebits.store.contents import CheckpointReader
 from samebits.store.reading import was_retired

@@ -14,14 +14,14 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
+from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.graph import needed_nodes
 from samebits.job import Job
 from samebits.optim import clipping, optimizer
 from samebits.reference.integer_sums import IntegerSums, first_quanta
 from samebits.reference.plain.interpreter import Interpreter, Leaf
+from samebits.results import metrics
 from samebits.spec import Spec
-from samebits.state import metrics
-from samebits.state.blocks import Block, blocks_of
 from samebits.store import RunLog
 from samebits.store.contents import CheckpointReader
 

@@ -14,8 +14,8 @@ from samebits.audit.spot_checks import SpotCheckSummary, summarize
 from samebits.audit.status import Period, Run, describe_layout, period_of
 from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
+from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.state.record import StepRecord
 from samebits.store import (
     Amended,
     Ended,

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from samebits.audit.status import Run
 from samebits.audit.stretches import stretches_of
 from samebits.errors import Refused
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import Amended, Rewound, RunLog, Steps
 from samebits.store.log import committed
 

@@ -30,7 +30,7 @@ from samebits.cluster.host.launch import spread
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.reference.plain.interpreter import Leaf
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import RunLog, open_store
 from samebits.store.log import committed
 from samebits.system import machine, processes, shared

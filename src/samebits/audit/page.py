@@ -14,7 +14,7 @@ from samebits import text
 from samebits.audit import charts
 from samebits.audit.facts import LoggedEvent, Report
 from samebits.audit.receipts import Checked, StepRange, in_words
-from samebits.state.record import tokens_a_second
+from samebits.results.record import tokens_a_second
 from samebits.store.faults import Fault
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from samebits.audit.inputs import Kind
 from samebits.errors import Diverged, Refused
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import Record
 from samebits.store.entries import Hash, Number
 from samebits.store.log import committed

@@ -31,8 +31,8 @@ from samebits.job.amended import spec_once_had
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.reference.trainer import Reference
+from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.state.record import StepRecord
 from samebits.store import RunLog, open_store, read_manifest
 from samebits.store.reading import was_retired
 from samebits.system import machine, processes

@@ -18,7 +18,7 @@ from samebits.cluster.events import Event, Notice, Saved, Started
 from samebits.cluster.host.launch import run_hosts
 from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
 from samebits.job import Job
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import Checkpoint, Generation, Manifest, RunLog, Store, open_store
 from samebits.store.borrowing import BorrowingStore
 from samebits.store.checkpoints import manifest_name

@@ -14,8 +14,8 @@ from msgspec import Struct
 from samebits.audit.activity import Condition, condition_of, said_by
 from samebits.errors import Damaged
 from samebits.layout.layout import Layout
-from samebits.state.record import RATE_STEPS, StepRecord, rows_a_second, tokens_a_second
-from samebits.state.times import against_median
+from samebits.results.record import RATE_STEPS, StepRecord, rows_a_second, tokens_a_second
+from samebits.results.times import against_median
 from samebits.store import (
     Amended,
     Generation,

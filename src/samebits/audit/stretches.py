@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import Amended, Checkpoint, Parent, Record, RunLog
 from samebits.store.checkpoints import manifest_name
 from samebits.store.log import committed, last_good_state

@@ -12,7 +12,7 @@ from samebits.cli.output import Output
 from samebits.cluster.events import Event, Notice, Saved, Started, Voided
 from samebits.cluster.host.launch import Interrupted, Outcome
 from samebits.errors import SamebitsError, Unavailable
-from samebits.state.record import RATE_STEPS, StepRecord, tokens_a_second
+from samebits.results.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import RunLog
 from samebits.text import first_few, printable
 

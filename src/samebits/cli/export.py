@@ -7,7 +7,7 @@ import click
 
 from samebits.cli import model_options
 from samebits.cli.bar import progress
-from samebits.inference.exporting import export
+from samebits.exporting.export import export
 
 
 def _steps(context: click.Context, option: click.Parameter, text: str | None) -> list[int]:

@@ -13,7 +13,7 @@ from samebits.cli.bar import progress
 from samebits.cli.replay import brought, event_line, host_options, input_options
 from samebits.cli.rows import origin, table, worst_first
 from samebits.cluster.events import Notice, Started
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.text import count, printable
 
 _FACTS = (

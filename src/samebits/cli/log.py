@@ -8,7 +8,7 @@ import msgspec
 
 from samebits.audit import history
 from samebits.cli import options
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import Amended, Rewound, RunLog
 from samebits.text import first_few, printable
 

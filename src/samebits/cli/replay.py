@@ -17,7 +17,7 @@ from samebits.audit.replay import replay
 from samebits.cli import options
 from samebits.cluster.events import Notice, Started
 from samebits.data.bucket import SCHEME
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.text import count, printable
 
 _NOT_THE_JOB = ("layout.", "cluster.", "checkpoint.")

@@ -12,7 +12,7 @@ from samebits import text
 from samebits.audit.status import Period, Status, describe_layout, status
 from samebits.cli import options
 from samebits.errors import Unavailable
-from samebits.state.record import RATE_STEPS
+from samebits.results.record import RATE_STEPS
 
 _LOST = {
     "redone": "redone",

@@ -5,7 +5,7 @@ import click
 from samebits.audit.verify import verify
 from samebits.cli import options
 from samebits.errors import Damaged, Refused
-from samebits.inference.provenance import verify_export
+from samebits.exporting.provenance import verify_export
 from samebits.models.hf.folder import PROVENANCE
 from samebits.store.records import has_log
 from samebits.text import count, printable

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from samebits.cluster.protocol.messages import Notice, Voided
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 
 __all__ = ["Event", "Notice", "Saved", "Started", "Voided"]
 

@@ -19,7 +19,7 @@ from samebits import userfiles
 from samebits.errors import Refused, Rejected, Unavailable
 
 if TYPE_CHECKING:
-    from samebits.transport.bucket import Bucket
+    from samebits.cloud.bucket import Bucket
 
 Answer = TypeVar("Answer")
 
@@ -65,7 +65,7 @@ class _Bucket:
     @cached_property
     def _client(self) -> "Bucket":
         try:
-            from samebits.transport.bucket import Bucket
+            from samebits.cloud.bucket import Bucket
         except ModuleNotFoundError:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
         return Bucket(self.url, _TIMEOUT)

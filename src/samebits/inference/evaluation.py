@@ -21,9 +21,9 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
-from samebits.state import held_out, metrics
+from samebits.results import held_out, metrics
 from samebits.text import first_few
-from samebits.trained.model import Trained
+from samebits.trained_model.model import Trained
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
 

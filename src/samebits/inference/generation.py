@@ -27,7 +27,7 @@ from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
 from samebits.system import shared
-from samebits.trained.model import Trained
+from samebits.trained_model.model import Trained
 
 DEFAULT_TOKENS = 100
 MAX_POSITIONS = 1 << 20

@@ -5,13 +5,13 @@ from typing import Any, Self
 
 from samebits.arithmetic import selftest
 from samebits.arithmetic.machine import using_threads
+from samebits.calls.group import Alone
 from samebits.config import PrecisionName
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import evaluation, generation, prediction, scoring
 from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange, load_weights
 from samebits.inference.runner import Runner, StrPath
-from samebits.tensor_parallel.group import Alone
 
 
 class LoadedModel(Runner):

@@ -1,8 +1,7 @@
-"""The model that a user names: a run, a config, or a Hugging Face name or folder."""
+"""The model that a user names: a run, or a Hugging Face name or folder."""
 
 import dataclasses
 import os
-from pathlib import Path
 
 from samebits import job as jobs
 from samebits import models, nn
@@ -13,7 +12,7 @@ from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
 from samebits.models.hf.load import PublishedWeights
 from samebits.models.pytorch.model import Imported
 from samebits.store.records import has_log
-from samebits.trained.model import Trained
+from samebits.trained_model.model import Trained
 from samebits.userfiles import expanded
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)
@@ -28,12 +27,6 @@ def open_model(source: str | os.PathLike[str], step: int | None = None) -> Train
     if step is not None:
         raise Refused(f"{name} is not a run, so it has no step {step}.")
     return _published(source)
-
-
-def from_config(path: Path) -> Trained:
-    """The model that a config's run would start from."""
-    job, _ = jobs.load(path)
-    return Trained.at_start(path, job.draft, job.sources, job.weights)
 
 
 def _holds_a_run(name: str) -> bool:

@@ -9,15 +9,15 @@ from typing import Any, NamedTuple, TypeVar
 from numpy.typing import NDArray
 
 from samebits.arithmetic import kernels, selftest
+from samebits.calls.group import Alone, Group
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.runtime.program import private_arena
 from samebits.runtime.scoring import Scorer
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import machine, processes, shared
-from samebits.tensor_parallel.group import Alone, Group
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
-from samebits.trained.model import WeightReader
+from samebits.trained_model.model import WeightReader
 from samebits.training.spawn import RankMesh, run_ranks
 
 Result = TypeVar("Result")

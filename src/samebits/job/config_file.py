@@ -15,7 +15,7 @@ from samebits.job.definition import Job, Recorded
 from samebits.models.arrays import kept_in_the_run
 from samebits.models.pytorch.model import Imported
 from samebits.spec import Spec
-from samebits.trained.naming import starting_arrays
+from samebits.trained_model.naming import starting_arrays
 
 # Gives that run's spec, and its own copy of its starting weights if it has one.
 Stored = Callable[[], tuple[Spec, models.Weights | None]]

@@ -31,7 +31,7 @@ from samebits.models.pytorch.model import Imported
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 from samebits.text import first_few
-from samebits.trained.naming import starting_arrays
+from samebits.trained_model.naming import starting_arrays
 
 _SOURCES_EDITION = 2  # Sources without it are those of release 0.1.0, and are read by its rules.
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more

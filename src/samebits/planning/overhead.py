@@ -1,8 +1,8 @@
 """The memory that a host takes beside its tensors. journal/counting-all-memory.md has the fits."""
 
+from samebits.graph.blocks import BLOCK_ELEMENTS
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
-from samebits.state.blocks import BLOCK_ELEMENTS
 
 INTERPRETER_BYTES = 48 << 20  # with NumPy and the job loaded, which all processes inherit
 AGENT_BYTES = 64 << 20  # what the launcher and the agent add, with a store's client

@@ -7,12 +7,12 @@ from numpy.typing import NDArray
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.calls.gradients import Writer
+from samebits.calls.group import Alone
 from samebits.graph.graph import Graph
-from samebits.runtime.gradients import Writer
+from samebits.results import worst_rows
 from samebits.runtime.program import Program, activation_bytes
 from samebits.runtime.scoring import Scorer
-from samebits.state import worst_rows
-from samebits.tensor_parallel.group import Alone
 
 
 class Compiled:

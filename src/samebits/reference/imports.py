@@ -18,17 +18,17 @@ from samebits import nn
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.arithmetic.tree import Span
+from samebits.calls.gradients import Writer
+from samebits.calls.group import Alone
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.job.definition import Job
 from samebits.models.pytorch.model import Imported
-from samebits.runtime.gradients import Writer
+from samebits.results import metrics
 from samebits.runtime.program import Predictor, Program
 from samebits.runtime.targets import any_target
-from samebits.state import metrics
 from samebits.system import machine
-from samebits.tensor_parallel.group import Alone
 
 Results = dict[str, Array]  # by their names in the log, or by what a message calls them
 

@@ -11,6 +11,7 @@ from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.errors import Damaged, Diverged
+from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.nodes import ParameterInfo
 from samebits.job import Job
 from samebits.optim import clipping, muon, optimizer, quanta
@@ -18,10 +19,9 @@ from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
 from samebits.reference.integer_sums import IntegerSums, first_quanta
 from samebits.reference.plain.interpreter import Interpreter
-from samebits.state import digest, held_out, metrics, worst_rows
-from samebits.state.blocks import Block, blocks_of
-from samebits.state.non_finite import naming_bad_data
-from samebits.state.record import StepRecord
+from samebits.results import digest, held_out, metrics, worst_rows
+from samebits.results.non_finite import naming_bad_data
+from samebits.results.record import StepRecord
 
 _ACTIVATION_BYTES = 2 << 30
 

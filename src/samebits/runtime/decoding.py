@@ -10,17 +10,17 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from samebits.arithmetic.floats import Array
+from samebits.calls.builder import Builder, Decoding
+from samebits.calls.group import Group, GroupRank
+from samebits.calls.views import View
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import padded_size
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
-from samebits.runtime.builder import Builder, Decoding
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.program import Bound, working_copy
-from samebits.runtime.views import View
 from samebits.system import pages
-from samebits.tensor_parallel.group import Group, GroupRank
 
 # Prompts go through in pieces. Each length of piece has its own program, so there are few.
 _LONGEST_PIECE = 512

@@ -3,8 +3,8 @@
 import numpy as np
 
 from samebits.arithmetic.floats import Array
-from samebits.runtime.builder import Builder
-from samebits.runtime.views import View
+from samebits.calls.builder import Builder
+from samebits.calls.views import View
 
 
 def positions(b: Builder, sequences: int, length: int, documents: View | None) -> View:

@@ -10,16 +10,10 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import PRECISIONS
-from samebits.errors import Refused
-from samebits.graph.graph import Graph, learning_nodes, needed_nodes
-from samebits.graph.nodes import Field, Shape
-from samebits.runtime.builder import Builder, Call, Decoding, Function, Run, call
-from samebits.runtime.gradients import Accumulator
-from samebits.runtime.ops import LOWERINGS
-from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
-from samebits.runtime.passes.dead_calls import needed_calls
-from samebits.runtime.passes.recompute import blocks_of
-from samebits.runtime.site import (
+from samebits.calls.builder import Builder, Call, Decoding, Function, Run, call
+from samebits.calls.gradients import Accumulator
+from samebits.calls.group import GroupRank
+from samebits.calls.site import (
     Backward,
     ColumnTerm,
     DenseGradient,
@@ -29,9 +23,15 @@ from samebits.runtime.site import (
     SliceTerm,
     SparseGradient,
 )
-from samebits.runtime.views import View
+from samebits.calls.views import View
+from samebits.errors import Refused
+from samebits.graph.graph import Graph, learning_nodes, needed_nodes
+from samebits.graph.nodes import Field, Shape
+from samebits.runtime.ops import LOWERINGS
+from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
+from samebits.runtime.passes.dead_calls import needed_calls
+from samebits.runtime.passes.recompute import blocks_of
 from samebits.tensor_parallel.collectives import all_gather
-from samebits.tensor_parallel.group import GroupRank
 from samebits.tensor_parallel.linear import split_product, tree_of_products
 
 

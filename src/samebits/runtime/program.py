@@ -9,16 +9,16 @@ import numpy as np
 
 from samebits import text
 from samebits.arithmetic.floats import Array
+from samebits.calls.builder import Builder
+from samebits.calls.gradients import Accumulator
+from samebits.calls.group import Group, GroupRank, Sharing
+from samebits.calls.views import View
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.runtime.builder import Builder
-from samebits.runtime.gradients import Accumulator
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.pipeline import schedule
-from samebits.runtime.views import View
 from samebits.system import pages
-from samebits.tensor_parallel.group import Group, GroupRank, Sharing
 
 
 def private_arena(nbytes: int) -> Array:

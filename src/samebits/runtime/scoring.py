@@ -8,10 +8,10 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.calls.group import Group, GroupRank
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.program import Bound, working_copy
-from samebits.tensor_parallel.group import Group, GroupRank
 
 
 class RowLosses(NamedTuple):

@@ -7,10 +7,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from samebits.arithmetic.floats import Array
+from samebits.calls.group import Alone
 from samebits.graph.graph import Graph, degrees_of, needed_nodes
 from samebits.graph.nodes import Node
 from samebits.runtime.program import Program
-from samebits.tensor_parallel.group import Alone
 
 
 def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:

@@ -6,11 +6,11 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from samebits.errors import Damaged
+from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.nodes import Shape
 from samebits.optim.optimizer import Floats, state_shapes
+from samebits.results import digest
 from samebits.spec import Spec
-from samebits.state import digest
-from samebits.state.blocks import Block, blocks_of
 from samebits.store.checkpoints import Manifest, read_manifest
 from samebits.store.entries import Checkpoint
 from samebits.store.files import Store, in_threads

@@ -4,7 +4,7 @@ from collections import defaultdict
 from contextlib import suppress
 
 from samebits.errors import Damaged
-from samebits.state.times import Times
+from samebits.results.times import Times
 from samebits.store.entries import Generation, Steps
 from samebits.store.log import RunLog
 from samebits.store.records import Record

@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits.errors import Diverged
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store.faults import Checks, Fault, Passed
 from samebits.store.loading import Loading
 

@@ -11,7 +11,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from samebits.state.spot_checks import Turns
+from samebits.results.spot_checks import Turns
 from samebits.text import first_few
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]

@@ -64,7 +64,7 @@ class Store:
         if not self.url.startswith(("s3://", "az://")):
             return Directory(Path(self.url))
         try:
-            from samebits.transport.bucket import Bucket
+            from samebits.cloud.bucket import Bucket
         except ModuleNotFoundError:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
         return Bucket(self.url, self.timeout)

@@ -12,8 +12,8 @@ import msgspec
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused
+from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.state.record import StepRecord
 from samebits.store.description import read_sources, read_spec, spec_after, write_by_hash
 from samebits.store.entries import (
     FOLDER_NAME,

@@ -10,9 +10,9 @@ from itertools import accumulate
 import numpy as np
 
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.graph.blocks import Block, blocks_of
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
-from samebits.state.blocks import Block, blocks_of
 from samebits.store.contents import CheckpointReader
 from samebits.store.entries import Checkpoint
 from samebits.store.files import in_threads

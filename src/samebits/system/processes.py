@@ -1,8 +1,4 @@
-"""Child processes that die with their parent, and the private pipes between them.
-
-A pipe is an unnamed socket pair that only a process and its own child hold. It is the only place
-where samebits uses pickle.
-"""
+"""Child processes that die with their parent."""
 
 import ctypes
 import gc
@@ -16,21 +12,18 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Sequence
-from contextlib import closing, nullcontext, suppress
+from contextlib import suppress
 from functools import partial
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn
 
 import cloudpickle
 
-from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.errors import Refused, SamebitsError
 from samebits.system import machine
 from samebits.system.limits import out_of_files, raise_file_limit
 from samebits.system.loop import Callback, Loop
 from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
-from samebits.transport.frames import Header, Tag
-from samebits.transport.link import Link, views
 
-Result = TypeVar("Result")
 Tell = Callable[[Any], None]
 
 MAX_RANKS = 4096  # on one machine
@@ -41,40 +34,6 @@ _BOOT = (
     "import sys; sys.path[:] = sys.argv[5:]; from samebits.system.processes import serve; "
     "serve(sys.argv[1], *map(int, sys.argv[2:5]))"
 )
-
-
-class Pipe:
-    """Objects to and from a parent or a child. `send` never blocks, and is for any thread."""
-
-    limit = sys.maxsize
-
-    def __init__(
-        self,
-        loop: Loop,
-        sock: socket.socket,
-        on_message: Tell = lambda _: None,
-        on_close: Callback = lambda: None,
-    ) -> None:
-        self._loop, self._on_message, self._on_close = loop, on_message, on_close
-        self._link = Link(loop, self)
-        self._link.adopt(sock)
-
-    def send(self, message: object) -> None:
-        self._link.send(Tag(), views([cloudpickle.dumps(message)]))
-
-    def flush(self) -> None:
-        """Run the loop until all that was sent has left."""
-        self._loop.run(lambda: self._link.idle)
-
-    def close(self) -> None:
-        self._link.close()
-
-    def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
-        data = bytearray(header.size)
-        return views([data]), lambda: self._on_message(pickle.loads(data))
-
-    def closed(self, link: Link, reason: str) -> None:
-        self._on_close()
 
 
 class Child:
@@ -248,49 +207,6 @@ def serve(name: str, parent: int, pipe: int, work: int) -> NoReturn:
     _be_child(name, parent, main)
 
 
-def run_clean(
-    function: Callable[[Tell], Result], on_message: Tell, *, pass_signals: bool = False
-) -> Result:
-    """Call `function(on_message)` in a process that may fork: this one, or a new interpreter.
-
-    With `pass_signals`, a new one gets our stop signals, and SIGTERM if `on_message` raises.
-    """
-    if _may_fork():
-        return function(on_message)
-    ends: list[tuple[str, Any]] = []
-    guard = Guard(on_message, lambda: pass_on(signal.SIGTERM))
-
-    def receive(message: tuple[str, Any]) -> None:
-        if message[0] == "message":
-            (guard if pass_signals else on_message)(message[1])
-        else:
-            ends.append(message)
-
-    def pass_on(number: int) -> None:
-        child.signal(number)
-        child.signal(signal.SIGCONT)
-
-    handlers = {number: partial(pass_on, number) for number in STOP_SIGNALS if pass_signals}
-    with closing(Loop()) as loop, stop_signals_blocked() if pass_signals else nullcontext():
-        child = spawn("samebits", partial(_call_for_parent, function))
-        try:
-            Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
-            with loop.signals(handlers, at_once=True):
-                loop.run(lambda: ends)
-        finally:
-            how = child.end()
-            child.sock.close()
-    kind, value = ends[0]
-    if kind == "closed":
-        ended = Unavailable if child.code == -signal.SIGKILL else SamebitsError
-        raise ended(f"The process that starts the ranks {how}.")
-    if kind == "error":
-        raise value
-    guard.reraise()
-    result: Result = value
-    return result
-
-
 def in_background(work: Callback, on_error: Callable[[BaseException], None]) -> threading.Thread:
     """Start a thread that neither holds up an exit nor fails in silence."""
 
@@ -333,28 +249,6 @@ def memory_file() -> int:
     if fd < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return fd
-
-
-def _may_fork() -> bool:
-    """A fork copies no threads, which leaves the locks and pools of their libraries broken."""
-    if threading.active_count() > 1 or {"torch", "obstore"} & set(sys.modules):
-        return False
-    if len(os.listdir("/proc/self/task")) > 1:
-        time.sleep(0.005)  # a thread that was just joined may still be listed
-    return len(os.listdir("/proc/self/task")) == 1
-
-
-def _call_for_parent(function: Callable[[Tell], object], sock: socket.socket) -> None:
-    pipe = Pipe(Loop(), sock)
-
-    def send(kind: str, value: object) -> None:
-        pipe.send((kind, value))
-        pipe.flush()
-
-    try:
-        send("result", function(partial(send, "message")))
-    except Exception as error:
-        send("error", portable(error))
 
 
 def _be_child(name: str, parent: int, main: Callable[[], object]) -> NoReturn:

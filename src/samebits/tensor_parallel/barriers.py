@@ -9,9 +9,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple, cast
 
-from samebits.runtime.builder import Call, Run, call
-from samebits.runtime.views import Buffer
-from samebits.tensor_parallel.group import MOST_AHEAD, Sharing
+from samebits.calls.builder import Call, Run, call
+from samebits.calls.group import MOST_AHEAD, Sharing
+from samebits.calls.views import Buffer
 
 Lives = dict[Buffer, tuple[int, int]]  # the first and last moment at which each needs its place
 

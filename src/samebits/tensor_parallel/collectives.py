@@ -12,10 +12,10 @@ from typing import cast
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
+from samebits.calls.builder import Builder, Call, Run, call
+from samebits.calls.group import Exchanging, finishing_merges, subtrees_by_rank
+from samebits.calls.views import View
 from samebits.graph.nodes import Shape
-from samebits.runtime.builder import Builder, Call, Run, call
-from samebits.runtime.views import View
-from samebits.tensor_parallel.group import Exchanging, finishing_merges, subtrees_by_rank
 
 
 def all_reduce(

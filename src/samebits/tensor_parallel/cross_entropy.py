@@ -8,9 +8,9 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
-from samebits.runtime.builder import Builder
-from samebits.runtime.site import Gradient, Lowered, Site
-from samebits.runtime.views import View
+from samebits.calls.builder import Builder
+from samebits.calls.site import Gradient, Lowered, Site
+from samebits.calls.views import View
 from samebits.tensor_parallel.collectives import all_gather
 from samebits.tensor_parallel.embedding import check_ids
 

@@ -12,11 +12,11 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
 from samebits.arithmetic.tree import Span
+from samebits.calls.builder import Builder, Call, call
+from samebits.calls.gradients import Sparse
+from samebits.calls.site import Gradient, Lowered, Site, SparseGradient
+from samebits.calls.views import View
 from samebits.errors import Refused
-from samebits.runtime.builder import Builder, Call, call
-from samebits.runtime.gradients import Sparse
-from samebits.runtime.site import Gradient, Lowered, Site, SparseGradient
-from samebits.runtime.views import View
 from samebits.tensor_parallel.collectives import all_reduce
 from samebits.tensor_parallel.linear import whole_matrix
 

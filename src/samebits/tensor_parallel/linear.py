@@ -12,11 +12,11 @@ from collections.abc import Sequence
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
 from samebits.arithmetic.tree import Span
-from samebits.runtime.builder import Builder, Call, call
-from samebits.runtime.passes.divide import LEAST_ROWS, grid
-from samebits.runtime.site import ColumnTerm, DenseGradient, Gradient, Lowered, Site
-from samebits.runtime.views import View
+from samebits.calls.builder import Builder, Call, call
+from samebits.calls.site import ColumnTerm, DenseGradient, Gradient, Lowered, Site
+from samebits.calls.views import View
 from samebits.tensor_parallel.collectives import all_reduce
+from samebits.tensor_parallel.grid import LEAST_ROWS, grid
 
 # What an element of a partial sum costs, written and read again, in bytes of operands read.
 _PARTIAL_SUM_BYTES = 16

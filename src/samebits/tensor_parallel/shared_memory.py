@@ -3,9 +3,9 @@
 import numpy as np
 
 from samebits.arithmetic.floats import Array
+from samebits.calls.group import LABEL_BYTES, MOST_AHEAD, check_labels, padded_label
 from samebits.system import shared
 from samebits.system.timeline import Timeline
-from samebits.tensor_parallel.group import LABEL_BYTES, MOST_AHEAD, check_labels, padded_label
 
 
 class GroupMemory:

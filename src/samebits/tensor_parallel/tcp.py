@@ -7,7 +7,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
-from samebits.tensor_parallel.group import (
+from samebits.calls.group import (
     LABEL_BYTES,
     Fill,
     check_labels,

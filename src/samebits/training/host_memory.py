@@ -5,9 +5,9 @@ import numpy as np
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment
 from samebits.layout.layout import Layout
+from samebits.results import metrics
 from samebits.runtime.program import PassBytes, activation_bytes
 from samebits.spec import Spec
-from samebits.state import metrics
 from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory

@@ -5,12 +5,12 @@ from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
+from samebits.graph.blocks import Block
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.optim.optimizer import Floats
-from samebits.state import digest
-from samebits.state.blocks import Block
-from samebits.state.record import StepRecord
+from samebits.results import digest
+from samebits.results.record import StepRecord
 from samebits.store import Manifest, open_store
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory

@@ -10,10 +10,10 @@ from samebits.config import Evaluation
 from samebits.data import Dataset
 from samebits.job import Job
 from samebits.optim import schedules
-from samebits.state import held_out
-from samebits.state.metrics import Metrics
-from samebits.state.record import StepRecord
-from samebits.state.spot_checks import Round
+from samebits.results import held_out
+from samebits.results.metrics import Metrics
+from samebits.results.record import StepRecord
+from samebits.results.spot_checks import Round
 
 
 class StepPart(NamedTuple):

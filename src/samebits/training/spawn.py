@@ -15,10 +15,11 @@ from samebits.errors import SamebitsError
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Loop
-from samebits.system.processes import Child, Pipe, Tell
+from samebits.system.processes import Child, Tell
 from samebits.system.stacks import busy_stacks
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.mesh import Mesh, PeerLost
+from samebits.transport.pipes import Pipe, run_clean
 
 Memory = TypeVar("Memory")
 Result = TypeVar("Result")
@@ -95,7 +96,7 @@ def run_ranks(
     `mesh.tell(message)` calls `on_message(message)` in the caller.
     """
     run = partial(_run_ranks, ranks_per_host, prepare, work, threads)
-    return processes.run_clean(run, on_message)
+    return run_clean(run, on_message)
 
 
 def _run_ranks(

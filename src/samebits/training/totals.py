@@ -14,7 +14,7 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.layout.layout import Layout
 from samebits.optim.clipping import add_squares
-from samebits.state import digest, metrics, worst_rows
+from samebits.results import digest, metrics, worst_rows
 from samebits.training.host_memory import HostMemory
 from samebits.training.spot_checks import tally
 from samebits.training.spot_checks.tally import Tally

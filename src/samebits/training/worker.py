@@ -19,10 +19,10 @@ from samebits.errors import Damaged, SamebitsError
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.optim import optimizer, quanta
-from samebits.state import digest, held_out, metrics
-from samebits.state.non_finite import naming_bad_data
-from samebits.state.record import StepRecord
-from samebits.state.spot_checks import Turns
+from samebits.results import digest, held_out, metrics
+from samebits.results.non_finite import naming_bad_data
+from samebits.results.record import StepRecord
+from samebits.results.spot_checks import Turns
 from samebits.store import Manifest, Store, read_blocks
 from samebits.system import shared
 from samebits.training.compute import ComputeSide

@@ -1,1 +1,1 @@
-"""Bytes between processes: shared memory inside a host, and checked TCP frames between hosts."""
+"""Bytes between processes: checked frames over TCP, and pipes to children."""

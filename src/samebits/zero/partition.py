@@ -7,10 +7,10 @@ from itertools import accumulate, groupby
 from typing import NamedTuple
 
 from samebits.errors import Refused
+from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
-from samebits.state.blocks import Block, blocks_of
 from samebits.zero.buckets import Buckets
 
 # An owner checks, updates and digests this much at a time, so that it stays in a core's cache.

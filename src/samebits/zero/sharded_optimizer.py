@@ -15,12 +15,12 @@ from xxhash import xxh3_64_intdigest
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
+from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo, Shape
 from samebits.job import Job
 from samebits.optim import clipping, optimizer
+from samebits.results import digest, metrics
 from samebits.spec import Spec
-from samebits.state import digest, metrics
-from samebits.state.blocks import Block
 from samebits.store import Manifest, Store
 from samebits.zero.all_gather import Checksum, WeightShard
 from samebits.zero.memory import ZeroMemory

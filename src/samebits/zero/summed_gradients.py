@@ -6,8 +6,8 @@ from collections.abc import Callable, Container, Mapping, Sequence, Set
 import numpy as np
 
 from samebits.arithmetic.kernels import Array
+from samebits.calls.gradients import Sparse
 from samebits.graph.graph import Graph
-from samebits.runtime.gradients import Sparse
 from samebits.zero.partition import Piece
 
 

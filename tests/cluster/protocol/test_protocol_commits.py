@@ -6,7 +6,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
-from samebits.state.record import StepRecord
+from samebits.results.record import StepRecord
 from samebits.store import Ended, Retired, Rewound, RunLog, Saved
 from samebits.store.lease import LEASES
 from tests.cluster.simulation import schedules

@@ -6,8 +6,8 @@ from blake3 import blake3
 
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.state.record import StepRecord
-from samebits.state.spot_checks import Difference, Kind, Result, Round
+from samebits.results.record import StepRecord
+from samebits.results.spot_checks import Difference, Kind, Result, Round
 from samebits.store import read_manifest, write_shards
 from samebits.store.shards import read_shard
 

@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.config import Optimizer
-from samebits.state.spot_checks import Kind
+from samebits.results.spot_checks import Kind
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker

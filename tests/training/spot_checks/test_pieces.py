@@ -8,7 +8,7 @@ import pytest
 from samebits.arithmetic import kernels, panels
 from samebits.arithmetic.kernels import NativeCall
 from samebits.arithmetic.precision import Format
-from samebits.state.spot_checks import Kind, Result
+from samebits.results.spot_checks import Kind, Result
 from samebits.training.spot_checks import pieces
 from samebits.training.spot_checks.pieces import Capture, Piece, Redo
 from tests.arithmetic.cases import CASES, NON_FINITE, run

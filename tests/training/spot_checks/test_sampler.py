@@ -3,7 +3,7 @@
 import numpy as np
 
 from samebits.arithmetic.kernels import NativeCall
-from samebits.state.spot_checks import Kind, Result
+from samebits.results.spot_checks import Kind, Result
 from samebits.training.spot_checks.sampler import Sampler
 
 KIND = Kind("forward", "convert")

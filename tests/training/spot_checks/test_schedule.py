@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from samebits.state.spot_checks import Kind
+from samebits.results.spot_checks import Kind
 from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule, cleared_by
 from samebits.training.spot_checks.tally import Tally, merge
 

@@ -6,10 +6,10 @@ import samebits
 from samebits.cluster.protocol.messages import Terms
 from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT, flatten, short_hash
 from samebits.config import Settings
+from samebits.graph import blocks
 from samebits.graph.graph import Graph
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.state import blocks
 from samebits.zero import buckets, partition
 
 

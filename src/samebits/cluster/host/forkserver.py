@@ -33,18 +33,19 @@ from samebits.errors import Unavailable
 from samebits.job import Job
 from samebits.job.amended import Change
 from samebits.layout.layout import Layout
-from samebits.state import digest
+from samebits.results import digest
 from samebits.store import Store
 from samebits.store.held import HeldFiles
 from samebits.store.loading import Loading
 from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
-from samebits.system.processes import Child, ChildMonitor, Pipe
+from samebits.system.processes import Child, ChildMonitor
 from samebits.system.stacks import SILENT
 from samebits.training.host_memory import HostMemory, RememberedSpeeds
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.spawn import Stack
+from samebits.transport.pipes import Pipe
 
 Report = Ready | Stepped | Stopping | Written
 

@@ -28,9 +28,10 @@ from samebits.store import Store, open_store
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Callback, Loop
-from samebits.system.processes import Child, Guard, Pipe
+from samebits.system.processes import Child, Guard
 from samebits.system.signals import stop_signals_blocked
 from samebits.transport.addresses import LOOPBACK, resolve
+from samebits.transport.pipes import Pipe, run_clean
 
 __all__ = ["Interrupted", "Outcome", "require_counts", "run_hosts", "spread"]
 
@@ -93,7 +94,7 @@ def run_hosts(
         joining,
         named,
     )
-    end = processes.run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
+    end = run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
     if isinstance(end, Interrupted):
         raise end
     return end

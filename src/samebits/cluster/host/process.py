@@ -28,16 +28,17 @@ from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.config import Settings
 from samebits.errors import SamebitsError
+from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import Change, change_for
 from samebits.planning.choose import choose_layout
 from samebits.spec import Spec, differences
-from samebits.state.blocks import blocks_of
 from samebits.store import Amended, RunLog, Store, probe
 from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
-from samebits.system.processes import Child, ChildMonitor, Pipe
+from samebits.system.processes import Child, ChildMonitor
 from samebits.transport.addresses import Address, address_of, listen
+from samebits.transport.pipes import Pipe
 
 STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
 INTERRUPT_SECONDS = 4.0

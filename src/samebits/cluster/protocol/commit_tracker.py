@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Diverged
-from samebits.state.digest import finish
-from samebits.state.held_out import is_due
-from samebits.state.record import StepRecord
-from samebits.state.times import Times
+from samebits.results.digest import finish
+from samebits.results.held_out import is_due
+from samebits.results.record import StepRecord
+from samebits.results.times import Times
 from samebits.store.entries import Steps
 from samebits.store.faults import Passed
 from samebits.store.loading import Loading

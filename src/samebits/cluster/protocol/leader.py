@@ -18,7 +18,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
 from samebits.errors import Diverged
-from samebits.state.times import Times
+from samebits.results.times import Times
 from samebits.store import entries as log
 from samebits.store.checkpoints import Manifest, none_whole
 

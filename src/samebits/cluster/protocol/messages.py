@@ -8,8 +8,8 @@ from msgspec import Struct
 
 from samebits import errors
 from samebits.config import Checkpoints, Evaluation, Trace
-from samebits.state.record import StepRecord
-from samebits.state.spot_checks import Round, Turns
+from samebits.results.record import StepRecord
+from samebits.results.spot_checks import Round, Turns
 from samebits.store.entries import Amended, Checkpoint
 from samebits.store.faults import Suspect
 from samebits.store.loading import Loading

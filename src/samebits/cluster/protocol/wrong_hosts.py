@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.membership import some
 from samebits.errors import Diverged
-from samebits.state.spot_checks import Difference
+from samebits.results.spot_checks import Difference
 from samebits.store.entries import Rewound, RunState
 from samebits.store.faults import Fault, Suspect
 from samebits.store.retention import kept_for_good

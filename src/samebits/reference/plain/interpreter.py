@@ -21,7 +21,7 @@ from samebits.reference.plain.primitives import (
     weight_as_read,
 )
 from samebits.reference.plain.rule import Backward, ColumnTerm, Context, Rule
-from samebits.state import worst_rows
+from samebits.results import worst_rows
 
 RULES: Mapping[str, Rule] = MappingProxyType(
     {

@@ -7,7 +7,8 @@ ones. That function may make calls for every input: those that nothing needs are
 from collections.abc import Callable, Mapping
 from types import MappingProxyType
 
-from samebits.runtime.builder import Builder
+from samebits.calls.builder import Builder
+from samebits.calls.site import Lowered, Site
 from samebits.runtime.ops import (
     attention,
     elementwise,
@@ -17,7 +18,6 @@ from samebits.runtime.ops import (
     reductions,
     shapes,
 )
-from samebits.runtime.site import Lowered, Site
 from samebits.tensor_parallel import cross_entropy, embedding, linear
 
 LOWERINGS: Mapping[str, Callable[[Builder, Site], Lowered]] = MappingProxyType(

@@ -12,11 +12,11 @@ import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random, tree
 from samebits.arithmetic.floats import Array
+from samebits.calls.builder import Builder, Decoding, Function, Run
+from samebits.calls.site import Gradient, Lowered, Site
+from samebits.calls.views import View
 from samebits.graph.ops.attention import Settings, optional_inputs
 from samebits.runtime import documents
-from samebits.runtime.builder import Builder, Decoding, Function, Run
-from samebits.runtime.site import Gradient, Lowered, Site
-from samebits.runtime.views import View
 from samebits.tensor_parallel.collectives import all_gather, all_gather_stacked
 
 

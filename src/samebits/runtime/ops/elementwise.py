@@ -7,9 +7,9 @@ import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random
 from samebits.arithmetic.floats import Array
-from samebits.runtime.builder import Builder, Run
-from samebits.runtime.site import Gradient, Lowered, Site
-from samebits.runtime.views import View
+from samebits.calls.builder import Builder, Run
+from samebits.calls.site import Gradient, Lowered, Site
+from samebits.calls.views import View
 from samebits.tensor_parallel.collectives import sum_over
 
 

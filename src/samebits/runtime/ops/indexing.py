@@ -3,11 +3,11 @@
 import numpy as np
 
 from samebits.arithmetic.floats import Array
+from samebits.calls.builder import Builder
+from samebits.calls.site import Gradient, Lowered, Site
+from samebits.calls.views import View
 from samebits.graph.nodes import Node
-from samebits.runtime.builder import Builder
 from samebits.runtime.ops.numbers import narrow
-from samebits.runtime.site import Gradient, Lowered, Site
-from samebits.runtime.views import View
 
 
 def _take(out: Array, x: Array, index: Array, axis: int) -> None:

@@ -4,12 +4,12 @@ import numpy as np
 
 from samebits.arithmetic import elementary
 from samebits.arithmetic.floats import Array
+from samebits.calls.builder import Builder
+from samebits.calls.site import Gradient, Lowered, Site
+from samebits.calls.views import View
 from samebits.errors import Refused
 from samebits.graph.nodes import Node
-from samebits.runtime.builder import Builder
 from samebits.runtime.ops.elementwise import stretched, unbroadcast
-from samebits.runtime.site import Gradient, Lowered, Site
-from samebits.runtime.views import View
 
 
 def _pow(x: Array, y: Array) -> Array:

@@ -7,10 +7,10 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
-from samebits.runtime.builder import Builder
+from samebits.calls.builder import Builder
+from samebits.calls.site import Gradient, Lowered, ProductTerm, Site
+from samebits.calls.views import View
 from samebits.runtime.ops.elementwise import unbroadcast
-from samebits.runtime.site import Gradient, Lowered, ProductTerm, Site
-from samebits.runtime.views import View
 
 
 def _products(out: Array, left: Array, right: Array, format: Format) -> None:

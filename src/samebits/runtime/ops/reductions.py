@@ -4,11 +4,11 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.calls.builder import Builder, call
+from samebits.calls.site import DenseGradient, Gradient, Lowered, Site
+from samebits.calls.views import View
 from samebits.graph.nodes import Node
-from samebits.runtime.builder import Builder, call
 from samebits.runtime.ops.numbers import narrow
-from samebits.runtime.site import DenseGradient, Gradient, Lowered, Site
-from samebits.runtime.views import View
 from samebits.tensor_parallel.collectives import sum_over
 
 

@@ -4,11 +4,11 @@ from itertools import accumulate, pairwise
 
 import numpy as np
 
+from samebits.calls.builder import Builder
+from samebits.calls.site import Gradient, Lowered, Site, SliceTerm
+from samebits.calls.views import View
 from samebits.graph.nodes import padded_size
 from samebits.runtime import documents
-from samebits.runtime.builder import Builder
-from samebits.runtime.site import Gradient, Lowered, Site, SliceTerm
-from samebits.runtime.views import View
 from samebits.tensor_parallel.collectives import all_gather
 
 

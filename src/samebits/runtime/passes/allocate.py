@@ -7,9 +7,9 @@ from itertools import accumulate
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.calls.builder import Call, accesses
+from samebits.calls.views import Buffer
 from samebits.graph.nodes import padded_size
-from samebits.runtime.builder import Call, accesses
-from samebits.runtime.views import Buffer
 from samebits.tensor_parallel.barriers import Lives
 
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.

@@ -9,10 +9,10 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
+from samebits.calls.builder import Builder, Call
+from samebits.calls.site import Lowered, Site
+from samebits.calls.views import View
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.runtime.builder import Builder, Call
-from samebits.runtime.site import Lowered, Site
-from samebits.runtime.views import View
 from samebits.tensor_parallel.cross_entropy import SoftmaxRows, checked_targets
 
 # With fewer rows in a chunk, packing the weight again for each one starts to cost time.

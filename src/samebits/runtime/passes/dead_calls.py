@@ -2,8 +2,8 @@
 
 from collections.abc import Sequence
 
-from samebits.runtime.builder import Call
-from samebits.runtime.views import Buffer
+from samebits.calls.builder import Call
+from samebits.calls.views import Buffer
 
 
 def needed_calls(calls: Sequence[Call]) -> list[Call]:

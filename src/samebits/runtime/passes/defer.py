@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from samebits.arithmetic import kernels
-from samebits.runtime.builder import Call
+from samebits.calls.builder import Call
 
 
 def weight_gradients(calls: Sequence[Call]) -> list[Call]:

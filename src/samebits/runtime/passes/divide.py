@@ -11,27 +11,11 @@ from dataclasses import replace
 from typing import Any
 
 from samebits.arithmetic import kernels, panels
-from samebits.runtime.builder import Builder, Call, call
-from samebits.runtime.views import Buffer, View
+from samebits.calls.builder import Builder, Call, call
+from samebits.calls.views import Buffer, View
 from samebits.tensor_parallel import barriers
 from samebits.tensor_parallel.barriers import Touch
-
-# With fewer rows for each rank, as in decoding, waiting costs more than doing them all.
-LEAST_ROWS = 2
-# What it costs to divide a product's columns too, in lines packed: the next call has to wait.
-_COLUMN_CUT_LINES = 256
-_TILE_COLUMNS = 32
-
-Grid = tuple[int, int]  # how many parts along the rows, and along the columns
-
-
-def grid(parts: int, rows: int, columns: int) -> Grid:
-    """The blocks of a product that have the fewest rows and columns to pack."""
-    over = min(
-        (n for n in range(1, min(parts, max(1, columns // _TILE_COLUMNS)) + 1) if parts % n == 0),
-        key=lambda n: rows * n / parts + columns / n + _COLUMN_CUT_LINES * (n > 1),
-    )
-    return parts // over, over
+from samebits.tensor_parallel.grid import LEAST_ROWS, TILE_COLUMNS, Grid, grid
 
 
 def own_parts(b: Builder, calls: Sequence[Call]) -> list[tuple[Call, list[Touch]]]:
@@ -108,7 +92,7 @@ def _block(each: Call, parts: Grid, index: int) -> tuple[Call, list[Touch]]:
                 Touch(item.buffer.root, item.writes, part if (down, over) == parts else None)
             )
         view = _piece(item, -2, row, down, unit) if down > 1 else item
-        view = _piece(view, -1, column, over, _TILE_COLUMNS) if over > 1 else view
+        view = _piece(view, -1, column, over, TILE_COLUMNS) if over > 1 else view
         return view._replace(writes=item.writes, format=item.format)
 
     def argument(at: int | str, item: Any) -> Any:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from samebits.arithmetic.precision import Format
-from samebits.runtime.builder import Call, accesses
+from samebits.calls.builder import Call, accesses
 
 
 def operands(calls: Sequence[Call]) -> None:

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.runtime.builder import Accesses, Call, accesses
-from samebits.runtime.views import Buffer, View
+from samebits.calls.builder import Accesses, Call, accesses
+from samebits.calls.views import Buffer, View
 from samebits.tensor_parallel.collectives import exchange_sums
 
 

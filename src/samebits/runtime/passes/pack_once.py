@@ -11,9 +11,9 @@ from typing import Any
 from samebits.arithmetic import int8, kernels, panels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
-from samebits.runtime.builder import Builder, Call, call
-from samebits.runtime.passes.divide import LEAST_ROWS
-from samebits.runtime.views import Buffer, View
+from samebits.calls.builder import Builder, Call, call
+from samebits.calls.views import Buffer, View
+from samebits.tensor_parallel.grid import LEAST_ROWS
 
 _LEAST_VALUES = 1 << 15  # in an operand that is worth a call of its own
 _NEAR = 8  # panels are kept for a product that is at most so many products after their last reader

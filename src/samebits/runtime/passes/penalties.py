@@ -14,9 +14,9 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
 from samebits.arithmetic.tree import Span
+from samebits.calls.builder import Call
 from samebits.graph.graph import Graph, learning_nodes
 from samebits.graph.ops import OPS
-from samebits.runtime.builder import Call
 
 Penalty = tuple[int, ...]  # the nodes that get a gradient only through the scalar, which is first
 

@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from samebits.runtime.builder import Builder, Call
+from samebits.calls.builder import Builder, Call
+from samebits.calls.views import Buffer
 from samebits.runtime.passes import (
     allocate,
     dead_calls,
@@ -13,7 +14,6 @@ from samebits.runtime.passes import (
     pack_once,
     recompute,
 )
-from samebits.runtime.views import Buffer
 from samebits.tensor_parallel import barriers
 
 

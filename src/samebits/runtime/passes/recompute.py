@@ -7,9 +7,9 @@ from dataclasses import replace
 from itertools import groupby
 
 from samebits.arithmetic import kernels
+from samebits.calls.builder import Call
+from samebits.calls.views import Buffer, View
 from samebits.graph.graph import Graph
-from samebits.runtime.builder import Call
-from samebits.runtime.views import Buffer, View
 
 # Backward keeps these kernels' inputs anyway, and they cost little beside the product that follows.
 _CHEAP = (kernels.norm, kernels.activation)

@@ -7,16 +7,16 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic.tree import Span
+from samebits.calls.gradients import Accumulator
+from samebits.calls.group import Alone, Group
 from samebits.data import Dataset
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.runtime.gradients import Accumulator
+from samebits.results import held_out, metrics, worst_rows
 from samebits.runtime.program import Program, private_arena
 from samebits.runtime.scoring import Scorer
-from samebits.state import held_out, metrics, worst_rows
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
-from samebits.tensor_parallel.group import Alone, Group
 from samebits.tensor_parallel.shared_memory import SharedGroup
 from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.host_memory import HostMemory

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from samebits.arithmetic import kernels
 from samebits.layout.layout import Layout
-from samebits.state.spot_checks import Difference, Kind, Phase, Result, Round, Turns
+from samebits.results.spot_checks import Difference, Kind, Phase, Result, Round, Turns
 from samebits.system import machine
 from samebits.training.spot_checks import pieces
 from samebits.training.spot_checks.pieces import Piece, Redo

@@ -17,7 +17,7 @@ from samebits.arithmetic import _native
 from samebits.arithmetic.floats import BF16, F32, Array, widened
 from samebits.arithmetic.kernels import NativeCall
 from samebits.graph.nodes import padded_size
-from samebits.state.spot_checks import Kind, Result
+from samebits.results.spot_checks import Kind, Result
 
 MOST_BYTES = 1 << 23  # of a piece's arrays, as far as its kernel can be cut
 LEAST_BYTES = 1 << 18  # below which a smaller piece is hardly cheaper

@@ -8,7 +8,7 @@ from functools import partial
 from random import Random
 
 from samebits.arithmetic.kernels import Call, NativeCall
-from samebits.state.spot_checks import Kind, Phase, Result
+from samebits.results.spot_checks import Kind, Phase, Result
 from samebits.training.spot_checks.pieces import PACK, Capture, Piece
 
 Key = tuple[Phase, str]  # a `Kind` that is quick to make

@@ -9,7 +9,7 @@ import math
 from collections.abc import Iterable
 from random import Random
 
-from samebits.state.spot_checks import Kind, Turns
+from samebits.results.spot_checks import Kind, Turns
 from samebits.training.spot_checks.tally import Tally
 
 MOST_KINDS = 8  # in a round, which bounds the memory that pieces take

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from samebits.state.spot_checks import Difference, Kind, Turns
+from samebits.results.spot_checks import Difference, Kind, Turns
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):

@@ -8,10 +8,10 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.oracle import Rounding
+from samebits.calls.gradients import Writer
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
-from samebits.runtime.gradients import Writer
 from samebits.system.stopwatch import Stopwatch
 from samebits.zero.integer.memory import IntegerMemory, Sums
 from samebits.zero.memory import ZeroMemory

@@ -4,9 +4,9 @@ from collections.abc import Callable
 
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
+from samebits.calls.gradients import Writer, add_sparse
 from samebits.layout.assignment import MicroBatch
 from samebits.layout.layout import Layout
-from samebits.runtime.gradients import Writer, add_sparse
 from samebits.system.stopwatch import Stopwatch
 from samebits.zero.tree.memory import TreeMemory
 from samebits.zero.tree.shipments import Shipment, Shipments

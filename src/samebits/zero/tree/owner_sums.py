@@ -17,8 +17,8 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
+from samebits.calls.gradients import Sparse, add_sparse
 from samebits.optim.clipping import add_squares
-from samebits.runtime.gradients import Sparse, add_sparse
 from samebits.system.loop import Callback
 from samebits.transport.mesh import Mesh
 from samebits.zero.partition import Piece

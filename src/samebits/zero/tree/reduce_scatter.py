@@ -21,9 +21,9 @@ import numpy as np
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.kernels import Array, Call
 from samebits.arithmetic.tree import Span
+from samebits.calls.gradients import Sparse, add_sparse
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
-from samebits.runtime.gradients import Sparse, add_sparse
 from samebits.system.loop import Callback
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh

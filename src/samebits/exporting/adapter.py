@@ -14,9 +14,9 @@ from samebits.models import lora
 from samebits.models.arrays import SourceRows
 from samebits.models.peft import PREFIX
 from samebits.optim.optimizer import Floats
-from samebits.trained import naming
-from samebits.trained.combining import read_factors
-from samebits.trained.model import Trained
+from samebits.trained_model import naming
+from samebits.trained_model.combining import read_factors
+from samebits.trained_model.model import Trained
 
 
 def for_peft(

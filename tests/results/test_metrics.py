@@ -8,8 +8,8 @@ from samebits import nn
 from samebits.config import Optimizer
 from samebits.errors import Refused
 from samebits.reference.trainer import Reference
+from samebits.results.metrics import layer_of
 from samebits.spec import Spec
-from samebits.state.metrics import layer_of
 from tests.training.harness import job_of, layout_of, on_workers, tokens
 from tests.training.test_balancing import reshuffle
 

@@ -5,7 +5,7 @@ import pytest
 
 import samebits
 from samebits import nn
-from samebits.state import metrics
+from samebits.results import metrics
 from tests.inference.runs import Classifier, points
 
 

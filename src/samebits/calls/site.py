@@ -4,9 +4,9 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from samebits.arithmetic.precision import Format
+from samebits.calls.builder import Call
+from samebits.calls.views import View
 from samebits.graph.nodes import Node, Type
-from samebits.runtime.builder import Call
-from samebits.runtime.views import View
 
 
 class Site(NamedTuple):

@@ -19,11 +19,11 @@ from numpy.typing import DTypeLike
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Precision
+from samebits.calls.gradients import Accumulator
+from samebits.calls.group import Alone, Group, GroupRank
+from samebits.calls.switches import Passes
+from samebits.calls.views import Buffer, View
 from samebits.graph.nodes import Shape, Type, padded_size
-from samebits.runtime.gradients import Accumulator
-from samebits.runtime.passes import Passes
-from samebits.runtime.views import Buffer, View
-from samebits.tensor_parallel.group import Alone, Group, GroupRank
 
 Function = Callable[..., Any]
 Accesses = dict[Buffer, list[tuple[int, View]]]

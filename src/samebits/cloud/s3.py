@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING
 from obstore import exceptions
 from obstore.store import S3Store
 
+from samebits.cloud.aws import profile_settings
 from samebits.errors import Refused, Rejected
-from samebits.transport.aws import profile_settings
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, RetryConfig

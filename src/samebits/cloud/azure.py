@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING
 from obstore import exceptions
 from obstore.store import AzureStore
 
+from samebits.cloud.s3 import client_options
 from samebits.errors import Refused, Rejected
-from samebits.transport.s3 import client_options
 
 if TYPE_CHECKING:
     from obstore.store import RetryConfig

@@ -10,7 +10,7 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.models import lora
 from samebits.optim.optimizer import Floats
-from samebits.trained.model import Trained, WeightReader
+from samebits.trained_model.model import Trained, WeightReader
 
 
 def combined(checkpoints: Sequence[Trained]) -> Trained:

@@ -4,8 +4,8 @@ from collections.abc import Collection
 
 import msgspec
 
-from samebits.state.times import Times, against_median
-from samebits.state.worst_rows import Worst
+from samebits.results.times import Times, against_median
+from samebits.results.worst_rows import Worst
 
 RATE_STEPS = 20  # the last steps that a run's current rate is taken over
 

@@ -8,20 +8,20 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from samebits import job as jobs
 from samebits.config import Table
 from samebits.data import hub
 from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer
 from samebits.errors import Refused, SamebitsError
-from samebits.inference.contents import ExportContents, contents_of
-from samebits.inference.opening import from_config
-from samebits.inference.provenance import Provenance, Step
+from samebits.exporting.contents import ExportContents, contents_of
+from samebits.exporting.provenance import Provenance, Step
 from samebits.models import LanguageModel
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import folder, gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import WEIGHTS
 from samebits.store import open_store
-from samebits.trained.model import Trained
+from samebits.trained_model.model import Trained
 from samebits.userfiles import destination, expanded, written
 
 
@@ -145,7 +145,8 @@ def _checkpoints(
         return [Trained.from_run(run, each) for each in sorted(average) or (step,)]
     if step or average:
         raise Refused(f"{run} is a config and not a run, so it has no step {step or average[0]}.")
-    return [from_config(expanded(run))]
+    job, _ = jobs.load(expanded(run))
+    return [Trained.at_start(expanded(run), job.draft, job.sources, job.weights)]
 
 
 def _inputs(trained: Trained) -> Iterator[tuple[str, Path]]:

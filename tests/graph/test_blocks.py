@@ -4,9 +4,9 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from samebits.graph.blocks import BLOCK_ELEMENTS, blocks_of
 from samebits.reference.trainer import Reference
-from samebits.state import digest
-from samebits.state.blocks import BLOCK_ELEMENTS, blocks_of
+from samebits.results import digest
 from tests.jobs import small_job
 
 

@@ -8,14 +8,14 @@ from blake3 import blake3
 
 from samebits.data import hub
 from samebits.errors import Refused
-from samebits.inference.contents import contents_of
+from samebits.exporting.contents import contents_of
 from samebits.models.hf import folder, llama, tensors
 from samebits.models.hf.load import WEIGHTS
 from samebits.models.llama import Llama
 from samebits.spec import Spec
 from samebits.store import RunLog
 from samebits.store.contents import CheckpointReader
-from samebits.trained.model import Trained
+from samebits.trained_model.model import Trained
 from samebits.userfiles import expanded, opened
 
 

@@ -18,8 +18,8 @@ from tests.data.tokenizers import (
     start_token,
     tokens,
 )
+from tests.exporting.test_exporting import contents
 from tests.inference.runs import training_logits
-from tests.inference.test_exporting import contents
 from tests.models.folders import loaded, saved
 
 SIZES = "dim = 32\nlayers = 1\nheads = 2\nffn = 32\nvocab = 409\n"

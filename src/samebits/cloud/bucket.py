@@ -14,13 +14,13 @@ from typing import TYPE_CHECKING
 import obstore
 from obstore import exceptions
 
-from samebits.transport import azure, s3
+from samebits.cloud import azure, s3
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
     from obstore.store import BackoffConfig, ObjectStore, RetryConfig
 
-    from samebits.transport.versions import Versions
+    from samebits.cloud.versions import Versions
 
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
@@ -135,7 +135,7 @@ class Bucket:
 
     @cached_property
     def _versions(self) -> "Versions":
-        from samebits.transport.versions import Versions  # botocore is slow to import
+        from samebits.cloud.versions import Versions  # botocore is slow to import
 
         return Versions(self._url, getattr(self._client, "config", {}), self._timeout)
 

@@ -9,13 +9,13 @@ import numpy as np
 
 from samebits.config import Table
 from samebits.errors import Refused
-from samebits.inference.adapter import for_peft
+from samebits.exporting.adapter import for_peft
 from samebits.models import LanguageModel
 from samebits.models.arrays import SourceRows
 from samebits.models.hf import tensors
-from samebits.trained import naming
-from samebits.trained.combining import combined
-from samebits.trained.model import Trained
+from samebits.trained_model import naming
+from samebits.trained_model.combining import combined
+from samebits.trained_model.model import Trained
 
 
 @dataclass(frozen=True)

@@ -119,7 +119,7 @@ def test_variables_come_first_and_then_the_profile(server, monkeypatch, variable
 )
 def test_a_profile_names_the_server_unless_a_variable_does(server, monkeypatch, lines):
     """No request is made: a client that missed the profile's server would go to Amazon."""
-    from samebits.transport.aws import profile_settings
+    from samebits.cloud.aws import profile_settings
 
     server.config.write_text(f"[default]\n{keys('usual')}{lines.format(server.url)}\n")
     assert "endpoint" not in profile_settings(1)
@@ -130,7 +130,7 @@ def test_a_profile_names_the_server_unless_a_variable_does(server, monkeypatch, 
 def test_keys_that_expire_are_renewed_and_a_failure_to_renew_may_pass(
     server, monkeypatch, tmp_path
 ):
-    monkeypatch.setattr("samebits.transport.aws._GOOD_FOR", timedelta(0))
+    monkeypatch.setattr("samebits.cloud.aws._GOOD_FOR", timedelta(0))
     (tmp_path / "keys").write_text(PROGRAM)
     server.config.write_text(f"[default]\ncredential_process = {sys.executable} {tmp_path}/keys\n")
     store = open_store("s3://runs/a", patience=0)

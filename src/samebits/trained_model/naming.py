@@ -19,8 +19,8 @@ from samebits.models.hf.folder import ADAPTER_CONFIG
 from samebits.models.hf.tensors import transposed
 from samebits.models.peft import FromAdapter
 from samebits.store.records import has_log
-from samebits.trained.combining import combined
-from samebits.trained.model import Trained
+from samebits.trained_model.combining import combined
+from samebits.trained_model.model import Trained
 
 
 class LazyTensor(NamedTuple):

@@ -10,7 +10,7 @@ from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
 
 if TYPE_CHECKING:
-    from samebits.runtime.builder import Call
+    from samebits.calls.builder import Call
 
 Sparse = tuple[Array, Array]
 

@@ -7,7 +7,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from samebits.state.blocks import Block
+from samebits.graph.blocks import Block
 
 WORDS = 1024
 Partial = NDArray[np.uint16]  # the sum of some blocks' hashes

@@ -10,8 +10,8 @@ from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation
 from samebits.data import Dataset
 from samebits.graph.graph import Graph
-from samebits.state import metrics
-from samebits.state.metrics import Metrics, Total
+from samebits.results import metrics
+from samebits.results.metrics import Metrics, Total
 
 
 class RowScorer(Protocol):

@@ -1,1 +1,0 @@
-"""Training state, block by block: how it is cut, updated and digested, wherever it is held."""

@@ -1,0 +1,1 @@
+from tests.inference.conftest import published, run  # noqa: F401
