@@ -24,6 +24,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.job.definition import Job
+from samebits.models.pytorch.calls import ONE_MODE
 from samebits.models.pytorch.model import Imported
 from samebits.results import metrics
 from samebits.runtime.program import Predictor, Program
@@ -60,6 +61,8 @@ def require_as_in_pytorch(job: Job) -> None:
                 if rows > 1 or batch == 1:
                     raise
                 check(2)  # Code with squeeze(), say, may need more than one row.
+    with model.eager.as_captured():
+        model.capture.require_one_mode()
     job.unchecked.model = None
 
 
@@ -100,8 +103,7 @@ def _check(job: Job, model: Imported, weights: Mapping[str, Array], rows: int) -
         fault = difference(ours, theirs)
     if fault and (fault := difference(ours, _in_pytorch(graph, model, batch, jitter=True))):
         advice = (
-            "A run evaluates and predicts with its training graph, less dropout. So remove any "
-            "other use of self.training from forward, or call eval() before from_torch."
+            ONE_MODE
             if _EVAL in fault
             else "Look in forward for what torch.export can't see, such as hooks or changing "
             "state, and for unusual arguments of operations."

@@ -85,6 +85,14 @@ def caches(self, h):
     return h * self.scale
 
 
+def checkpoints(self, h):
+    if not self.training:
+        return h.sin().cos()
+    self.spread = h.detach().std(-1)
+    h = torch.utils.checkpoint.checkpoint(torch.sin, h, use_reentrant=False)
+    return torch.utils.checkpoint.checkpoint(torch.cos, h, use_reentrant=True)
+
+
 def shares(self):
     self.twin = torch.nn.Parameter(self.up.weight.t())
 
@@ -114,6 +122,7 @@ REFUSED = {
     "import vmap": {"between": lambda m, h: torch.vmap(torch.sin)(h)},
     "lazy layers": {"setup": lambda m: setattr(m, "down", torch.nn.LazyLinear(4))},
     "axis 1 the channels": {"between": lambda m, h: F.avg_pool1d(h, 1)},
+    "otherwise after eval.*clamp": {"between": lambda m, h: h if m.training else h.clamp(-9, 9)},
     "the loss after eval": {"between": lambda m, h: h * 2 if m.training else h},
     "depends on the size of the batch": {"loss": lambda x, y: summed(x, y) / max(len(x), 32)},
     r"size of the batch, at .*:32": {"loss": lambda x, y: F.mse_loss(x[:32], y[:32])},
@@ -125,6 +134,8 @@ ACCEPTED = {
     "relu6 at its bound": {"between": lambda m, h: F.relu6(h - h.detach() + 6) + h},
     "a negative divisor": {"loss": lambda x, y: (x * (y - 2)).sum() / ((y - 2).sum() + 1e-8)},
     "a small divisor": {"loss": lambda x, y: (x * y).sum() / ((y.abs() / 1e9).sum() + 1e-7)},
+    "dropout in a branch": {"between": lambda m, h: F.dropout(h) if m.training else h},
+    "checkpoints in training": {"between": checkpoints},
     "a cache": {"between": caches},
     "a sum": {"loss": summed},
     "a sum over the rows' count": {"loss": lambda x, y: summed(x, y) / len(x)},

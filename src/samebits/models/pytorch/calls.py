@@ -15,6 +15,11 @@ MIXES_ROWS = (
     "It mixes rows of the batch, and a rank holds only some of them. Only the loss may add rows up."
 )
 
+ONE_MODE = (
+    "A run evaluates and predicts with its training graph, less dropout. So remove any other use "
+    "of self.training from forward, or call eval() before from_torch."
+)
+
 
 @dataclass(eq=False, repr=False)
 class Call:

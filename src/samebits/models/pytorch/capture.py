@@ -8,6 +8,7 @@ import math
 import traceback
 import warnings
 from collections.abc import Container, Iterable, Mapping
+from itertools import zip_longest
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -21,16 +22,17 @@ from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.models.arrays import as_array
 from samebits.models.pytorch import gradients
-from samebits.models.pytorch.calls import ROWS, Call
+from samebits.models.pytorch.calls import ONE_MODE, ROWS, Call
 from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.guards import HOOK, require_capturable
-from samebits.models.pytorch.reading import HIDDEN, Reader
+from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
 
 _NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__, "<")
 # Whose functions have the backward that their forward implies.
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _INSTALLED = str(Path(torch.__file__).parents[1])
 _IGNORED = -100
+_NO_STEPS = ("dropout", "detach", "alias", "clone")
 _ASKS_IF_TRACED = {"is_compiling", "is_exporting", "is_dynamo_compiling"}
 
 
@@ -254,6 +256,26 @@ def _require_alike(small: Any, large: Any, real: Any, rows: int) -> None:
             raise Refused(f"The module makes a tensor from the size of the batch. {advice}")
 
 
+def _steps(program: Any) -> list[tuple[str, str]]:
+    """Each operation that the results need, with its numbers and its line. Not those of dropout."""
+    needed, steps = {program.graph.output_node()}, []
+    for node in reversed(program.graph.nodes):
+        if node not in needed:
+            continue
+        needed.update(node.all_input_nodes)
+        name = str(node.target)
+        if hasattr(node.target, "_schema") and not any(word in name for word in _NO_STEPS):
+            numbers = {k: x for k, x in by_name(node).items() if isinstance(x, int | float)}
+            line = node.meta.get("custom", {}).get("line", "")
+            steps.append((f"{name} {numbers | {'dropout_p': 0}}", line))
+    return steps[::-1]
+
+
+def _is_users(part: Any) -> bool:
+    code = getattr(inspect.unwrap(type(part).forward), "__code__", None)
+    return code is not None and not code.co_filename.startswith(_INSTALLED)
+
+
 class Capture:
     """A module's exported graphs, which can be read for a batch of any size."""
 
@@ -283,6 +305,22 @@ class Capture:
         loss, *metrics = reader.read(small.graph_module, large.graph_module, self._sources)
         names = [name.removeprefix("train/") for name in small.call_spec.out_spec.context[1:]]
         return loss, dict(zip(names, metrics, strict=True))
+
+    def require_one_mode(self) -> None:
+        """Refuses the user's own branch on `self.training`, which real rows might not show.
+
+        It leaves those parts of the module in `eval()`.
+        """
+        parts = [part for part in self._wrapped.module.modules() if _is_users(part)]
+        if not any(part.training for part in parts):
+            return
+        for part in parts:
+            part.training = False
+        programs = self._programs[0], _export(self._wrapped, self._fields, ROWS)
+        for (step, line), (other, place) in zip_longest(*map(_steps, programs), fillvalue=("", "")):
+            if step != other:
+                lines = " and ".join(dict.fromkeys(filter(None, (line, place))))
+                raise Refused(f"The module computes otherwise after eval(), at {lines}. {ONE_MODE}")
 
     def require_any_batch(self, batch: int) -> None:
         """Refuses a module that treats this batch otherwise than the two small ones suggest."""

@@ -129,7 +129,7 @@ class Reader:
             raise self._here.like("vmap").refusal("Write it with operations on whole tensors.")
         if not hasattr(node.target, "_schema"):
             return self._python(name, given(node.args, twin.args))
-        args, others = _by_name(node), _by_name(twin)
+        args, others = by_name(node), by_name(twin)
         in_place = node.target._schema.is_mutable
         if (name, *args) == ("view", "self", "dtype"):
             raise self._here.like(name).refusal("A tensor's bits can't be read as another type.")
@@ -357,7 +357,7 @@ def _is_noise(node: Any) -> bool:
     return node.op == "call_function" and _name(node).startswith(("_assert", "sym_constrain"))
 
 
-def _by_name(node: Any) -> dict[str, Any]:
+def by_name(node: Any) -> dict[str, Any]:
     declared = node.target._schema.arguments
     given = {each.name: value for each, value in zip(declared, node.args, strict=False)}
     given |= node.kwargs
