@@ -5,9 +5,8 @@ import numpy as np
 import samebits
 from samebits import nn
 from samebits.arithmetic import kernels
-from samebits.calls.group import Alone
 from samebits.inference.opening import open_model
-from samebits.runtime.program import Predictor
+from tests.nn import harness
 
 SEQ = 24
 _MODELS = {
@@ -38,7 +37,7 @@ def training_logits(run, tokens):
     row = np.zeros((1, trained.seq), np.int32)
     row[0, : len(tokens)] = tokens
     batch = {"inputs": row, "targets": row, "mask": row >= 0}
-    return Predictor(trained.graph, 1, Alone(), weights).run(batch)[0, : len(tokens)]
+    return harness.predict(trained.graph, weights, batch)[0, : len(tokens)]
 
 
 class Classifier(nn.Module):

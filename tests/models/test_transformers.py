@@ -4,15 +4,14 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic.tree import Span
-from samebits.calls.group import Alone
 from samebits.config import Train
 from samebits.job import Job
 from samebits.models import pretrained
 from samebits.models.hf import gpt2, llama
 from samebits.reference.trainer import Reference
-from samebits.runtime.program import Predictor
 from tests import needs
 from tests.models.folders import DISTIL, FAMILIES, SMOL, downloaded, loaded, saved
+from tests.nn import harness
 
 torch = needs.module("torch")
 
@@ -33,7 +32,7 @@ def test_logits_loss_and_every_gradient_agree(tmp_path, name):
     job = Job(model, rows, Train(steps=1, batch=2), weights=weights)
     reference, batch = Reference(job), job.batch(1, Span(0, 2))
     working = {name: arrays[0] for name, arrays in reference.arrays.items()}
-    logits = Predictor(job.spec.graph, 2, Alone(), working).run(batch)
+    logits = harness.predict(job.spec.graph, working, batch)
     loss, count, gradients = reference.gradients(1)
 
     peer = loaded(source)

@@ -14,7 +14,7 @@ from samebits.calls.group import MOST_AHEAD, Alone
 from samebits.config import Train
 from samebits.graph.nodes import Field
 from samebits.runtime.passes import ALL
-from samebits.runtime.program import Program, activation_bytes, private_arena
+from samebits.runtime.program import Forward, Program, activation_bytes, private_arena
 from samebits.zero.buckets import local_shape
 
 
@@ -218,3 +218,8 @@ def token_batch(rows, length, vocab, seed=0):
     mask = rng.random((rows, length)) < 0.8
     mask[0, 0] = True
     return {"inputs": tokens[:, :-1], "targets": tokens[:, 1:], "mask": mask}
+
+
+def predict(graph, weights, batch):
+    rows = len(next(iter(batch.values())))
+    return Forward(graph, [graph.output], rows, Alone(), weights).run(batch)[0]

@@ -7,8 +7,6 @@ from types import SimpleNamespace
 import numpy as np
 
 from samebits import nn
-from samebits.calls.group import Alone
-from samebits.runtime.program import Predictor
 from tests.nn import harness
 from tests.nn.peer import torch
 
@@ -167,7 +165,7 @@ def ours(source, arrays, layer=None):
         if model.dtype == "loss":
             mean = {name: each / result.count for name, each in result.gradients.items()}
             return np.float32(result.loss / result.count), mean, weights
-        return Predictor(graph, B, Alone(), weights).run(batch), result.gradients, weights
+        return harness.predict(graph, weights, batch), result.gradients, weights
 
 
 def theirs(source, arrays, weights, layer=None, floats=np.float32):

@@ -12,7 +12,6 @@ from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import decoding
 from samebits.runtime.decoding import Decoder, position_limit
 from samebits.runtime.ops import attention
-from samebits.runtime.program import Predictor
 from tests.nn import harness
 
 VOCAB, LENGTH = 37, 90
@@ -50,7 +49,7 @@ def test_decoded_logits_equal_the_training_forward_pass(name, precision, tp):
     graph = harness.trace(MODELS[name](), batch, precision=precision)
     weights, tokens = harness.random_weights(graph), batch["inputs"]
     copies = harness.working_copies(graph, weights)
-    expected = Predictor(graph, 3, Alone(), copies).run(batch).reshape(3, LENGTH, VOCAB)
+    expected = harness.predict(graph, copies, batch).reshape(3, LENGTH, VOCAB)
 
     def decode(group):
         decoder = Decoder(graph, group, copies, 3, LENGTH)
@@ -76,7 +75,7 @@ def test_prompts_of_any_lengths_share_pieces_and_none_is_padded_to_another(monke
     batch = harness.token_batch(len(lengths), 700, VOCAB)
     graph = harness.trace(MODELS["llama"](), batch, precision=precision)
     copies = harness.working_copies(graph, harness.random_weights(graph))
-    expected = Predictor(graph, len(lengths), Alone(), copies).run(batch)
+    expected = harness.predict(graph, copies, batch)
     computed, remember = [], attention._remember
 
     def counted(cache, new, *where):

@@ -4,12 +4,10 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.calls.group import Alone
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.decoding import Decoder
-from samebits.runtime.program import Predictor
 from tests import needs
 from tests.nn import harness
 
@@ -50,7 +48,7 @@ def test_a_packed_document_has_the_logits_that_decoding_gives_it_alone(name, pre
     batch = packed_batch()
     graph = harness.trace(MODELS[name](), batch, precision=precision)
     copies = harness.working_copies(graph, harness.random_weights(graph))
-    expected = Predictor(graph, 2, Alone(), copies).run(batch)[0]
+    expected = harness.predict(graph, copies, batch)[0]
     tokens = [batch["inputs"][0, own] for own in map(slice, EDGES, EDGES[1:])]
 
     def decode(group):

@@ -10,7 +10,7 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.passes import chunk_loss, divide
-from samebits.runtime.program import Program, activation_bytes
+from samebits.runtime.program import Forward, Program, activation_bytes
 from samebits.tensor_parallel import barriers, linear
 from tests.nn import harness, peer
 from tests.nn.peer import torch
@@ -141,8 +141,8 @@ def test_dropout_keeps_the_mean_and_is_off_outside_training():
     assert first.std() == pytest.approx(np.sqrt(40 * 0.25 * 0.75), rel=0.15)
     assert abs(np.corrcoef(first, second)[0, 1]) < 0.2
     assert harness.run(graph, weights, batch, tp=3, micro=3).bits() == result.bits()
-    program = Program(graph, 40, Alone(), weights, training=False)
-    assert program.run(batch, 1, 0) == (2 * 40 * 600, 40 * 600)
+    losses, mask = Forward(graph, [graph.loss, graph.mask], 40, Alone(), weights).run(batch)
+    assert (losses.sum(), mask.sum()) == (2 * 40 * 600, 40 * 600)
 
 
 def test_dropout_in_unsplit_attention_is_equal_under_tp():

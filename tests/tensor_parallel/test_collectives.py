@@ -11,7 +11,7 @@ from samebits.arithmetic.tree import Span
 from samebits.calls.group import MOST_AHEAD
 from samebits.errors import Refused
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.runtime.program import Program
+from samebits.runtime.program import Forward
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
 from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.spawn import run_ranks
@@ -110,9 +110,9 @@ def test_members_whose_programs_differ_are_all_refused_before_they_share_anythin
 
     def disagree(group):
         rows = 2 if group.index == 2 else 4
-        program = Program(graph, rows, group, weights, training=False)
+        program = Forward(graph, [graph.loss], rows, group, weights)
         with pytest.raises(Refused) as refusal:
-            program.run({name: x[:rows] for name, x in batch.items()}, 1, 0)
+            program.run({name: x[:rows] for name, x in batch.items()})
         return str(refusal.value)
 
     for message in on_sharing_ranks(4, disagree):

@@ -7,10 +7,8 @@ import pytest
 
 from samebits import nn
 from samebits.arithmetic.precision import Format
-from samebits.calls.group import Alone
 from samebits.reference.trainer import Reference
 from samebits.runtime.decoding import Decoder
-from samebits.runtime.program import Predictor
 from tests.nn import harness
 from tests.training.harness import job_of, layout_of, llama, reference, sharded
 
@@ -85,7 +83,7 @@ def test_decoded_logits_equal_the_training_forward_pass(tp):
     batch = harness.token_batch(2, 37, 257)
     graph = harness.trace(model, batch, precision="int8", max_tp=6)
     copies = harness.working_copies(graph, harness.random_weights(graph))
-    whole = Predictor(graph, 2, Alone(), copies).run(batch).reshape(2, 37, -1)
+    whole = harness.predict(graph, copies, batch).reshape(2, 37, -1)
 
     def decode(group):
         decoder = Decoder(graph, group, copies, 2, 37)

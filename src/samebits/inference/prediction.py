@@ -12,7 +12,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
-from samebits.runtime.program import Predictor
+from samebits.runtime.program import Forward
 from samebits.system import shared
 
 
@@ -45,17 +45,18 @@ def predict(
     row_bytes = 4 * graph.types[graph.output].size // graph.batch
     shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
     dataset.seal()
-    return np.concatenate(runner.over_rows(graph, len(dataset), partial(_outputs, graph, dataset)))
+    work = partial(_outputs, graph, graph.output, dataset)
+    return np.concatenate(runner.over_rows(graph, len(dataset), work))
 
 
 def _outputs(
-    graph: Graph, dataset: datasets.Dataset, rank: RankState, rows: Span
+    graph: Graph, node: int, dataset: datasets.Dataset, rank: RankState, rows: Span
 ) -> NDArray[np.float32]:
     # A program takes whole leaves. Copies of the last row fill them out.
     size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
-    make = partial(Predictor, graph, size, rank.group, rank.weights)
-    predictor = rank.programs.get(("predict", id(graph), size), make)
-    output = predictor.run(dataset.read(np.arange(rows.lo, rows.lo + size).clip(max=rows.hi - 1)))
+    make = partial(Forward, graph, [node], size, rank.group, rank.weights)
+    forward = rank.programs.get(("predict", id(graph), size), make)
+    (output,) = forward.run(dataset.read(np.arange(rows.lo, rows.lo + size).clip(max=rows.hi - 1)))
     if rank.group.index:  # The group's first rank has the same.
         return np.empty(0, np.float32)
     return output[: rows.size * len(output) // size].copy()

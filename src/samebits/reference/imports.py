@@ -27,7 +27,7 @@ from samebits.job.definition import Job
 from samebits.models.pytorch.calls import ONE_MODE
 from samebits.models.pytorch.model import Imported
 from samebits.results import metrics
-from samebits.runtime.program import Predictor, Program
+from samebits.runtime.program import Forward, Program
 from samebits.runtime.targets import any_target
 from samebits.system import machine
 
@@ -192,8 +192,8 @@ def _in_samebits(
     if model.predicted and graph.output is not None:
         from samebits.models.pytorch.eager import sample
 
-        predictor = Predictor(graph, 1, Alone(), working)
-        results["output"] = sample(np.stack([predictor.run(row).copy() for row in each]))
+        forward = Forward(graph, [graph.output], 1, Alone(), working)
+        results["output"] = sample(np.stack([forward.run(row)[0].copy() for row in each]))
     trained = (x for x in graph.parameters if x.trainable)
     return results | {
         _GRADIENT + x.name: sketches.sums[x.name][: x.rows] / targets for x in trained

@@ -72,8 +72,9 @@ class Lowering:
     def loss(self) -> None:
         """Makes the program report the summed loss, each row's, and the mask of what counts."""
         self.forward(needed_nodes(self.graph.nodes, self.graph.results))
-        self.report_metrics()
         b, graph = self.b, self.graph
+        for each in graph.metrics:
+            b.call(_report_metric, b.run, each.name, self._values[each.node])
         losses = b.packed(self._values[graph.loss])
         by_row = by_leaf = b.row_sums(losses.reshape(b.leaves, -1))
         if graph.leaf_rows > 1:
@@ -83,12 +84,6 @@ class Lowering:
         b.call(_report, b.run, total)
         b.call(_report, b.run, by_row)
         b.call(_report, b.run, self._values[graph.mask])
-
-    def report_metrics(self) -> None:
-        """Those that this program has computed."""
-        for each in self.graph.metrics:
-            if each.node in self._values:
-                self.b.call(_report_metric, self.b.run, each.name, self._values[each.node])
 
     def report(self, index: int) -> None:
         """Makes the program report the whole value of a node, whose calls are already made."""

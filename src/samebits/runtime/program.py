@@ -1,6 +1,6 @@
 """Programs: a graph's calls, bound to memory and ready to run many times."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from operator import indexOf
 from typing import NamedTuple
@@ -38,11 +38,10 @@ class Bound:
     def __init__(
         self, b: Builder, group: Group, outside: Callable[[str, View], Array], arena: Array | None
     ) -> None:
-        calls, self._offsets, nbytes, shared_bytes = schedule(b)
-        self.arena_bytes, self.shared_bytes = nbytes, shared_bytes
+        calls, self._offsets, self.arena_bytes, shared_bytes = schedule(b)
         # A smaller pass can outgrow the arena: each rank keeps whole what is too small to share.
-        if arena is None or len(arena) < nbytes:
-            arena = private_arena(nbytes)
+        if arena is None or len(arena) < self.arena_bytes:
+            arena = private_arena(self.arena_bytes)
         self._memory = arena
         self._shared = group.memory(shared_bytes) if isinstance(group, Sharing) else self._memory
         self._outside = outside
@@ -87,31 +86,20 @@ def working_copy(weights: Mapping[str, Array], key: str, view: View) -> Array:
     return weight
 
 
-def _for_loss(
-    graph: Graph, rows: int, rank: GroupRank, training: bool, recompute: bool, passes: Passes = ALL
+def _for_training(
+    graph: Graph, rows: int, rank: GroupRank, recompute: bool, passes: Passes = ALL
 ) -> Builder:
-    lowering = Lowering(graph, rows, rank, training, passes=passes)
+    lowering = Lowering(graph, rows, rank, training=True, passes=passes)
     lowering.loss()
     lowering.b.call(_turn)
-    if training:
-        lowering.backward(recompute)
-    return lowering.b
-
-
-def _for_output(graph: Graph, rows: int, rank: GroupRank) -> Builder:
-    if graph.output is None:
-        raise Refused("The model's loss is not cross_entropy or mse_loss, so it predicts nothing.")
-    lowering = Lowering(graph, rows, rank)
-    lowering.forward(needed_nodes(graph.nodes, [graph.output]))
-    lowering.report(graph.output)
+    lowering.backward(recompute)
     return lowering.b
 
 
 class Program:
     """One rank's forward and backward pass for micro-batches of `rows` rows.
 
-    `weights` are the whole working copies, which must stay where they are. Without
-    `training` there is no dropout and no backward pass.
+    `weights` are the whole working copies, which must stay where they are.
     """
 
     def __init__(
@@ -122,11 +110,10 @@ class Program:
         weights: Mapping[str, Array],
         seed: int = 0,
         recompute: bool = False,
-        training: bool = True,
         arena: Array | None = None,
         passes: Passes = ALL,
     ) -> None:
-        b = _for_loss(graph, rows, GroupRank.of(group), training, recompute, passes)
+        b = _for_training(graph, rows, GroupRank.of(group), recompute, passes)
         b.run.seed = seed
         self._bound = Bound(b, group, partial(working_copy, weights), arena)
         self.arena_bytes, calls = self._bound.arena_bytes, self._bound.calls
@@ -173,17 +160,30 @@ class Program:
         return self._bound.run.metrics
 
 
-class Predictor:
-    """The forward pass up to what enters the model's first cross_entropy or mse_loss."""
+class Forward:
+    """The forward pass without dropout, as far as the graph's `nodes` need it."""
 
-    def __init__(self, graph: Graph, rows: int, group: Group, weights: Mapping[str, Array]) -> None:
-        b = _for_output(graph, rows, GroupRank.of(group))
-        self._bound = Bound(b, group, partial(working_copy, weights), None)
+    def __init__(
+        self,
+        graph: Graph,
+        nodes: Sequence[int],
+        rows: int,
+        group: Group,
+        weights: Mapping[str, Array],
+        arena: Array | None = None,
+    ) -> None:
+        lowering = Lowering(graph, rows, GroupRank.of(group))
+        lowering.forward(needed_nodes(graph.nodes, nodes))
+        for index in nodes:
+            lowering.report(index)
+        self._bound = Bound(lowering.b, group, partial(working_copy, weights), arena)
 
-    def run(self, batch: Mapping[str, Array]) -> Array:
-        self._bound.run.batch = batch
-        (output,) = self._bound()
-        return output.reshape(-1, *output.shape[2:])
+    def run(
+        self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
+    ) -> list[Array]:
+        """Each node's whole value, which the next run may overwrite."""
+        self._bound.run.batch, self._bound.run.before_use = batch, before_use
+        return [by_leaf.reshape(-1, *by_leaf.shape[2:]) for by_leaf in self._bound()]
 
 
 class PassBytes(NamedTuple):
@@ -197,6 +197,6 @@ def activation_bytes(
     key = rows, tp, shares, recompute
     if key not in graph.known_sizes:
         ranks = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
-        plans = [schedule(_for_loss(graph, rows, rank, True, recompute)) for rank in ranks]
+        plans = [schedule(_for_training(graph, rows, rank, recompute)) for rank in ranks]
         graph.known_sizes[key] = max(each.arena_bytes for each in plans), plans[0].shared_bytes
     return PassBytes(*graph.known_sizes[key])

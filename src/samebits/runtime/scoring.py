@@ -1,24 +1,15 @@
 """The forward pass without dropout, with each row's loss kept apart."""
 
 from collections.abc import Callable, Mapping
-from functools import partial
-from typing import NamedTuple
+from itertools import islice
 
 import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
-from samebits.calls.group import Group, GroupRank
+from samebits.calls.group import Group
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.runtime.lowering import Lowering
-from samebits.runtime.program import Bound, working_copy
-
-
-class RowLosses(NamedTuple):
-    """For each row, its summed loss and its number of targets."""
-
-    sums: Array
-    counts: Array
+from samebits.runtime.program import Forward
 
 
 class Scorer:
@@ -38,35 +29,30 @@ class Scorer:
         metrics: bool = False,
     ) -> None:
         self._rows = rows
-        self._terms = [[graph.loss, graph.mask]]
+        self._losses = [[graph.loss, graph.mask]]  # the nodes of each one's values and masks
         if entropy and (nodes := _entropy_nodes(graph)):
-            self._terms.append(nodes)
-        lowering = Lowering(graph, rows, GroupRank.of(group))
-        results = graph.results if metrics else [graph.loss, graph.mask]
-        lowering.forward(needed_nodes(graph.nodes, results))
-        lowering.report_metrics()
-        for nodes in self._terms:
-            for index in nodes:
-                lowering.report(index)
-        self._bound = Bound(lowering.b, group, partial(working_copy, weights), arena)
+            self._losses.append(nodes)
+        wanted = [index for nodes in self._losses for index in nodes]
+        if metrics:
+            wanted += [each.node for each in graph.metrics]
+        self._forward = Forward(graph, wanted, rows, group, weights, arena)
 
     def run(
         self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
-    ) -> list[RowLosses]:
-        """The model's whole loss, and then what else was asked for and exists."""
-        self._bound.run.batch, self._bound.run.before_use = batch, before_use
-        results = iter(self._bound())
-        losses = [self._by_row(*(next(results) for _ in nodes)) for nodes in self._terms]
-        return losses + [RowLosses(*rows.reshape(-1, 2).T) for _, rows in self._bound.run.metrics]
+    ) -> list[tuple[Array, Array]]:
+        """Each row's sum and count: for the model's loss, and then for what else was asked for."""
+        values = iter(self._forward.run(batch, before_use))
+        losses = [self._by_row(*islice(values, len(nodes))) for nodes in self._losses]
+        return losses + [(metric[:, 0], metric[:, 1]) for metric in values]
 
-    def _by_row(self, values: Array, *masks: Array) -> RowLosses:
+    def _by_row(self, values: Array, *masks: Array) -> tuple[Array, Array]:
         counted = np.ones(values.shape, bool)
         for mask in masks:
             same_size = mask.size == values.size
             counted &= mask.reshape(values.shape) if same_size else mask
         sums = np.empty(self._rows, np.float32)
         kernels.row_sums(sums, np.where(counted, values, np.float32(0)).reshape(self._rows, -1))
-        return RowLosses(sums, counted.reshape(self._rows, -1).sum(1))
+        return sums, counted.reshape(self._rows, -1).sum(1)
 
 
 def _entropy_nodes(graph: Graph) -> list[int]:

@@ -1,41 +1,24 @@
 """Looking for targets in rows of data, without running the model."""
 
-import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
-from msgspec.structs import replace
 
 from samebits.arithmetic.floats import Array
 from samebits.calls.group import Alone
-from samebits.graph.graph import Graph, degrees_of, needed_nodes
-from samebits.graph.nodes import Node
-from samebits.runtime.program import Program
+from samebits.graph.graph import Graph, needed_nodes
+from samebits.runtime.program import Forward
 
 
 def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:
     """Whether the loss's mask holds anywhere in `rows`. True if the data alone doesn't say."""
     mask = _before_broadcast(graph, graph.mask)
-    kept = needed_nodes(graph.nodes, [mask])
-    ops = {graph.nodes[i].op for i in kept}
+    ops = {graph.nodes[i].op for i in needed_nodes(graph.nodes, [mask])}
     if not graph.types[mask].batch or ops & {"parameter", "dropout"}:
         return True
-    number = {old: new for new, old in enumerate(kept)}
-    nodes = [graph.nodes[i] for i in kept]
-    nodes = [replace(node, inputs=tuple(number[i] for i in node.inputs)) for node in nodes]
-    alone = replace(
-        graph,
-        grain=math.lcm(*degrees_of(nodes, [graph.types[i] for i in kept], graph.max_tp)),
-        parameters=(),
-        nodes=(*nodes, Node("detach", (number[mask],))),  # the mask as floats stands for the loss
-        loss=len(nodes),
-        mask=number[mask],
-        output=None,
-        metrics=(),
-    )
-    program = Program(alone, graph.leaf_rows, Alone(), {}, training=False)
+    masks = Forward(graph, [mask], graph.leaf_rows, Alone(), {})
     leaves = np.resize(rows, (-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
-    return any(program.run(read(leaf), 0, 0)[1] for leaf in leaves)
+    return any(masks.run(read(leaf))[0].any() for leaf in leaves)
 
 
 def _before_broadcast(graph: Graph, index: int) -> int:
