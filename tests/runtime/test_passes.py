@@ -101,7 +101,7 @@ def test_each_pass_saves_something(name, monkeypatch):
     model, tp, cost = SAVES[name]
     graph = harness.trace(model(), TOKENS, precision="bf16")
     on, off = (
-        pipeline.schedule(program._for_loss(graph, 4, GroupRank(tp, 0, True), True, False, passes))
+        pipeline.schedule(program._for_training(graph, 4, GroupRank(tp, 0, True), False, passes))
         for passes in (ALL, replace(ALL, **{name: False}))
     )
     assert cost(on) < cost(off)

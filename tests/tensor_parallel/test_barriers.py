@@ -39,9 +39,7 @@ def touches(plan, memory):
 def races(model, tp, recompute=False):
     graph = harness.trace(model, harness.token_batch(8, LENGTH, VOCAB), precision="bf16", max_tp=4)
     seats = (GroupRank(tp, member, True) for member in range(tp))
-    plans = [
-        pipeline.schedule(program._for_loss(graph, 8, seat, True, recompute)) for seat in seats
-    ]
+    plans = [pipeline.schedule(program._for_training(graph, 8, seat, recompute)) for seat in seats]
     memory = np.zeros(plans[0].shared_bytes, np.uint8)
     members = [list(touches(plan, memory)) for plan in plans]
     assert all(members)
