@@ -111,7 +111,7 @@ class Mesh:
         self._early: dict[tuple[int, Tag], deque[bytearray]] = {}
         self._listeners: dict[int, tuple[str, Room]] = {}
         self._pending: set[Transfer] = set()
-        self._window = Window[tuple[Link, Tag, list[memoryview], Callback]]()
+        self._window = Window[tuple[Link, Tag, list[memoryview], Callback]](loopback)
         self._failure: BaseException | None = None
         Listener(loop, listener, self._key(rank), timeout, self._welcome)
 
@@ -237,7 +237,7 @@ class Mesh:
         with self._lock:
             frames = [] if self._failure else list(self._window.release(time.monotonic()))
         for (link, tag, parts, sent), asks in frames:
-            link.send(tag._replace(operation=tag.operation | _ASKS) if asks else tag, parts, sent)
+            link.send(Tag(*tag[:2], tag.operation | _ASKS) if asks else tag, parts, sent)
 
     def _key(self, listener: int) -> bytes:
         return derive_key(self._secret, f"generation {self._generation} rank {listener}")

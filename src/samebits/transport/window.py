@@ -20,6 +20,8 @@ SLACK_SECONDS = 0.025
 GAIN = 0.25
 # One ack stands for at least this much, sent to any peers, so small frames seldom need one.
 ACK_BYTES = 128 << 10
+# Inside one machine no link can overflow, only sockets' memory. Both sizes are multiplied by this.
+LOOPBACK_SCALE = 4
 MOST_ACKS = 16  # for a whole window, since each costs as much of a core as a frame
 
 
@@ -29,8 +31,10 @@ class Window(Generic[Frame]):
     The size tends to `LEAST_BYTES`, plus what the link carries in the time allowed for an ack.
     """
 
-    def __init__(self) -> None:
-        self.size: float = LEAST_BYTES
+    def __init__(self, loopback: bool = False) -> None:
+        scale = LOOPBACK_SCALE if loopback else 1
+        self._least, self._ack_bytes = LEAST_BYTES * scale, ACK_BYTES * scale
+        self.size: float = self._least
         self._queue: deque[tuple[int, int, Frame]] = deque()
         # Of frames that had to wait, and the time in which any did: they give the link's speed.
         self.held_bytes, self.held_seconds = 0, 0.0
@@ -49,7 +53,7 @@ class Window(Generic[Frame]):
             peer, nbytes, frame = self._queue.popleft()
             self.held_bytes += 0 if since is None else nbytes
             self._unasked += nbytes
-            if asks := self._unasked >= max(ACK_BYTES, self.size / MOST_ACKS):
+            if asks := self._unasked >= max(self._ack_bytes, self.size / MOST_ACKS):
                 self._asked[peer].append((now, self._unasked))
                 self._awaited += self._unasked
                 self._acks += 1
@@ -72,6 +76,6 @@ class Window(Generic[Frame]):
         self._acks -= 1
         if self._queue:  # or the window held nothing back, and this says nothing of its size
             lateness = (now - sent) / (2 * round_trip + SLACK_SECONDS)
-            change = LEAST_BYTES + self.size * (1 - lateness)
+            change = self._least + self.size * (1 - lateness)
             fraction = min(1.0, nbytes / self.size)
-            self.size = max(LEAST_BYTES, self.size + GAIN * fraction * change)
+            self.size = max(self._least, self.size + GAIN * fraction * change)

@@ -133,13 +133,13 @@ class OwnerSums:
             squares, self._squares, self._wake = self._squares, {}, None
         return add_squares(squares.values())
 
-    @np.errstate(all="ignore")  # the step's totals report what isn't finite
     def _sum(self, terms: list[Value]) -> Value:
         """A subtree and its siblings on the way up. Which one is on the left changes no sum."""
         total, sums = terms[0], self._space.sums
         if isinstance(total, tuple):
-            for term in terms[1:]:
-                total = add_sparse(total, cast(Sparse, term), sums)
+            with np.errstate(all="ignore"):  # the step's totals report what isn't finite
+                for term in terms[1:]:
+                    total = add_sparse(total, cast(Sparse, term), sums)
         else:
             arrays = cast("list[Array]", terms)
             kernels.add(total, arrays, sums=sums)
