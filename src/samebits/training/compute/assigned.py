@@ -60,7 +60,7 @@ class AssignedCompute:
     def passes(self, step: int) -> Totals:
         replica, accumulator = self._replica, self._accumulator
         self._steps += 1
-        overlap = self._micro_batches and self._memory.tree.space.move_early
+        overlap = self._memory.tree.space.leaves_early(self._micro_batches)
         self._reducing = self._thread.submit(self._reduce_behind, step) if overlap else None
         accumulator.begin(self._shipments, self._steps)
         programs = [replica.program(step, each.leaves.size) for each in self._micro_batches]

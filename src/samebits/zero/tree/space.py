@@ -29,6 +29,7 @@ class GradientSpace:
     def __init__(self, graph: Graph, layout: Layout, buckets: Buckets) -> None:
         self.buckets, self.bucket_of = buckets.buckets, buckets.bucket_of
         self.shapes = buckets.shapes
+        self._one_host, self._waves = layout.on_one_host, layout.waves
         self._alone = layout.replicas == 1
         self.sums = graph.gradient_format
         self.dtype = (Format.FP32 if self._alone else self.sums).dtype
@@ -40,7 +41,7 @@ class GradientSpace:
             for use, shape in zip(graph.uses, self.shapes, strict=True)
         )
         self.sparse_offsets = list(accumulate(sparse, initial=0))
-        self.ring_size = 0 if self._alone else self._ring_size(layout)
+        self.ring_size = 0 if self._alone else self._ring_size()
 
         # The parameters that a lone replica sums where their first use left them, and those uses.
         self.in_place: dict[str, int] = {}
@@ -54,14 +55,10 @@ class GradientSpace:
             elif self._alone and not graph.uses[first].sparse:
                 self.in_place[name] = first
 
-        # Whether merging during backward hides a transfer or frees the ring, and so needs a thread.
-        reuses_ring = layout.waves or len(self.buckets) > RING_BUCKETS
-        self.move_early = not self._alone and (reuses_ring or not layout.on_one_host)
-
-    def _ring_size(self, layout: Layout) -> int:
+    def _ring_size(self) -> int:
         sizes = list(map(self.size_of, range(len(self.buckets))))
         ring = max((sum(sizes[at : at + RING_BUCKETS]) for at in range(len(sizes))), default=0)
-        if not layout.on_one_host:
+        if not self._one_host:
             ring = max(ring, self.dense_size // RING_FRACTION, RING_ELEMENTS)
         return min(ring, self.dense_size)
 
@@ -72,6 +69,15 @@ class GradientSpace:
     def level_of(self, micro_batch: MicroBatch) -> int | None:
         """The level that it writes, or None for the ring."""
         return None if micro_batch.streams and not self._alone else micro_batch.level
+
+    def leaves_early(self, micro_batches: Sequence[MicroBatch]) -> bool:
+        """Whether to ship in another thread while they run, to free the ring or hide a link."""
+        if self._alone or not micro_batches:
+            return False
+        if self._one_host:
+            return self._waves or len(self.buckets) > RING_BUCKETS
+        subtrees = sum(each.finishes for each in micro_batches)
+        return subtrees > 1 or sum(not each.sparse for each in self.buckets) > 1
 
     def written_by(self, micro_batches: Sequence[MicroBatch]) -> dict[int | None, int]:
         """The levels that a rank with these micro-batches uses, or the ring, and their sizes."""
