@@ -42,9 +42,10 @@ class StoreClient:
     def _answer(self, request: Request) -> object:
         match request:
             case requests.ReadLease():
-                return read_lease(self._store)
+                return replace(read_lease(self._store), time=0.0)  # The protocol has no wall clock.
             case requests.WriteLease(lease):
-                return write_lease(self._store, replace(lease, time=round(time.time(), 3)))
+                stamped = replace(lease, time=round(time.time(), 3))
+                return replace(write_lease(self._store, stamped), time=0.0)
             case requests.WriteProof(name):
                 self._store.create(f"{PROOFS}/{name}", [b"\n"])
             case requests.TakeProofs(names):

@@ -223,7 +223,7 @@ class Election:
 
         def written(lease: Lease) -> None:
             self._note(lease)
-            if (lease.number, lease.holder) == (mine.number, mine.holder):
+            if lease == mine:
                 self._written_at = began
                 if not renewing:
                     self._lead(last.holder)
