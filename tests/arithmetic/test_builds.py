@@ -33,8 +33,11 @@ POOL_TESTS = [
 ]
 CODER_TESTS = [
     "zero/test_integer_coding.py",
-    "zero/test_differences.py",
-    "zero/tree/test_exponents.py",
+    "zero/test_differences.py::test_arrays_of_any_length_come_back",
+    "zero/test_differences.py::test_every_difference_comes_back",
+    "zero/test_differences.py::test_streams_that_do_not_fit_are_refused",
+    "zero/tree/test_exponents.py::test_any_bits_come_back",
+    "zero/tree/test_exponents.py::test_bytes_that_do_not_fit_are_refused",
     *(
         f"test_fuzz.py::test_a_parser_accepts_or_refuses[{target}]"
         for target in ("weights", "packed_gradients", "integer_sums", "spot_check_pieces")
