@@ -82,13 +82,16 @@ def packed_gradients(_, choose):
 
 
 def integer_sums(_, choose):
-    values = np.random.default_rng(0).integers(-150, 150, 131, np.int32)
-    sound = b"".join(coding.Encoder().encode([values]))
+    random, encoder = np.random.default_rng(0), coding.Encoder()
+    sizes = (131, 150), (256, 0), (600, 3), (257, 2**31 - 1)
+    arrays = [random.integers(-reach, reach, size, np.int32, True) for size, reach in sizes]
 
     def attempt():
-        frame = memoryview(mutate_bytes(choose, sound))
+        kernels.configure(choose.choice(kernels.instruction_sets()))
+        sent = choose.sample(arrays, 2)
+        frame = memoryview(mutate_bytes(choose, b"".join(encoder.encode(sent))))
         with refusing():
-            coding.add([np.zeros_like(values)], frame)
+            coding.add([np.zeros_like(values) for values in sent], frame)
 
     return attempt
 

@@ -121,6 +121,13 @@ long syscall(long number, ...) {
     return next_syscall(number, x[0], x[1], x[2], x[3], x[4], x[5]);
 }
 
+// Python's faulthandler, which ranks enable, would take SIGILL from the model.
+int sigaction(int signal, const struct sigaction *action, struct sigaction *old) {
+    __typeof__(sigaction) *next = dlsym(RTLD_NEXT, "sigaction");
+    if (signal == SIGILL && action && action->sa_sigaction != carry_out) action = NULL;
+    return next(signal, action, old);
+}
+
 __attribute__((constructor)) static void install(void) {
     const char *fault = getenv("AMX_MODEL") ?: "";
     refusing = !strcmp(fault, "refusing");

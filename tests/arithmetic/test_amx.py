@@ -28,7 +28,6 @@ def on_the_model(tmp_path_factory):
 
     def python(*arguments, fault=""):
         environment = os.environ | {"LD_PRELOAD": str(model), "AMX_MODEL": fault}
-        environment.pop("PYTHONFAULTHANDLER", None)  # It would take SIGILL from the model.
         line, root = [sys.executable, *arguments], HERE.parents[1]
         return subprocess.run(line, env=environment, cwd=root, capture_output=True, text=True)
 
@@ -38,6 +37,12 @@ def on_the_model(tmp_path_factory):
 def test_amx_gives_the_same_bits(on_the_model):
     done = on_the_model("-c", f"from {__name__} import compare; compare()")
     assert done.returncode == 0, done.stderr
+
+
+def test_ranks_replay_stored_runs_with_amx(on_the_model):
+    replay = "tests/frozen/test_later_runs.py::test_it_replays_on_each_instruction_set"
+    done = on_the_model("-m", "pytest", "-xq", "-pno:cacheprovider", replay, "-k", "amx")
+    assert done.returncode == 0, done.stdout
 
 
 def compare():

@@ -7,9 +7,11 @@ from functools import partial
 
 import pytest
 
+from samebits import Unavailable
 from samebits.transport.frames import BadFrame
 from tests.mutations import mutate_bytes
 from tests.training.harness import job_of, layout_of, llama, on_workers
+from tests.zero.test_differences import wide_job
 
 ROUNDS = 1500
 
@@ -66,3 +68,22 @@ def test_a_damaged_frame_is_accepted_or_refused(gradients, operations):
     outcomes = sum(on_workers(job, layout_of([1, 1]), fuzz), Counter())
     for operation in operations:
         assert outcomes[operation, "accepted"] and outcomes[operation, "refused"], outcomes
+
+
+@pytest.mark.parametrize("what", ["weights", "totals", "pieces"])
+def test_the_sender_of_a_frame_that_does_not_fit_is_lost(what):
+    def work(worker):
+        send = worker.mesh.send
+
+        def cut_short(peer, step, operation, buffers, *rest, **options):
+            if operation.startswith(what):
+                buffers = [b"".join(map(bytes, buffers))[:5]]
+            return send(peer, step, operation, buffers, *rest, **options)
+
+        if worker.rank == 1:
+            worker.mesh.send = cut_short
+        for step in range(1, 6):
+            worker.step(step)
+
+    with pytest.raises(Unavailable, match=f"Lost rank 1: it sent {what} that don't fit"):
+        on_workers(wide_job(), layout_of([1, 1]), work, spot_checks=1.0)
