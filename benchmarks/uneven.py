@@ -1,113 +1,87 @@
-"""Hosts of one core each, over loopback: all well, then one at half speed, then that one lost.
+"""Hosts of one core each, over loopback, of which some run at half speed.
 
-The ideal step is the first phase's, scaled by the capacity that is left. A busy loop on a host's
-core halves its speed. Virtual cores differ in speed, so the hosts take turns on them. Every step is
-checked against the reference.
+First each host trains alone, all at the same time, which gives its solo rate without the update.
+Then they train together. A slow host is stopped for every other 20 ms. Every step of the joint run
+is checked against the reference.
 """
 
 import os
 import signal
 import statistics
-import subprocess
-import sys
-from collections import deque
-from collections.abc import Sequence
-from contextlib import suppress
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import click
 
-import samebits
 from benchmarks import options
 from benchmarks.fleet import Fleet, Oracle
-from benchmarks.network.report import check
-from benchmarks.watch import family, first_cores, memory
-from samebits.results.record import StepRecord
+from benchmarks.watch import family, first_cores
 
 NARROW = Path(__file__).parent / "network" / "narrow.toml"
-TURN_SECONDS = 0.05
+TURN_SECONDS = 0.02
+WARM_UP = 4  # steps, in which a host's speed is found
+SOLO_ROWS = 3
 
 
-def start_hosts(fleet: Fleet, cores: Sequence[int]) -> None:
+def join_on(fleet: Fleet, core: int) -> None:
     ours = os.sched_getaffinity(0)
-    for core in cores:
-        os.sched_setaffinity(0, [core])  # for the host to inherit
-        fleet.join(1)
+    os.sched_setaffinity(0, [core])  # for the host to inherit
+    fleet.join(1)
     os.sched_setaffinity(0, ours)
 
 
-def take_turn(hosts: Sequence[Sequence[int]], cores: deque[int]) -> None:
-    """Move each host's processes to the next core."""
-    cores.rotate()
-    for pids, core in zip(hosts, cores, strict=False):
-        for pid in pids:
-            with suppress(OSError):  # it has ended
-                for thread in os.listdir(f"/proc/{pid}/task"):
-                    os.sched_setaffinity(int(thread), [core])
+def at_half_speed(fleets: Sequence[Fleet], slow: int, done: Callable[[Fleet], bool]) -> None:
+    """From every fleet's first step, until all are `done`. The last hosts are the `slow` ones."""
+    for fleet in fleets:
+        fleet.wait(lambda fleet=fleet: fleet.step, "the first step")
+    launchers = [launcher for fleet in fleets for launcher in fleet.launchers]
+    pids = [pid for launcher in launchers[len(launchers) - slow :] for pid in family(launcher.pid)]
+    while not all(map(done, fleets)):
+        for number in [signal.SIGSTOP, signal.SIGCONT] * 10:
+            for pid in pids:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, number)
+            time.sleep(TURN_SECONDS)
+        for fleet in fleets:
+            fleet.refresh()
 
 
-def next_steps(fleet: Fleet, cores: deque[int], steps: int, *rival: int) -> list[StepRecord]:
-    """Of a generation that has every host. A `rival` follows the last one from core to core."""
-    seen, hosts = len(fleet.commits), len(fleet.launchers)
-
-    def records() -> list[StepRecord]:
-        return [x.record for x in fleet.commits[seen:] if len(x.record.compute) == hosts]
-
-    def done() -> bool:
-        take_turn(pids, cores)
-        return len(records()) >= steps
-
-    fleet.wait(lambda: rival or records(), f"a step on {hosts} hosts")
-    pids = [family(launcher.pid) for launcher in fleet.launchers]
-    pids[-1] += rival
-    fleet.wait(done, f"{steps} steps", TURN_SECONDS)
-    return records()
-
-
-def settled(records: Sequence[StepRecord]) -> float:
-    """The mean step of the second half."""
-    return statistics.mean(each.seconds for each in records[len(records) // 2 :])
-
-
-def show(name: str, fleet: Fleet, records: Sequence[StepRecord], ideal: float) -> None:
-    late = records[len(records) // 2 :]
-    compute = statistics.mean(statistics.mean(each.compute) for each in late)
-    gib = sum(memory(launcher.pid) for launcher in fleet.launchers) / 2**30
-    print(
-        f"{name}: {settled(records):.2f} s, {settled(records) / ideal:.2f}x the ideal, "
-        f"{settled(records) / compute:.2f}x the mean host's compute, {gib:.2f} GiB\n ",
-        *(f"{each.seconds / ideal:.2f}" for each in records),
-        flush=True,
-    )
+def solo_rates(oracle: Oracle, cores: Sequence[int], slow: int) -> list[float]:
+    """Rows a second."""
+    with ExitStack() as stack:
+        settings = [f"train.batch={SOLO_ROWS}", "checkpoint.seconds=1e6"]
+        fleets = [stack.enter_context(Fleet(oracle, settings)) for _ in cores]
+        for fleet, core in zip(fleets, cores, strict=True):
+            join_on(fleet, core)
+        at_half_speed(fleets, slow, lambda fleet: fleet.step >= 3 * WARM_UP)
+        timed = ([x.record.compute[0] for x in fleet.commits[WARM_UP:]] for fleet in fleets)
+        return [SOLO_ROWS / statistics.mean(seconds) for seconds in timed]
 
 
 @click.command(help=__doc__)
 @click.argument("config", type=options.CONFIG, default=NARROW)
-@click.option("--reference", required=True, help="A folder for its run, which later calls reuse.")
-@click.option("--hosts", default=8, type=click.IntRange(min=3))
-@click.option("--steps", default=20, type=click.IntRange(min=2), help="In each phase.")
+@click.option("--hosts", default=12)
+@click.option("--slow", default=3)
+@click.option("--rows", default=31)
+@click.option("--steps", default=16)
 @options.overrides
-def main(config: Path, reference: str, hosts: int, steps: int, overrides: Sequence[str]) -> None:
-    cores = deque(first_cores(hosts))
-    settings = [f"cluster.min_hosts={hosts - 1}", f"checkpoint.every={steps}"]
-    with Fleet(Oracle(config, overrides), [*settings, "checkpoint.seconds=1e6"]) as fleet:
-        start_hosts(fleet, cores)
-        records = next_steps(fleet, cores, steps)
-        show("All well", fleet, records, calm := settled(records))
-
-        rival = fleet.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
-        fleet.callback(rival.kill)
-        records = next_steps(fleet, cores, steps, rival.pid)
-        show("One at half speed", fleet, records, calm * hosts / (hosts - 0.5))
-
-        fleet.send(signal.SIGKILL, *family(fleet.launchers[-1].pid))
-        rival.kill()
-        fleet.wait(lambda: len(fleet.launchers) < hosts, "the host to end")
-        show("One lost", fleet, next_steps(fleet, cores, steps), calm * hosts / (hosts - 1))
-        fleet.stop()
-    samebits.train_reference(config, reference, until=fleet.step, overrides=overrides)
-    check([commit.record for commit in fleet.commits], reference)
-    print(f"All {len(fleet.commits)} steps equal the reference.")
+def main(
+    config: Path, hosts: int, slow: int, rows: int, steps: int, overrides: Sequence[str]
+) -> None:
+    cores = first_cores(hosts)
+    oracle = Oracle(config, [f"train.batch={rows}", *overrides], threads=hosts)
+    ideal = rows / sum(solo_rates(oracle, cores, slow))
+    with Fleet(oracle, [f"cluster.min_hosts={hosts}", "checkpoint.seconds=1e6"]) as fleet:
+        for core in cores:
+            join_on(fleet, core)
+        at_half_speed([fleet], slow, lambda fleet: fleet.step >= WARM_UP + steps)
+        records = [commit.record for commit in fleet.commits]
+    oracle.check(records)
+    mean = statistics.mean(record.seconds for record in records[WARM_UP:])
+    print(f"All {len(records)} steps equal the reference.")
+    print(f"{mean:.2f} s a step, where the ideal is {ideal:.2f}: {100 * ideal / mean:.1f}% kept")
 
 
 if __name__ == "__main__":
