@@ -11,7 +11,6 @@ from samebits.config import Optimizer
 from samebits.planning.costs import CostModel, least_traffic
 from samebits.planning.overhead import AGENT_BYTES
 from samebits.training.host_memory import HostMemory
-from samebits.zero.tree import exponents
 from tests.training.harness import job_of, layout_of, llama, on_workers
 
 SHAPE = {"dim": 512, "heads": 8, "kv_heads": 8, "head_dim": 64, "ffn": 2048, "dropout": 0.0}
@@ -23,13 +22,12 @@ LATE = {"gradients": "integer", "delay": 1}
     ("precision", "layout"),
     [("fp32", layout_of([2, 2, 2, 2], tp=2)), ("bf16", layout_of([4, 4], micro_batch=1))],
 )
-def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout, monkeypatch):
+def test_traffic_is_under_the_zero_minimum_and_as_estimated(precision, layout, monkeypatch):
     monkeypatch.setattr("samebits.zero.all_gather.WEIGHT_DIFFERENCES", 1)
     job = job_of(*llama(**SHAPE), batch=16, precision=precision)
 
     def work(worker):
         worker._all_gathers[0]._encoder.encode = lambda olds, news: b""  # so weights go whole
-        exponents.LEAST_ELEMENTS = 1 << 30  # and so do gradients
         before = worker.mesh.sent_bytes
         worker.step(1)
         return worker.mesh.sent_bytes - before, worker.mesh.connections
@@ -39,7 +37,7 @@ def test_traffic_is_near_the_zero_minimum_and_as_estimated(precision, layout, mo
     assert max(connections) == hosts - 1
     for host in range(hosts):
         total = sum(sent[rank] for rank in layout.ranks_on(host))
-        assert total == pytest.approx(least_traffic(job.spec, hosts), rel=0.05)
+        assert 0.85 < total / least_traffic(job.spec, hosts) < 0.95
         assert total == pytest.approx(CostModel(job.spec, layout).traffic(host), rel=0.05)
 
 
@@ -48,7 +46,6 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
 
     def work(worker):
         worker._all_gathers[0]._encoder.encode = lambda olds, news: b""
-        exponents.LEAST_ELEMENTS = 1 << 30
         worker.step(1)
         return worker.mesh.sent_bytes, worker.mesh.connections
 
@@ -124,7 +121,7 @@ def test_balance_shows_what_losing_a_host_costs():
     assert (short.most, round(short.efficiency, 2)) == (4, 0.76)
 
 
-def test_bfloat16_weights_count_as_differences():
+def test_bfloat16_weights_count_as_differences_and_gradients_as_packed():
     job = job_of(*llama(**SHAPE), batch=16, precision="bf16")
     traffic = CostModel(job.spec, layout_of([4, 4])).traffic(0)
-    assert traffic / least_traffic(job.spec, 2) == pytest.approx((4 + 0.4) / (4 + 2), rel=0.03)
+    assert traffic / least_traffic(job.spec, 2) == pytest.approx((3.33 + 0.4) / (4 + 2), rel=0.03)

@@ -54,6 +54,7 @@ def test_weights_hide_only_behind_the_forward_pass(precision, least, most, monke
     """In float32 they are half of the bytes, and forward is a third of the compute."""
     monkeypatch.setattr("samebits.planning.steps.CORE_SECONDS_A_BYTE", 0)
     monkeypatch.setattr("samebits.zero.all_gather.WEIGHT_DIFFERENCES", 1)
+    monkeypatch.setattr("samebits.zero.tree.exponents.SAVED_BYTES", 0)
     shape = {"hosts": 64, "ranks": 1024, "memory": 1000, "tp": 16}
     shape["overrides"] = {"train.batch": 64, "train.precision": precision}
     free = samebits.plan(TARGET, rates={"link_gbit": 1}, **shape).now

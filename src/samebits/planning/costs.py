@@ -24,6 +24,7 @@ from samebits.zero.integer.memory import accumulator_bytes, local_shapes
 from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.snapshot import shards_at_once
 from samebits.zero.summed_gradients import summed_bytes
+from samebits.zero.tree import exponents
 from samebits.zero.tree.space import GradientSpace
 from samebits.zero.working_copy import bytes_of_copies
 
@@ -134,6 +135,8 @@ class CostModel:
         exchange = (
             self._space.dtype.itemsize * self._dense * waiting * layout.ranks[host] / layout.size
         )
+        if not layout.on_one_host:  # the coded exponents of all that waits in the rings
+            exchange += (1 - exponents.SAVED_BYTES) * self._space.ring_size * layout.ranks[host]
         if layout.waves and waiting:
             # The subtree that arrives takes an array of the pool, which keeps one of each size.
             sizes = set(map(self._dense_in, range(len(buckets.buckets))))
@@ -251,7 +254,8 @@ def gradient_bytes(graph: Graph) -> float:
     """What one whole gradient takes on a link. The tree's embeddings are sparse, and left out."""
     if graph.integer_sums:
         return CODED_BYTES * sum(map(math.prod, local_shapes(graph, tp=1).values()))
-    return graph.gradient_format.dtype.itemsize * sum(dense_sizes(graph, tp=1))
+    value = graph.gradient_format.dtype.itemsize - exponents.SAVED_BYTES
+    return value * sum(dense_sizes(graph, tp=1))
 
 
 def traffic_of(graph: Graph, layout: Layout, buckets: Buckets) -> Traffic:
