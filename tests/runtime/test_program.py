@@ -11,7 +11,7 @@ from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime.passes import chunk_loss, divide
 from samebits.runtime.program import Forward, Program, activation_bytes
-from samebits.tensor_parallel import barriers, linear
+from samebits.tensor_parallel import barriers, grid, linear
 from tests.nn import harness, peer
 from tests.nn.peer import torch
 
@@ -174,8 +174,9 @@ TOKENS = harness.token_batch(4, 32, 37)
 @pytest.mark.parametrize("name", MODELS)
 def test_every_way_to_share_a_product_gives_the_same_bits(name, way, recompute, monkeypatch):
     monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 0 if way == "partial sums" else 10**6)
-    monkeypatch.setattr(divide, "_TILE_COLUMNS", 3)
-    monkeypatch.setattr(divide, "_COLUMN_CUT_LINES", 10**6 if way == "rows" else -(10**6))
+    monkeypatch.setattr(divide, "TILE_COLUMNS", 3)
+    monkeypatch.setattr(grid, "TILE_COLUMNS", 3)
+    monkeypatch.setattr(grid, "_COLUMN_CUT_LINES", 10**6 if way == "rows" else -(10**6))
     graph = harness.trace(MODELS[name](), TOKENS, precision="bf16")
     weights = harness.random_weights(graph)
     shared = harness.run(graph, weights, TOKENS, 4, 3, recompute)

@@ -11,7 +11,7 @@ from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
 from samebits.runtime.passes import allocate, divide, pipeline
-from samebits.tensor_parallel import barriers, linear
+from samebits.tensor_parallel import barriers, grid, linear
 from tests.nn import harness
 from tests.nn.test_random_models import LENGTH, VOCAB, Random
 
@@ -63,8 +63,9 @@ def model_of(seed):
 def test_a_wait_lies_between_a_write_and_any_other_members_touch(seed, monkeypatch):
     if seed % 2:  # products are pooled, and cut both ways
         monkeypatch.setattr(linear, "_PARTIAL_SUM_BYTES", 10**6)
-        monkeypatch.setattr(divide, "_TILE_COLUMNS", 3)
-        monkeypatch.setattr(divide, "_COLUMN_CUT_LINES", -(10**6))
+        monkeypatch.setattr(divide, "TILE_COLUMNS", 3)
+        monkeypatch.setattr(grid, "TILE_COLUMNS", 3)
+        monkeypatch.setattr(grid, "_COLUMN_CUT_LINES", -(10**6))
     assert races(model_of(seed), 2 if seed % 3 else 4, recompute=seed % 4 > 1) == 0
 
 
