@@ -11,14 +11,14 @@ import time
 from functools import partial
 
 import numpy as np
-from samebits.parallel.collectives import GroupMemory, SharedGroup
-from samebits.parallel.local import run_ranks
 
 from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.config import Train
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.nn import lowering
+from samebits.parallel.collectives import GroupMemory, SharedGroup
+from samebits.parallel.local import run_ranks
 from samebits.transport import shared
 
 RANKS, BATCH, LENGTH, ROUNDS = 16, 64, 256, 7

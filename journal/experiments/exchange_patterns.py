@@ -17,12 +17,12 @@ from itertools import zip_longest
 from statistics import median
 
 import numpy as np
-from samebits.parallel import local
-from samebits.parallel.layout import Layout
-from samebits.parallel.shares import Shares
 
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
+from samebits.parallel import local
+from samebits.parallel.layout import Layout
+from samebits.parallel.shares import Shares
 
 ROUNDS = 9
 SCALE = 2.0**40  # room for sums up to 2^23, in steps of 2^-40

@@ -18,10 +18,9 @@ from itertools import product
 from pathlib import Path
 from statistics import median
 
-from samebits.transport.loop import Loop
-
 from samebits.transport import window
 from samebits.transport.addresses import Address
+from samebits.transport.loop import Loop
 from samebits.transport.mesh import Mesh
 
 PORT, ROUNDS = 7300, 5

@@ -17,16 +17,16 @@ from contextlib import ExitStack
 from unittest import mock
 
 import numpy as np
+
+from samebits import job as jobs
+from samebits.config import LayoutWishes
+from samebits.nn import sharing
 from samebits.nn.ops import products
 from samebits.parallel import local
 from samebits.parallel.choose import choose_layout
 from samebits.parallel.layout import HostShape
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.worker import Worker
-
-from samebits import job as jobs
-from samebits.config import LayoutWishes
-from samebits.nn import sharing
 
 RANKS, ROUNDS = 16, 7
 WAYS = {

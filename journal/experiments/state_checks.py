@@ -4,13 +4,13 @@ import time
 from statistics import median
 
 import numpy as np
+
+from samebits import Job, Train
+from samebits.models.llama import Llama, LlamaConfig
 from samebits.parallel import local, owned
 from samebits.parallel.layout import Layout
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.worker import Worker
-
-from samebits import Job, Train
-from samebits.models.llama import Llama, LlamaConfig
 from samebits.state import digest, optimizer
 
 

@@ -18,6 +18,8 @@ from collections import Counter
 from pathlib import Path
 from statistics import mean, median
 
+from samebits import job as jobs
+from samebits.config import LayoutWishes
 from samebits.parallel import local
 from samebits.parallel.choose import choose_layout
 from samebits.parallel.copies import Seal
@@ -27,9 +29,6 @@ from samebits.parallel.layout import HostShape
 from samebits.parallel.memory import HostMemory
 from samebits.parallel.owned import Owned
 from samebits.parallel.worker import Worker
-
-from samebits import job as jobs
-from samebits.config import LayoutWishes
 from samebits.state import digest
 
 PHASES = {

@@ -20,11 +20,11 @@ from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
+
+from samebits.cluster import turns
 from samebits.cluster.rank import Rank
 from samebits.parallel.exchange import Exchange
 from samebits.parallel.worker import Worker
-
-from samebits.cluster import turns
 
 WARM_UP = 2
 calls = defaultdict(list)  # each one's start, end and processor time

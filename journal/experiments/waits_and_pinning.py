@@ -10,12 +10,11 @@ import statistics
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
+from samebits import job as jobs
+from samebits.config import LayoutWishes
 from samebits.parallel.choose import choose_layout
 from samebits.parallel.layout import HostShape
 from samebits.parallel.run import run_steps
-
-from samebits import job as jobs
-from samebits.config import LayoutWishes
 from samebits.transport import machine, shared
 
 
