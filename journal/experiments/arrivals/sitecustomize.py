@@ -7,7 +7,6 @@ import os
 import time
 
 from samebits.parallel.copies import Copies
-
 from samebits.transport.mesh import Mesh
 
 receive, wait = Mesh.receive, Copies._wait

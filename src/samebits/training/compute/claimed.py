@@ -5,6 +5,7 @@ step, and its buckets leave as they are finished. Passes have a thread of their 
 `train.delay` they go on to the next step while the owner side finishes this one.
 """
 
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -26,6 +27,9 @@ from samebits.transport.mesh import Mesh
 from samebits.zero.integer.accumulator import IntegerAccumulator, PeakFinder
 from samebits.zero.integer.reduce_scatter import IntegerReduceScatter
 from samebits.zero.sharded_optimizer import ShardedOptimizer
+
+# Every host waits for an owner's update, and none for one host's next pass. So passes make way.
+_NICENESS = 10
 
 
 class _Pace(NamedTuple):
@@ -54,7 +58,7 @@ class ClaimedCompute:
             graph, layout, mesh.rank, memory, sums, replica.clock
         )
         self._reduce_scatter = IntegerReduceScatter(spec, layout, memory, sums, optimizer, mesh)
-        self._computing = ThreadPoolExecutor(1, "passes", replica.start_stealing)
+        self._computing = ThreadPoolExecutor(1, "passes", self._begin_thread)
         self._shipping = ThreadPoolExecutor(1, "gradients")
         self._shipping.submit(sums.sums[mesh.rank].will_use)
         self._running: dict[int, Future[Totals]] = {}
@@ -91,11 +95,15 @@ class ClaimedCompute:
         replica.backward(program, 1, leaf, finder)
         return finder.peaks
 
+    def _begin_thread(self) -> None:
+        self._replica.start_stealing()
+        self._mesh.timeline.follow_this_thread()
+        if self._spec.train.delay:
+            os.nice(_NICENESS)  # on Linux, of this thread alone
+
     def _claim_and_compute(self, step: int) -> Totals:
         replica, accumulator = self._replica, self._accumulator
-        timeline = self._mesh.timeline
-        timeline.follow_this_thread()
-        timeline.since("step wait", self._idle_since)
+        self._mesh.timeline.since("step wait", self._idle_since)
         answer = self._claim(step, busy=0.0)
         replica.program(step, 1)  # made before the clock starts
         accumulator.begin_step(self._memory.copies[self._memory.turn_of(step)].quanta)
