@@ -38,6 +38,7 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
 
 def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass(monkeypatch):
     monkeypatch.setattr("samebits.planning.steps.CORE_SECONDS_A_BYTE", 0)
+    monkeypatch.setattr("samebits.zero.buckets.OWNER_ELEMENTS", 256)  # one bucket hides nothing
     fast = plan(batch=8, rates={"link_gbit": 1e12, "jitter": 0}).now
     slow = plan(batch=8, rates={"link_gbit": 1e-3}).now
     flops = jobs.small_job().graph.flops

@@ -262,16 +262,23 @@ def traffic_of(graph: Graph, layout: Layout, buckets: Buckets) -> Traffic:
     """Nothing hides the embeddings, or one bucket of weights."""
     away = 1 - 1 / sum(map(bool, layout.ranks))
     copies = {info.name: sent_bytes(info) * away for info in graph.parameters if info.trainable}
-    weights, count = sum(copies.values()), max(1, len(buckets.buckets))
+    weights, last = sum(copies.values()), _last_bucket(buckets)
     embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
     gradient = gradient_bytes(graph) * away
     return Traffic(
         gradient=gradient,
-        last_bucket=gradient / count,
+        last_bucket=gradient * last,
         weights=weights,
-        first_weights=embeddings + weights / count,
+        first_weights=embeddings + (weights - embeddings) * last,
         forward=1 / 3 / slowdown(layout, cores=1),
     )
+
+
+def _last_bucket(buckets: Buckets) -> float:
+    """The part of a gradient that backward finishes last, and whose weights forward needs first."""
+    dense = (each.uses for each in buckets.buckets if not each.sparse)
+    sizes = [sum(math.prod(buckets.shapes[use]) for use in uses) for uses in dense]
+    return sizes[-1] / sum(sizes) if sizes else 1.0
 
 
 def _most_waiting(assignment: BatchAssignment, hosts: Sequence[int], tp_rank: int) -> int:
