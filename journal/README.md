@@ -48,6 +48,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Importing PyTorch modules](importing-pytorch.md)
 - [Reading PyTorch's operations whole](reading-operations.md)
 - [Checking every import against PyTorch](import-check.md)
+- [A second sweep of PyTorch idioms](second-idiom-sweep.md)
 
 ## Tensor parallelism and ZeRO
 

@@ -12,9 +12,10 @@ exported graph at all: a hook on a gradient, a counter in an attribute, a branch
 | When | when a run starts or forks | In `Job`, every host would repeat it at every restart. The price is a snapshot of the module's attributes, since a script may change them. |
 | The job's batch size | one more export at that size, compared node by node with the two small ones | PyTorch can't run a real batch of a large model on one host. |
 | Gradients | each is multiplied by 4 random vectors, and freed | Two whole sets are 16 GB at 2B parameters, beside 16 GB of weights and their copy. |
-| Activations | past 2 GiB they go to temporary files | Checkpointing would need to know the module's blocks, and runs its code twice. |
-| Dropout and 16-bit casts | turned off below autograd, in a dispatch mode | Patching `F.dropout` misses `MultiheadAttention` and `LSTM`. |
-| `self.training` | a branch is refused | The right value needs a second graph in every stored run. |
+| Which host | the first to create a file in the store; the others wait while it changes | If that host fails or falls silent they all check at once, since taking turns would multiply the wait. |
+| Activations | past a quarter of the free memory they go to a temporary file | Checkpointing would need to know the module's blocks, and runs its code twice. |
+| Dropout and 16-bit casts | turned off below autograd, in a dispatch mode, which also refuses dropout after `eval()` and casts in a float32 run | Patching `F.dropout` misses `MultiheadAttention` and `LSTM`. |
+| `self.training` | a branch is refused: by its values, and in the user's own modules by a second export | The right value needs a second graph in every stored run. |
 | Weights that are all zero | random for the check | A zero head makes every earlier gradient zero, right or wrong. |
 
 **Tolerances.** The first guess, 0.3% of each gradient's norm, holds for small models. SmolLM2-135M's worst gradient is off by 0.11% on a row of
@@ -31,6 +32,21 @@ student starts equal to its teacher.
 | a 2.03B Llama with random weights | 1,024 | 284 s | 24.1 GiB, of which 15 were there before |
 
 The first form compared gradients on 2 rows and evaluated 3, and took 25 s at 512 tokens. About 4 s is the extra export.
+
+That form also took over 200 s at 2,048 tokens. Now one pass of ours serves both modes, a budget of operations sets the rows, only a
+sample of the output is compared, and spilled activations are read back instead of mapped. These changes were measured only together,
+one run each, on shared cores:
+
+| Model | Tokens in a row | Cores | Load on 32 cores | The check | CPU time | Peak memory |
+|---|---|---|---|---|---|---|
+| SmolLM2-135M | 128 | 4 | 18, and 51 | 9.4 s, and 10.0 s | 22 s | 2.5 GiB |
+| SmolLM2-135M | 512 | 4 | 51 | 29.9 s | 57 s | 3.0 GiB |
+| SmolLM2-135M | 2,048 | 2 | 27 | 50.9 s | 89 s | 6.5 GiB |
+| SmolLM2-135M | 2,048 | 4 | over 50 | stopped after 75 s, with the import | | |
+| a 1.98B Llama with random weights, told that its host has 31 GiB | 2,048 | 3 | 18 to 62 | 513 s | 952 s | 21.9 GiB |
+
+So the aim of 15 s was met only for short rows. One row of 2,048 tokens is about 3 TFLOP on each side, and a shorter row would check
+another graph than the one that trains. Sixteen idle cores might come near 15 s, but that is a projection.
 
 **False alarms on the way.** Refusing `is_compiling()` in every frame refused Llama, whose kernel wrappers ask it: installed packages are now
 exempt, and the comparison covers them. Exporting a bfloat16 module after its weights were widened gave other nodes. Export leaves fake tensors
