@@ -1,4 +1,4 @@
-"""The public names, for type checkers and editors. `__init__.py` imports each at its first use."""
+"""The public names, one a line. Type checkers read this, and so does `__init__.py`."""
 
 from samebits import data as data
 from samebits import models as models
@@ -44,11 +44,11 @@ from samebits.errors import SamebitsError as SamebitsError
 from samebits.errors import Unavailable as Unavailable
 from samebits.exporting.export import export as export
 from samebits.exporting.provenance import verify_export as verify_export
-from samebits.inference import evaluate as evaluate
-from samebits.inference import generate as generate
-from samebits.inference import load as load
-from samebits.inference import predict as predict
-from samebits.inference import score as score
+from samebits.inference.evaluation import evaluate as evaluate
+from samebits.inference.generation import generate as generate
+from samebits.inference.loaded import load as load
+from samebits.inference.prediction import predict as predict
+from samebits.inference.scoring import score as score
 from samebits.job import Job as Job
 from samebits.models import LoRA as LoRA
 from samebits.models import from_torch as from_torch

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
+from samebits import predict
 from samebits.errors import Refused
-from samebits.inference import predict
 from tests.data.writers import some_tokens
 from tests.inference.runs import classifier_run, points, training_logits
 

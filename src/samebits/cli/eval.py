@@ -8,7 +8,7 @@ import msgspec
 from samebits.cli import model_options, options
 from samebits.cli.bar import progress
 from samebits.data.table import TokenType
-from samebits.inference import Score, evaluate
+from samebits.inference.evaluation import Score, evaluate
 
 
 @click.command()

@@ -9,7 +9,8 @@ import msgspec
 
 from samebits.cli import model_options, options
 from samebits.errors import Refused
-from samebits.inference import Completion, LoadedModel, generate, load
+from samebits.inference.generation import Completion, generate
+from samebits.inference.loaded import LoadedModel, load
 from samebits.inference.prompts import Prompt
 
 _Chat = list[dict[str, str]]

@@ -11,7 +11,7 @@ from samebits.cli import model_options
 from samebits.cli.bar import progress
 from samebits.data.documents import Passage, passages
 from samebits.errors import Refused
-from samebits.inference import score
+from samebits.inference.scoring import score
 from samebits.text import printable
 
 
