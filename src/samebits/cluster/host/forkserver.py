@@ -50,15 +50,13 @@ from samebits.transport.pipes import Pipe
 Report = Ready | Stepped | Stopping | Written
 
 
-class Secret(Struct, frozen=True):
-    value: bytes
+class Start(Struct, frozen=True):
+    """The protocol's `action`, with what the ranks compute and the settings that they need."""
 
-
-class Recipe(Struct, frozen=True):
-    """What the next ranks compute, and the settings that they need."""
-
+    action: StartRanks
     change: Change
     cluster: Cluster
+    secret: bytes
 
 
 class Wake(Struct, frozen=True):
@@ -95,9 +93,8 @@ class ForkServer:
     ) -> None:
         self.closed = False
         self._loop, self._job, self._store, self._cluster = loop, job, store, cluster
-        self._first_job, self._listeners = job, listeners
+        self._listeners = listeners
         self._agent = Pipe(loop, sock, self._obey, self._close)
-        self._secret = b""
         self._orders = SharedOrders()
         self._disk_wait = cluster.timeout / 3  # twice in a start, which peers give a time-out
         self._held = [HeldFiles(), HeldFiles()]
@@ -116,18 +113,14 @@ class ForkServer:
         for child_monitor in self._child_monitors:
             child_monitor.check()
 
-    def _obey(self, message: Secret | Recipe | StartRanks | Orders | KillRanks | Wake) -> None:
+    def _obey(self, message: Start | Orders | KillRanks | Wake) -> None:
         match message:
-            case Secret():
-                self._secret = message.value
-            case Recipe():
-                self._job, self._cluster = message.change.applied(self._first_job), message.cluster
-            case StartRanks():
+            case Start():
                 try:
                     self._start(message)
                 except Exception as error:
                     failure = Failure.of(processes.portable(error, "The fork server"))
-                    self._agent.send(Trouble(message.plan.generation, "error", failure, self._step))
+                    self._agent.send(Trouble(self._generation, "error", failure, self._step))
             case Orders():
                 self._orders.post(message)
                 if message.stalls > self._stalls:
@@ -138,27 +131,29 @@ class ForkServer:
                 for child in self._children:
                     child.signal(signal.SIGCONT)
 
-    def _start(self, start: StartRanks) -> None:
-        plan, loop, began = start.plan, self._loop, time.perf_counter()
+    def _start(self, message: Start) -> None:
+        start, loop, began = message.action, self._loop, time.perf_counter()
+        plan, self._cluster = start.plan, message.cluster
+        self._step, self._generation, self._stalls = plan.step, plan.generation, 0
+        job = message.change.applied(self._job)
         if self._children:  # they would write into the next ranks' activations
             self._kill()
-        self._step, self._generation, self._stalls = plan.step, plan.generation, 0
         self._orders = SharedOrders()
         self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
-        memory = HostMemory(self._job.spec, layout, start.host, self._speeds, self._kept)
+        memory = HostMemory(job.spec, layout, start.host, self._speeds, self._kept)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         context = RankContext(
-            self._job,
+            job,
             self._store,
             self._cluster,
-            self._secret,
+            message.secret,
             plan,
             layout,
             start.host,
             memory,
             self._orders,
-            Holding(slots, self._job.spec, plan, layout, start.host),
+            Holding(slots, job.spec, plan, layout, start.host),
             began,
         )
         ranks = layout.ranks_on(start.host)

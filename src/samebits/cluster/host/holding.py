@@ -62,9 +62,13 @@ class Holding:
         else:
             room = _unused_memory(spec, layout, host, host_shapes(plan.hosts)[host].memory)
         part = checkpoint_part(spec, layout, host)
-        both_fit = max(self.loaded.nbytes, part) + part <= room
-        self._turns = cycle([other] * both_fit + [self.loaded] * (part <= room))
-        self._most_loaded = room - part * both_fit
+        if max(self.loaded.nbytes, part) + part <= room:
+            turns, self._most_loaded = [other, self.loaded], room - part
+        elif part <= room:
+            turns, self._most_loaded = [self.loaded], room
+        else:
+            turns, self._most_loaded = [], room
+        self._turns = cycle(turns)
 
         self._manifest, self._manifest_read = processes.memory_file(), Barriers([1])
         weakref.finalize(self, os.close, self._manifest)

@@ -88,7 +88,7 @@ class Host:
         self._result: m.Outcome | m.Failure | None = None
         self._secret = b""
         self._plan: m.GenerationPlan | None = None
-        self._committed = self._saved = self._stepped = 0
+        self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
         self._starting: m.StartRanks | None = None  # while the amended job is being opened
@@ -131,7 +131,6 @@ class Host:
     def _begin(self, secret: bytes) -> None:
         launch, job = self._launch, self._launch.job
         self._secret = secret
-        self._pipe.send(forkserver.Secret(secret))
         self._channel = ControlChannel(
             self._loop, self._listener, secret, 2 * self._timeout, self._events.append, self._tell
         )
@@ -212,11 +211,6 @@ class Host:
             case m.Orders():
                 self._pipe.send(action)
             case m.Show(news):
-                if isinstance(news, m.GenerationPlan):
-                    self._committed = self._saved = news.step
-                elif isinstance(news, m.Committed):
-                    self._committed = news.records[-1].step if news.records else self._committed
-                    self._saved = news.saved or self._saved
                 self._tell(news)
             case m.Exit(result):
                 self._result = result
@@ -244,8 +238,8 @@ class Host:
         if isinstance(change, m.Failure):
             self._events.append(m.Trouble(plan.generation, "error", change, plan.step))
             return
-        self._pipe.send(forkserver.Recipe(change, (self._agent or self._launch).settings.cluster))
-        self._pipe.send(start)
+        cluster = (self._agent or self._launch).settings.cluster
+        self._pipe.send(forkserver.Start(start, change, cluster, self._secret))
 
     def _in_background(self, work: Callable[[], Any], then: processes.Tell) -> None:
         processes.in_background(lambda: self._loop.soon(partial(then, work())), self._loop.throw)
@@ -274,7 +268,6 @@ class Host:
         self._server.end()
         self._pipe.close()
         self._adopt(self._respawn())
-        self._pipe.send(forkserver.Secret(self._secret))
 
     def _end_server(self) -> None:
         """Let the fork server collect its ranks, so that none is left when the caller goes on."""
@@ -303,7 +296,8 @@ class Host:
             self._give_up()
 
     def _give_up(self) -> None:
-        self._result = self._result or m.Outcome(self._committed, self._saved, "stopped")
+        """The launcher knows from the news how far the run has got."""
+        self._result = self._result or m.Outcome(0, 0, "stopped")
 
     def _say_farewell(self) -> None:
         if self._agent:
