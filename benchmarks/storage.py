@@ -72,7 +72,9 @@ def checkpoints(base, gib, repeats):
             blocks = [(id, list(saved[:, id])) for id in range(count)]
             seconds, shards = timed(store.write_shards, run, 1, 1, 0, blocks)
             rates["save"].append(size / seconds)
-            manifest = store.read_manifest(run, store.write_manifest(run, "", 1, 1, "", shards))
+            manifest = store.read_manifest(
+                run, store.write_manifest(run, store.Manifest("", 1, 1, "", shards))
+            )
             forget(folder)
             wanted = {id: list(loaded[:, id]) for id in range(count)}
             rates["load"].append(size / timed(store.read_blocks, run, manifest, wanted)[0])

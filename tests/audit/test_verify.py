@@ -5,7 +5,16 @@ import pytest
 
 import samebits
 from samebits.spec import Spec
-from samebits.store import Generation, Retired, RunLog, Saved, Steps, write_manifest, write_shards
+from samebits.store import (
+    Generation,
+    Manifest,
+    Retired,
+    RunLog,
+    Saved,
+    Steps,
+    write_manifest,
+    write_shards,
+)
 from samebits.store.contents import CheckpointReader
 from tests.audit.runs import command, contents, rewrite, with_step
 from tests.store.writer import flip
@@ -71,7 +80,9 @@ def test_the_digest_is_recomputed_from_the_bytes(run):
     shards = write_shards(log.store, 12, 2, 0, list(enumerate(arrays)))
     log.append(Generation(2, "a", (), log.state.latest))
     spec = log.state.start.spec
-    log.append(Saved(write_manifest(log.store, spec, 12, 2, log.state.latest.digest, shards)))
+    log.append(
+        Saved(write_manifest(log.store, Manifest(spec, 12, 2, log.state.latest.digest, shards)))
+    )
     (problem,) = samebits.verify(run).problems
     assert "step-000000012-gen-000002 holds a state with digest" in problem
 

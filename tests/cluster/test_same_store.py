@@ -10,7 +10,7 @@ import pytest
 
 import samebits
 from samebits.errors import Unavailable
-from samebits.store import open_store, to_retire, write_manifest, write_shards
+from samebits.store import Manifest, open_store, to_retire, write_manifest, write_shards
 from tests.cluster.real import Run, kill, session
 
 
@@ -60,7 +60,7 @@ def test_train_on_a_copy_of_a_live_run_trains_the_copy_alone(run, tmp_path):
 def test_a_shard_that_is_not_in_the_directory_is_never_committed(tmp_path):
     shards = write_shards(open_store(tmp_path / "copy"), 1, 1, 0, [(0, [np.ones(4, np.float32)])])
     with pytest.raises(Unavailable, match="has lost"):
-        write_manifest(open_store(tmp_path / "run"), "0" * 64, 1, 1, "0" * 64, shards, 1)
+        write_manifest(open_store(tmp_path / "run"), Manifest("0" * 64, 1, 1, "0" * 64, shards), 1)
 
 
 def test_a_backup_that_is_restored_under_live_hosts_keeps_a_whole_log(run, tmp_path):

@@ -7,6 +7,7 @@ import pytest
 
 from samebits.errors import Damaged, Refused
 from samebits.store import (
+    Manifest,
     RunLog,
     Saved,
     collect_garbage,
@@ -45,7 +46,7 @@ def test_a_large_share_is_cut_into_files(store):
     state = np.random.default_rng(0).integers(0, 2**32, (40, 1 << 17), np.uint32)
     written = write_shards(store, 1, 1, 0, [(id, [row]) for id, row in enumerate(state)])
     assert [len(shard.blocks) for shard in written] == [32, 8]
-    manifest = read_manifest(store, write_manifest(store, "", 1, 1, "", written))
+    manifest = read_manifest(store, write_manifest(store, Manifest("", 1, 1, "", written)))
     back = np.zeros_like(state)
     read_blocks(store, manifest, {id: [row] for id, row in enumerate(back)})
     assert np.array_equal(back, state)

@@ -8,7 +8,7 @@ import pytest
 
 import samebits
 from samebits.errors import Unavailable
-from samebits.store import Ended, Rewound, RunLog, open_store, write_manifest
+from samebits.store import Ended, Manifest, Rewound, RunLog, open_store, write_manifest
 from samebits.store.log import skip_damage
 from samebits.store.records import entry_name
 from samebits.store.shards import write_shards
@@ -58,7 +58,7 @@ def test_a_shard_that_a_bucket_has_forgotten_is_never_committed(s3_url):
     (shard,) = write_shards(store, 1, 1, 0, [(0, [np.ones(4, np.float32)])])
     store.delete(shard.name)  # MinIO lost power just after it acknowledged this, and came back.
     with pytest.raises(Unavailable, match="has lost"):
-        write_manifest(store, "0" * 64, 1, 1, "0" * 64, [shard], 1)
+        write_manifest(store, Manifest("0" * 64, 1, 1, "0" * 64, [shard]), 1)
 
 
 @pytest.mark.parametrize("slot", ["empty", "taken by another"])

@@ -6,6 +6,7 @@ from samebits.results.record import StepRecord
 from samebits.store import (
     Generation,
     Host,
+    Manifest,
     Retention,
     Retired,
     RunLog,
@@ -80,7 +81,9 @@ class Writer:
 
     def manifest(self, step, shards):
         spec, digest = self.log.state.start.spec, record_of(step).digest
-        return write_manifest(self.store, spec, step, self.generation, digest, shards, BLOCKS)
+        return write_manifest(
+            self.store, Manifest(spec, step, self.generation, digest, shards), BLOCKS
+        )
 
     def save(self, *steps):
         for step in steps:

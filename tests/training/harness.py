@@ -11,7 +11,7 @@ from samebits.layout.layout import Layout
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.reference.trainer import Reference
 from samebits.results import digest
-from samebits.store import open_store, read_manifest, write_manifest
+from samebits.store import Manifest, open_store, read_manifest, write_manifest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker
@@ -115,7 +115,9 @@ def reference(job, steps):
 def commit(job, folder, step, step_digest, shards_by_rank, generation=1):
     shards = [shard for shards in shards_by_rank for shard in shards]
     store = open_store(folder)
-    return folder, write_manifest(store, job.spec.hash, step, generation, step_digest, shards)
+    return folder, write_manifest(
+        store, Manifest(job.spec.hash, step, generation, step_digest, shards)
+    )
 
 
 def _bytes(blocks):

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from samebits.errors import Diverged
-from samebits.store import Store, read_blocks, read_manifest, shards, write_manifest
+from samebits.store import Manifest, Store, read_blocks, read_manifest, shards, write_manifest
 from samebits.store.directory import Directory
 from samebits.zero import snapshot as snapshots
 from samebits.zero.snapshot import SHARDS_A_HOST, Snapshot, upload_slots
@@ -61,7 +61,7 @@ def snapshot_of(state, check=lambda: None, room=None):
 
 
 def loaded(store, written):
-    manifest = read_manifest(store, write_manifest(store, "", 1, 1, "", written, PARTS))
+    manifest = read_manifest(store, write_manifest(store, Manifest("", 1, 1, "", written), PARTS))
     state = np.zeros((PARTS, 2, 100), np.float32)
     read_blocks(store, manifest, {id: list(each) for id, each in enumerate(state)})
     return state.tobytes()

@@ -4,10 +4,10 @@ Shards and manifests count for nothing until a log entry names them, so a crash 
 either the old checkpoint or the new one, and at worst garbage, which is collected later.
 """
 
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator
 from typing import Any
 
-from msgspec.structs import astuple
+from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.checkpoints import Manifest, manifest_name, problem_with
@@ -58,31 +58,23 @@ def commit_checkpoint(
     write = next(protocol)
     while not isinstance(write, RunState):
         if isinstance(write, Manifest):
-            write = protocol.send(write_manifest(log.store, *astuple(write)))
+            write = protocol.send(write_manifest(log.store, write))
         else:
             append(write)
             write = protocol.send(log.state)
     collect_garbage(log.store, write)
 
 
-def write_manifest(
-    store: Store,
-    spec: str,
-    step: int,
-    generation: int,
-    digest: str,
-    shards: Iterable[Shard],
-    blocks: int | None = None,
-) -> Checkpoint:
-    """Stores the manifest of durable `shards`, which must hold each of `blocks` blocks once."""
-    ordered = tuple(sorted(shards, key=lambda shard: (shard.rank, shard.part)))
-    manifest = Manifest(spec, step, generation, digest, ordered)
+def write_manifest(store: Store, manifest: Manifest, blocks: int | None = None) -> Checkpoint:
+    """Stores the manifest of durable shards, which must hold each of `blocks` blocks once."""
+    ordered = sorted(manifest.shards, key=lambda shard: (shard.rank, shard.part))
+    manifest, step = replace(manifest, shards=tuple(ordered)), manifest.step
     if problem := problem_with(manifest, blocks):
         raise Incomplete(f"The checkpoint of step {step} can't be committed: {problem}.")
     data, hash = encode_hashed(manifest, CHECKPOINT_FORMAT)
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
-    checkpoint = Checkpoint(step, generation, digest, hash)
+    checkpoint = Checkpoint(step, manifest.generation, manifest.digest, hash)
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
     if lost := _missing(store, manifest):

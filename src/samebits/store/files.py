@@ -1,5 +1,6 @@
 """The store as the rest of samebits sees it: files by name, with retries, on any backend."""
 
+import copy
 import errno
 import math
 import os
@@ -48,14 +49,14 @@ class Store:
         if backend is not None:
             self.backend = backend
 
-    def __reduce__(self) -> tuple[type["Store"], tuple[str, float], dict[str, Any]]:
-        state = {"_accepted": set(self._accepted), "timeout": self.timeout}
-        return Store, (self.url, self.patience), state
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy opens a backend of its own."""
+        return {name: value for name, value in vars(self).items() if name != "backend"}
 
     def known_to_work(self, patience: float) -> "Store":
         """This store for a process that starts after its host has used it. Rejections may pass."""
-        store = Store(self.url, patience)
-        store._accepted, store.timeout = {"read", "write", "list"}, self.timeout
+        store = copy.copy(self)
+        store.patience, store._accepted = patience, {"read", "write", "list"}
         return store
 
     @cached_property

@@ -3,7 +3,7 @@
 import time
 from typing import Any
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.messages import Failure
@@ -63,10 +63,7 @@ class StoreClient:
             case requests.Append(slot, entry):
                 return self._append(entry) if self._log.state.entries == slot else None
             case requests.WriteManifest(manifest):
-                spec_hash, step, generation, digest, shards = astuple(manifest)
-                return write_manifest(
-                    self._store, spec_hash, step, generation, digest, shards, self._blocks
-                )
+                return write_manifest(self._store, manifest, self._blocks)
             case requests.ChooseLayout(choose):
                 return choose()
             case requests.CollectGarbage(state):
