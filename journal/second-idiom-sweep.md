@@ -36,4 +36,4 @@ weights, 3 hosts that resumed as 2 with TP gave the records of one process in al
 
 - A sum over weights that add up to 0 was divided by 1 and applied. It now counts as not finite.
 - With integer sums, weights near 1e-7 and no weight in the first leaf, every gradient rounded to 0 and the quanta never changed. The held-out loss
-  stayed at 0.494, against 0.073 with float32 sums. The cause is the first quantum's fallback, and this sweep left it as it was.
+  stayed at 0.494, against 0.073 with float32 sums. The first quanta now come from the first leaf that has a gradient, and it reaches 0.073 too.
