@@ -1,6 +1,8 @@
-"""One rank's owner side: the sharded step, from the summed gradient to the new weights.
+"""One rank's step. This is its owner side: from the summed gradient to the new weights.
 
-Forward and backward are in `training.compute`. With `train.delay` they run a step ahead of this.
+Forward and backward are in `training.compute`. With `train.delay` they run a step ahead of this
+side, so step t + 2 reads weights from step t's update: the master weights, moved on by that
+update's change. Odd and even steps then each have a working copy, and a `turn` says which.
 """
 
 import math
@@ -85,7 +87,8 @@ class Worker:
             spec, layout, memory, mesh, self._replica, self.optimizer, self._totals
         )
         self._snapshot: Snapshot | None = None
-        self._step = self._allowed = 0  # the last that is applied, and that may be computed
+        self._step = 0  # the last that is applied
+        self._allowed = 0  # the last whose passes may begin
         self._holds_masters = False  # in a working copy, in place of the weights that a step reads
 
     def initialize(self) -> str:
@@ -113,7 +116,8 @@ class Worker:
         """
         began, compute = time.perf_counter(), self.compute
 
-        # 1. Forward and backward, with the reduce-scatter behind them.
+        # 1. Forward and backward, with the reduce-scatter behind them. With a delay, this step's
+        # began in the last call, and the next step's go on through the rest of this one.
         self._allow_through(step + self._delay)
         self._checks.work_on(step)
         ours = compute.passes(step)
@@ -149,7 +153,7 @@ class Worker:
     def evaluate(self, dataset: Dataset, batches: int) -> metrics.Metrics:
         """The loss and metrics, without dropout, over the rows of the first `batches` batches."""
         if self._delay and not self._holds_masters:
-            self._share(self._step, later=None)
+            self._all_gather_now(self._step, later=None)
             self._holds_masters = True
         score = partial(self._replica.score, dataset, batches, self._step)
         ours = self.compute.between_passes(score)
@@ -162,7 +166,7 @@ class Worker:
 
     def snapshot(self) -> Snapshot:
         """The owned blocks as they are now, whatever steps are taken before it is written."""
-        self._detach()
+        self._detach_snapshot()
         blocks = sorted((block.id, arrays) for block, arrays in self.optimizer.blocks())
         ranks = self.layout.ranks[self._memory.host]
         check, slots = self.optimizer.check_all, self._memory.upload_slots
@@ -177,6 +181,7 @@ class Worker:
         self._totals.all_reduce(Totals("the end", self.rank))
 
     def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:
+        """Agree on the digest of the state after `step`, and fill the working copies from it."""
         self._step = self._allowed = step
         all_gather = self._all_gather_for(step + 1)
         buckets = all_gather.expect(step)
@@ -194,7 +199,7 @@ class Worker:
             self.optimizer.write_copy(bucket, self._memory.turn_of(step + 1), later=0)
             all_gather.send(bucket, step)
         if self._delay:
-            self._share(step + 2, later=1)
+            self._all_gather_now(step + 2, later=1)
             self._all_gather_for(step + 2).wait_for_all()  # only one copy awaits the frozen weights
         return found
 
@@ -203,7 +208,7 @@ class Worker:
         if self._step == 0 and isinstance(self.compute, ClaimedCompute):
             self._set_first_quanta(self.compute)
         elif self._holds_masters:
-            self._share(self._step + 2, later=1)
+            self._all_gather_now(self._step + 2, later=1)
         self._holds_masters = False
         # A replay may run past the spec's last step, but no work is done ahead for that.
         last = max(min(last, self._spec.train.steps), self._step + 1)
@@ -220,12 +225,12 @@ class Worker:
             return self._totals.all_reduce(Totals(f"leaf {leaf}", self.rank, peaks=peaks)).peaks
 
         first = quanta.first(self._spec.graph, map(peaks_of, range(self._spec.leaves(1))))
-        self._detach()
+        self._detach_snapshot()
         self.optimizer.set_quanta(first)
         for later in range(1 + self._delay):
-            self._share(1 + later, later)
+            self._all_gather_now(1 + later, later)
 
-    def _share(self, step: int, later: int | None) -> None:
+    def _all_gather_now(self, step: int, later: int | None) -> None:
         """An all-gather apart from any update, into the working copy that `step` reads.
 
         `later` is as in `ShardedOptimizer.write_copy`.
@@ -273,7 +278,7 @@ class Worker:
     ) -> digest.Partial:
         """Each bucket's weights leave as soon as they are written, the first layers' first."""
         step, layout = decision.step, self.layout
-        self._detach()
+        self._detach_snapshot()
         if decision.applies and self._memory.matrices.homes:
             with self._span("orthogonalize"):
                 self._matrices.run(step, partial(self.optimizer.write_direction, decision))
@@ -304,7 +309,8 @@ class Worker:
             metrics=found | metrics.of_saturation(total.saturated, decision.grad_norm),
         )
 
-    def _detach(self) -> None:
+    def _detach_snapshot(self) -> None:
+        """Before the state changes, a save that is under way copies what it has yet to write."""
         if self._snapshot:
             with self._span("save wait"):
                 self._snapshot.detach()

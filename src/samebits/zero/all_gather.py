@@ -37,7 +37,9 @@ FEWEST_RUNS = 8
 
 def sent_bytes(info: ParameterInfo) -> int:
     """About what each host gets of a parameter in each step."""
-    return info.trainable * int(info.copy_bytes * (WEIGHT_DIFFERENCES if info.downcast else 1))
+    if not info.trainable:
+        return 0
+    return int(info.copy_bytes * (WEIGHT_DIFFERENCES if info.downcast else 1))
 
 
 def runs_of_buckets(sizes: Sequence[float], owners: int) -> list[list[int]]:
@@ -240,7 +242,8 @@ class WeightAllGather:
         def needed_on(host: int, run: list[int], owner: int) -> dict[int, list[Piece]]:
             return {at: pieces for at in run if (pieces := partition.needed_on(host, at, owner))}
 
-        frozen, coded = [] if turn else [[len(self.own) - 1]], not mesh.loopback
+        coded = not mesh.loopback
+        frozen = [[len(self.own) - 1]] if turn == 0 else []  # the other copy shares these weights
         for run in (*frozen, *runs_of_buckets(_bucket_bytes(partition), layout.size)):
             messages: dict[tuple[str, ...], Message] = {}  # hosts that need the same share one
             for host, relay in relays.items():
@@ -261,10 +264,10 @@ class WeightAllGather:
 
         Nothing can arrive before the step's totals are all-reduced, so no weight in use changes.
         """
-        frozen = len(self.own) - 1
-        # Forward needs the last bucket first. Frozen weights are sent only once, for all copies.
-        buckets = list(reversed(range(frozen if self._rounds or self._turn else frozen + 1)))
         at_first = not self._rounds
+        buckets = list(reversed(range(len(self.own) - 1)))  # in the order that forward needs them
+        if at_first and self._turn == 0:  # Frozen weights are sent only once, for all copies.
+            buckets.insert(0, len(self.own) - 1)
         self._rounds += 1
         self._awaited = set(buckets)
         for bucket in buckets:

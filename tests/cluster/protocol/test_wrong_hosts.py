@@ -118,7 +118,7 @@ def test_a_finding_outlives_the_leader_that_first_heard_it():
     world = checked()
     bad = pick(world, "member")
     world.wrong[bad.address] = 0
-    world.run(TIMEOUT, lambda: any(host.agent._member._finding for host in world.hosts))
+    world.run(TIMEOUT, lambda: any(host.agent._follower._finding for host in world.hosts))
     world.wrong[bad.address] = None  # It never errs again.
     world.fail_store("down", TIMEOUT, world.leader)
     world.run(1)

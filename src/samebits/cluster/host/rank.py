@@ -63,11 +63,15 @@ class SharedOrders:
         self._counters.set(self.STOP, orders.stop)
         self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
 
-    def flags_for(self, step: int, snapped: int) -> int:
-        """Wait for leave to take `step`, and give this rank's flags."""
+    def flags_for(self, step: int, last_saved: int) -> int:
+        """Wait until the leader allows `step`, and give this rank's flags.
+
+        Orders reach hosts at different times, so ranks act only on the all-reduced flags.
+        """
         self._counters.wait(self.LIMIT, step)
-        get = self._counters.get
-        return SAVE * (get(self.SAVE) > snapped) | STOP * get(self.STOP)
+        save = SAVE if self._counters.get(self.SAVE) > last_saved else 0
+        stop = STOP if self._counters.get(self.STOP) else 0
+        return save | stop
 
 
 class RankContext(msgspec.Struct, frozen=True):
@@ -149,11 +153,11 @@ class Rank:
             worker.initialize()
         self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
-        snapped = plan.step
+        last_saved = plan.step
 
         def take_step(step: int) -> StepPart:
             with span("step", step=step):
-                flags = context.orders.flags_for(step, snapped)
+                flags = context.orders.flags_for(step, last_saved)
                 return worker.step(step, flags, plan.evaluation.has_norms(step))
 
         steps = range(plan.step + 1, plan.until + 1)
@@ -170,7 +174,7 @@ class Rank:
                 tracer.finish()
             if last or part.flags & SAVE or plan.saves_at(step):
                 self._save(worker, step, last)
-                snapped = step
+                last_saved = step
             if last:
                 return
 

@@ -18,8 +18,8 @@ class Agent:
 
     def __init__(self, setup: Setup) -> None:
         self._context = Context(setup)
-        self._member = Follower(self._context)
-        self._election = Election(self._context, self._member)
+        self._follower = Follower(self._context)
+        self._election = Election(self._context, self._follower)
         self.tick = self._context.beat / 2
 
     @property
@@ -60,11 +60,11 @@ class Agent:
             leader.advance()
         self._election.advance()
         if not self._election.farewell:
-            self._member.advance()
+            self._follower.advance()
 
     def _exit(self) -> None:
-        self._member.halt()
-        self._member.tell(m.Bye())
+        self._follower.halt()
+        self._follower.tell(m.Bye())
 
     def _dispatch(self, event: Event) -> None:
         match event:
@@ -77,9 +77,9 @@ class Agent:
                     self._election.leader.membership.on_gone(address)
                 self._election.on_gone(address)
             case m.Terminate():
-                self._member.leave()
+                self._follower.leave()
             case _:
-                self._member.on_ranks(event)
+                self._follower.on_ranks(event)
 
     def _on_envelope(self, envelope: m.Envelope) -> None:
         context, election = self._context, self._election
@@ -91,7 +91,7 @@ class Agent:
         election.on_message(envelope)
         if isinstance(body, m.Probe):
             election.look_now()
-        if sender != self._member.leader:
+        if sender != self._follower.leader:
             return
         match body:
             case m.Resign():
@@ -103,4 +103,4 @@ class Agent:
             case m.OtherStore(url):
                 election.on_other_store(sender, url)
         if election.same_protocol or isinstance(body, m.Dismiss):
-            self._member.on_leader(body)
+            self._follower.on_leader(body)

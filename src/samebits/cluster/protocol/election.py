@@ -21,11 +21,11 @@ from samebits.store.lease import Lease
 
 
 class Election:
-    """Quiet while the member hears a leader. `leader` is set while this host holds the lease."""
+    """Quiet while the follower hears a leader. `leader` is set while this host holds the lease."""
 
-    def __init__(self, context: Context, member: Follower) -> None:
+    def __init__(self, context: Context, follower: Follower) -> None:
         self._context = context
-        self._member = member
+        self._follower = follower
         self.leader: Leader | None = None
         self.farewell: m.Result | None = None  # what to exit with, once the lease is released
         self._exit_at = 0.0
@@ -85,7 +85,7 @@ class Election:
 
     def stand_aside(self) -> None:
         """Neither follow nor lead until the log has been read again."""
-        self._member.unfollow()
+        self._follower.unfollow()
         self._log_read_for, self._look_at = None, self._context.now + self._context.beat
 
     def look_now(self) -> None:
@@ -93,9 +93,9 @@ class Election:
 
     def vacate(self, holder: str, resign: m.Resign) -> None:
         """`holder` no longer leads, so there is no need to wait for its lease to lapse."""
-        if holder != self._member.leader:
+        if holder != self._follower.leader:
             return
-        self._member.unfollow()
+        self._follower.unfollow()
         self._vacated, self._cause = holder, resign.cause
         self._look_at = self._context.now
         if resign.hold:
@@ -115,13 +115,13 @@ class Election:
             return
         elif self.leader:
             self._hold(self.leader)
-        elif context.asking("log") or self._member.silence <= 2 * context.beat:
+        elif context.asking("log") or self._follower.silence <= 2 * context.beat:
             return
         elif self._log_read_for is None:
             if context.now >= self._look_at:
                 context.ask(ReadLog(), self._on_log)
         elif context.now >= self._look_at:
-            news_due = context.timeout < self._member.silence < 2 * context.timeout
+            news_due = context.timeout < self._follower.silence < 2 * context.timeout
             self._look_at = context.now + context.beat * (0.9 if news_due else 2)
             context.ask(ReadLease(), self._on_lease)
 
@@ -145,7 +145,10 @@ class Election:
         """A host with nothing to do leaves before it has written anything."""
         context, (state, other_spec) = self._context, answer
         self._log_read_for, self._look_at = self._lease.number, context.now
-        self._member.step, self._member.saved = state.step, state.latest.step if state.latest else 0
+        self._follower.step, self._follower.saved = (
+            state.step,
+            state.latest.step if state.latest else 0,
+        )
         outcome = context.setup.release(state, context.setup.last_step)
         if result := context.failure_in(state, other_spec) or outcome:
             context.finish(result)
@@ -178,10 +181,10 @@ class Election:
         self._note(lease)
         if lease.holder != self._vacated:
             self._vacated = None  # It may yet come back and hold the lease again.
-        if self._member.silence <= 2 * context.beat:
+        if self._follower.silence <= 2 * context.beat:
             return
         # A slow store holds up renewals, so a heartbeat counts as much as one.
-        heard_at = context.now - self._member.silence
+        heard_at = context.now - self._follower.silence
         lapses_at = max(self._seen_at, heard_at) + context.timeout
         vacant = lease.released or lease.holder in (self._vacated, context.name)
         if not vacant and context.now < lapses_at:
@@ -203,10 +206,10 @@ class Election:
         """
         context = self._context
         if not lease.address:  # A command such as `rewind` holds it, so there is nobody to call.
-            self._member.unfollow()
+            self._follower.unfollow()
             return
         self.same_protocol = lease.protocol == context.terms.protocol
-        self._member.follow(lease.holder, lease.address)
+        self._follower.follow(lease.holder, lease.address)
         patience = 2 * context.timeout if context.generation else 0.0
         if not self.same_protocol and self._seen_at > self._held_from + patience:
             lines = [*conflicts(m.Terms(lease.protocol), context.terms, True)]
@@ -248,7 +251,7 @@ class Election:
         cause = f"the leader {deposed} fell silent" if lapsed else self._cause
         self.leader = Leader(context, cause, deposed, self._yielded_in == context.generation)
         self.same_protocol = True
-        self._member.follow(context.name, context.setup.me.address)
+        self._follower.follow(context.name, context.setup.me.address)
         for hello in self._callers.values():
             self.leader.on_message(hello)
 

@@ -159,16 +159,19 @@ class Leader:
     # Between generations.
 
     def _review(self, monitor: GenerationMonitor) -> None:
+        """Every host has ended its ranks. End the job, or dismiss the hosts at fault and go on."""
         self._monitor = None
         progressed = monitor.tracker.committed > monitor.tracker.plan.step
         self._fruitless = 0 if progressed else self._fruitless + 1
-        self._start_at = self._context.now + self._context.beat * (self._fruitless > QUICK_RETRIES)
+        self._start_at = self._context.now
+        if self._fruitless > QUICK_RETRIES:
+            self._start_at += self._context.beat
         tracker, state = monitor.tracker, self._log.state
         if differing := tracker.differing:
             if not self._void(partial(wrong_hosts.void_for_redo, differing, tracker.plan)):
                 self._end(wrong_hosts.advice_for_redo(differing, state))
             return
-        verdict = monitor.finding(state)
+        verdict = monitor.verdict(state)
         if verdict.end:
             self._end(verdict.end)
             return
@@ -337,7 +340,7 @@ class Leader:
         fault = state.checks.faults[-1]
         self._cause = fault.cause
         self._log.collect_later()
-        advice = f" {fault.advice}" * (bool(fault.hosts) and not fault.stops)
+        advice = f" {fault.advice}" if fault.hosts and not fault.stops else ""
         notice = m.Voided(fault.text + advice, fault.kept, state.latest.step if state.latest else 0)
         self._context.actions.append(m.Show(notice))  # This host may be about to stand aside.
         membership.tell_all(notice)

@@ -83,7 +83,7 @@ class GenerationMonitor:
             self.tracker.failure = failure
         self._own_trouble = m.Trouble(self.tracker.plan.generation, "error", failure, step)
 
-    def finding(self, state: RunState) -> Verdict:
+    def verdict(self, state: RunState) -> Verdict:
         """Once all have halted and said what they saw: what is to happen next."""
         tracker, lost = self.tracker, self._membership.losses
         if tracker.stopped and tracker.saved == state.boundary(tracker.plan.step):
@@ -106,9 +106,7 @@ class GenerationMonitor:
         more = f", and {len(losses) - 3} more hosts were lost" if len(losses) > 3 else ""
         cause = ", ".join(losses[:3]) + more or self._cause
         away = [name for name in tracker.workers if name in lost] or self._out_of_touch
-        if 2 * len(away) <= len(
-            tracker.plan.hosts
-        ):  # Otherwise the trouble is likely the leader's.
+        if 2 * len(away) <= len(tracker.plan.hosts):  # or the trouble is likely the leader's
             cause += self._policy.on_absence(away, "it lost touch with the leader again and again")
         return Verdict(cause)
 
@@ -187,7 +185,8 @@ class GenerationMonitor:
         leaving, joining = [], []
         for name, member in list(membership.members.items()):
             if name in self.tracker.workers or name == context.name:
-                leaving += [name] * member.pong.leaving
+                if member.pong.leaving:
+                    leaving.append(name)
             elif outcome := context.setup.release(state, member.pong.until, member.pong.leaving):
                 membership.dismiss(name, outcome)
                 continue

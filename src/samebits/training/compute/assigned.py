@@ -43,24 +43,24 @@ class AssignedCompute:
         )
         self._thread = ThreadPoolExecutor(1, "gradients")
         self._reducing: Future[int | None] | None = None
-        self._told: Subtrees = ()
+        self._next_subtrees: Subtrees = ()
         self._steps = 0
         replica.start_stealing()
         self.adopt(memory.even_assignment)
 
     def allow(self, step: int) -> None:
-        """Take the subtrees that rank 0 has told, or else even ones if the batch has a new size."""
+        """Take the subtrees from rank 0, or else even ones if the batch has a new size."""
         leaves = self._spec.leaves(step)
-        if self._told:
-            self.adopt(BatchAssignment(self._layout, leaves, self._told))
+        if self._next_subtrees:
+            self.adopt(BatchAssignment(self._layout, leaves, self._next_subtrees))
         elif leaves != self.assignment.root.size:
             self.adopt(BatchAssignment.even(self._layout, leaves))
-        self._told = ()
+        self._next_subtrees = ()
 
     def passes(self, step: int) -> Totals:
         replica, accumulator = self._replica, self._accumulator
         self._steps += 1
-        overlap = self._memory.tree.space.leaves_early(self._micro_batches)
+        overlap = self._memory.tree.space.ships_during_backward(self._micro_batches)
         self._reducing = self._thread.submit(self._reduce_behind, step) if overlap else None
         accumulator.begin(self._shipments, self._steps)
         programs = [replica.program(step, each.leaves.size) for each in self._micro_batches]
@@ -79,9 +79,9 @@ class AssignedCompute:
     def all_reduce(self, step: int, part: Totals) -> Totals:
         leaves = self._spec.leaves(step + 1)
         self._reduce_scatter.expect(leaves)  # which peers may send once they have these totals
-        together = self._rebalancing.step if self._steps else self._rebalancing.start
-        total = together(part, leaves)
-        self._told = total.subtrees
+        all_reduce = self._rebalancing.step if self._steps else self._rebalancing.start
+        total = all_reduce(part, leaves)
+        self._next_subtrees = total.subtrees
         return total
 
     def between_passes(self, function: Callable[[], Result]) -> Result:

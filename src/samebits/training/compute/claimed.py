@@ -62,7 +62,8 @@ class ClaimedCompute:
         self._shipping = ThreadPoolExecutor(1, "gradients")
         self._shipping.submit(sums.sums[mesh.rank].will_use)
         self._running: dict[int, Future[Totals]] = {}
-        self._pace, self._news = _Pace(), 0.0
+        self._pace = _Pace()
+        self._unreported = 0.0  # the last pass's seconds, until a claim has told rank 0
         self._halted, self._idle_since = threading.Event(), time.perf_counter()
 
     def allow(self, step: int) -> None:
@@ -117,6 +118,7 @@ class ClaimedCompute:
         self._idle_since = time.perf_counter()
         saturated = frozenset(name for name in flags if flags[name] & quanta.SATURATED)
         finite = not any(each & quanta.NOT_FINITE for each in flags.values())
+        # `reduce` fills in the sum of squares. None stands for a gradient that is not finite.
         return replace(part, squares="0" if finite else None, saturated=saturated)
 
     def _compute(self, step: int, leaf: int) -> tuple[PassResult, Answer]:
@@ -124,18 +126,21 @@ class ClaimedCompute:
         program, began = replica.program(step, 1), clock.seconds()
         replica.forward(program, step, leaves)
         self._stop_if_halted()
-        answer, turned = self._claim(step, busy=self._pace.backward), clock.seconds()
+        answer = self._claim(step, busy=self._pace.backward)
+        forward_ended = clock.seconds()
         offset = quanta.offset(leaf, self._spec.leaves(step))
         self._accumulator.begin_leaf(offset, is_last=lambda: answer() is None)
         result = replica.backward(program, step, leaves, self._accumulator)
         if self._pace.whole:  # The first pass also touches memory, and says little of the next.
-            self._news = clock.seconds() - began
-        self._pace = _Pace(clock.seconds() - turned, clock.seconds() - began)
+            self._unreported = clock.seconds() - began
+        self._pace = _Pace(clock.seconds() - forward_ended, clock.seconds() - began)
         return result, answer
 
     def _claim(self, step: int, busy: float) -> Answer:
-        news, self._news = self._news, 0.0
-        return self._claims.ask(step, busy, news)
+        """`busy` is how long this replica expects to go on with its present leaf."""
+        answer = self._claims.ask(step, busy, self._unreported)
+        self._unreported = 0.0
+        return answer
 
     def _wait_for(self, answer: Answer) -> int | None:
         self._stop_if_halted()

@@ -70,7 +70,7 @@ class GradientSpace:
         """The level that it writes, or None for the ring."""
         return None if micro_batch.streams and not self._alone else micro_batch.level
 
-    def leaves_early(self, micro_batches: Sequence[MicroBatch]) -> bool:
+    def ships_during_backward(self, micro_batches: Sequence[MicroBatch]) -> bool:
         """Whether to ship in another thread while they run, to free the ring or hide a link."""
         if self._alone or not micro_batches:
             return False
