@@ -68,6 +68,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Choosing a layout, and sharing work with a slow host](choosing-a-layout.md)
 - [Work finer than a row: handing over layers](handing-over-layers.md)
 - [What a step loses besides its slowest host](beyond-the-slowest-host.md)
+- [Cheaper bytes, with no bit changed](cheap-bytes.md)
 - [The cost model in `plan`](cost-model.md)
 - [Replicas take turns on the cores](taking-turns.md)
 - [What a host loses outside the passes](outside-the-passes.md)

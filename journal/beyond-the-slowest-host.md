@@ -146,3 +146,5 @@ Each change's own gain is below the noise of these runs, and wasn't measured.
 **Open.** Of the 1.3 ms that remain, the mesh's thread has 1.2 and the main thread 0.7, while the gradients' thread saves 0.6. We take the first for owners that add pair by pair as frames come, where 0.1.0 kept all 64 and added
 once. That is what bounds their memory, so only small buckets could wait. In bf16, S at 8 x 4 took 7, 8 and -3% longer than in 0.1.0, for a cause that we didn't find. M at 4 x 8 took 19 to 26% less time, but 13 to 16% more CPU time.
 With four threads a rank, S at 8 x 1 and M at 4 x 2 took 3 to 6% less time and 1 to 3% more CPU time, leaving out a pair in which 0.1.0's run was disturbed.
+
+[A later entry](cheap-bytes.md#small-jobs-on-one-machine) goes on from here.

@@ -103,3 +103,15 @@ running root mean square.
 Sums by the tree are now balanced by whole rows. With the mechanism went the cuts, the search, the event simulation of a step and the long ring for a replica's second subtree.
 `layout/timing.py` is a closed formula, and the balancer tries three assignments. It no longer undoes an assignment that turns out slower than predicted, since
 that guarded against the simulation's errors on pipelines. Of two hosts with equal quotas the faster now gets the larger subtree, where the lower number did.
+
+These are **simulated** steps of the real balancer on 64 hosts, in seconds: means of five draws of steps 3 to 12. The hosts replay measured speeds around 10 s a row, each subtree costs
+4 s of compute, and the link is 0.3 GB/s. The simulation shares its formula for the link with the balancer.
+
+| | Even | Balanced | Balanced, on times with those 4 s taken off |
+|---|--:|--:|--:|
+| 180 rows | 44.4 | 39.4 | 39.6 |
+| the same, with one host 1.7 and one 1.4 times as slow | 61.4 | 40.9 | 41.1 |
+| 63 rows | 18.4 | 18.1 | 18.1 |
+| the same, with those two hosts | 23.5 | 19.0 | 19.3 |
+
+A host with fewer rows looks slower, since its traffic costs as much. We expected that to keep rows from the hosts that happened to begin with few. The last column says that it doesn't matter, so it isn't corrected.

@@ -82,3 +82,5 @@ Three of the 2B model's layers, one row of 256 tokens on each of 4 hosts of one 
 
 The 11.97 and the 5.20 are of runs that another benchmark joined after two steps. Until then they took 8.2 and 8.8 s, and 3.6 and 3.2 s.
 The bytes include the weights and TCP's headers. The first buckets of each step go unpacked, and they are a larger part of this short model than of a deep one.
+
+Packing has since moved to C, and is always on between machines: see [cheaper bytes](cheap-bytes.md).

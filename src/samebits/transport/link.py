@@ -26,8 +26,6 @@ FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
 _READ_AHEAD = 16 << 10  # past a header: copying this much costs less than a second system call
-# A frame's rest wakes the loop once it has all come, or this much has, and not for every packet.
-_MOST_AWAITED = 1 << 20
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
 
@@ -84,7 +82,6 @@ class Link:
         self._loop = loop
         self._sock: socket.socket | None = None
         self._closed = self._blocked = self._at_header = False
-        self._awaited = 1  # the socket's low-water mark
         self._lock = threading.Lock()
         self._outgoing: deque[tuple[_Buffers, Callback | None]] = deque()
         self._incoming = _Buffers([])
@@ -237,14 +234,6 @@ class Link:
                 self._write()
         if events & ~select.EPOLLOUT:
             self._read()
-            self._await_the_rest()
-
-    def _await_the_rest(self) -> None:
-        in_a_frame = self.opened and not self._at_header
-        awaited = min(self._incoming.size, _MOST_AWAITED) if in_a_frame else 1
-        if self._sock and awaited != self._awaited:
-            self._awaited = awaited
-            self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, awaited)
 
     def _read(self) -> None:
         for _ in range(_READS_IN_A_ROW):
