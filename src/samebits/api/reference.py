@@ -3,26 +3,16 @@
 import signal
 import socket
 import time
-from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from os import PathLike
-from typing import Literal
-
-from msgspec.structs import replace
 
 from samebits import store
-from samebits.api.training import (
-    OnEvent,
-    OnStep,
-    job_for,
-    listener,
-    resolve_for,
-)
+from samebits.api.training import OnEvent, OnStep, job_for, listener, resolve_for
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome, require_counts
 from samebits.cluster.protocol.terms import with_given
-from samebits.config import Overrides, Settings
+from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
 from samebits.job.amended import change_for
@@ -66,17 +56,18 @@ def train_reference(
     stop = _Stop()
     guard = Guard(deliver, stop.ask)
     while True:  # one generation for each amendment
-        writer = _Writer(job, place, settings, plain)
-        reference, last = writer.reference, min(until or writer.steps, writer.steps)
+        generation = _Generation(job, place, settings, plain)
+        reference, steps = generation.reference, generation.steps
+        last = min(until or steps, steps)
         if reference.steps < last:
             with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
-                for event in writer.train(last, lambda: stop.asked):
-                    guard(event)
+                generation.train(last, stop, guard)
         if stop.asked or reference.steps >= last:
             break
-    outcome = Outcome(reference.steps, reference.steps, "until")
-    if reference.steps >= writer.steps or reference.steps < last:
-        outcome = replace(outcome, reason="stopped" if reference.steps < last else "finished")
+    reason = "finished" if reference.steps >= steps else "until"
+    outcome = Outcome(
+        reference.steps, reference.steps, "stopped" if reference.steps < last else reason
+    )
     guard.reraise()
     if stop.signal == signal.SIGINT:
         raise Interrupted(outcome)
@@ -101,129 +92,104 @@ class _Stop:
             self.signal, self._since = number, time.monotonic()
 
 
-class _Writer:
-    """One generation of one process, from the run's last whole checkpoint."""
+class _Generation:
+    """One process, from the run's last whole checkpoint. It is its own leader."""
 
     def __init__(self, job: Job, place: store.Store, settings: Settings, plain: bool) -> None:
-        self._store = place
-        store.probe(self._store)
-        self._log = store.RunLog(self._store)
-        self._log.start(job.spec.encode(), job.sources)
-        if lines := differences(Spec.decode(self._log.spec()), job.spec):
+        store.probe(place)
+        self._log = log = store.RunLog(place)
+        log.start(job.spec.encode(), job.sources)
+        if lines := differences(Spec.decode(log.spec()), job.spec):
             raise Refused(
-                f"The run in {self._store.url} has another spec than this job: "
+                f"The run in {place.url} has another spec than this job: "
                 f"{'; '.join(lines)}. Use another --run, or fork the run."
             )
-        state = self._log.state
+        state = log.state
         self.steps = state.amendments[-1].steps if state.amendments else job.spec.train.steps
-        settings = with_given(settings, state.settings)
-        self._policy, self._evaluation = settings.checkpoint, settings.eval
+        self._settings, self._number = with_given(settings, state.settings), state.generation + 1
         self._damaged: dict[store.Checkpoint, str] = {}
         self.reference, self._checkpoint = self._resume(job, plain)
-        self._logged = self._log.steps_after(self.reference.steps)
-        self._generation = self._log.state.generation + 1
         self._pending: list[StepRecord] = []
-        self._logged_at = self._saved_at = time.monotonic()
 
-    def train(self, until: int, stopped: Callable[[], bool]) -> Iterator[events.Event]:
-        """Takes the steps up to `until`, or to the next amendment."""
-        reference, evaluation = self.reference, self._evaluation
+    def train(self, until: int, stop: _Stop, tell: OnEvent) -> None:
+        """Takes the steps up to `until`, or to the next amendment, and tells what is committed."""
+        reference, evaluation = self.reference, self._settings.eval
         last = min(until, self._log.state.boundary(reference.steps) or until)
-        yield self.begin(last)
-        parts = take_steps(
-            reference.job,
-            range(reference.steps + 1, last + 1),
-            lambda step: StepPart(reference.step(evaluation.has_norms(step))),
-            reference.evaluate,
-            evaluation,
-        )
-        yield from self.keep(parts, lambda step: stopped() or step == last)
-        self.end("finished" if reference.steps == self.steps else "stopped")
+        logged = self._log.steps_after(reference.steps)
+        policy = self._begin(last, tell)
+        logged_at = saved_at = time.monotonic()
 
-    def begin(self, last: int) -> events.Started:
+        def take_step(step: int) -> StepPart:
+            return StepPart(reference.step(evaluation.has_norms(step)))
+
+        steps = range(reference.steps + 1, last + 1)
+        try:
+            for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
+                record, now = part.record, time.monotonic()
+                _require_as_logged(record, logged.get(record.step))
+                self._pending.append(record)
+                final = stop.asked or record.step == last
+                overdue = now - saved_at >= (policy.seconds or _SAVE_SECONDS)
+                if final or overdue or store.save_due(record.step, policy):
+                    committed = [*self._commit(), self._save(record)]
+                    logged_at = saved_at = time.monotonic()
+                elif now - logged_at >= _LOG_SECONDS:
+                    committed, logged_at = self._commit(), now
+                else:
+                    continue
+                for event in committed:
+                    tell(event)
+                if final:
+                    break
+        except NonFinite as error:  # The steps just before it are the ones that will be looked at.
+            self._commit()
+            self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
+            raise
+        finished = reference.steps == self.steps
+        self._append(store.Ended(self._number, "finished" if finished else "stopped"))
+
+    def _begin(self, last: int, tell: OnEvent) -> Checkpoints:
+        """Returns when to save."""
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
-        retention = store.retention_for(self._log.state, self._policy, last)
-        self._policy = store.in_force(self._policy, retention)
+        retention = store.retention_for(self._log.state, self._settings.checkpoint, last)
         self._append(
             store.Generation(
-                self._generation,
-                host.name,
-                (host,),
-                self._checkpoint,
-                {},
-                cause,
-                retention=retention,
+                self._number, host.name, (host,), self._checkpoint, cause=cause, retention=retention
             )
         )
         if damage:
             self._append(store.Retired(tuple(self._damaged), damage))
-        return events.Started(self._generation, self.reference.steps, last, "one process", cause)
+        tell(events.Started(self._number, self.reference.steps, last, "one process", cause))
+        return store.in_force(self._settings.checkpoint, retention)
 
-    def keep(
-        self, parts: Iterable[StepPart], is_final: Callable[[int], bool]
-    ) -> Iterator[events.Event]:
-        """Log and save steps up to a final one, and yield what has been committed."""
-        try:
-            for part in parts:
-                final = is_final(part.record.step)
-                yield from self._keep(part.record, final)
-                if final:
-                    return
-        except NonFinite as error:  # The steps just before it are the ones that will be looked at.
-            self._commit()
-            self._append(store.Ended(self._generation, "failed", str(error), error.exit_code))
-            raise
-
-    def _keep(self, record: StepRecord, final: bool) -> list[events.Event]:
-        now = time.monotonic()
-        if record.digest != self._logged.get(record.step, record).digest:
-            raise Diverged(
-                f"Step {record.step} has digest {record.digest[:16]} in the reference, but "
-                f"{self._logged[record.step].digest[:16]} in the log. See `samebits replay`."
-            )
-        self._pending.append(record)
-        save = final or self._save_due(record.step, now)
-        if not save and now - self._logged_at < _LOG_SECONDS:
-            return []
-        committed: list[events.Event] = [*self._commit()]
-        if save:
-            self._save(record)
-            committed.append(events.Saved(record.step))
-        return committed
-
-    def end(self, outcome: Literal["finished", "stopped"]) -> None:
-        self._append(store.Ended(self._generation, outcome))
-
-    def _commit(self) -> tuple[StepRecord, ...]:
-        records, self._pending, self._logged_at = tuple(self._pending), [], time.monotonic()
+    def _commit(self) -> list[events.Event]:
+        records, self._pending = self._pending, []
         if records:
-            self._append(store.Steps(self._generation, records))
-        return records
+            self._append(store.Steps(self._number, tuple(records)))
+        return [*records]
 
-    def _save_due(self, step: int, now: float) -> bool:
-        overdue = now - self._saved_at >= (self._policy.seconds or _SAVE_SECONDS)
-        return overdue or store.save_due(step, self._policy)
-
-    def _save(self, record: StepRecord) -> None:
+    def _save(self, record: StepRecord) -> events.Saved:
         blocks = [(block.id, arrays) for block, arrays in self.reference.state()]
-        name = record.step, self._generation
-        shards = store.write_shards(self._store, *name, 0, blocks)
+        name = record.step, self._number
+        shards = store.write_shards(self._log.store, *name, 0, blocks)
         self.reference.check()
-        manifest = store.Manifest(self.reference.spec.hash, *name, record.digest, tuple(shards))
+        manifest = store.Manifest(self.reference.spec.hash, *name, record.digest, shards)
         store.commit_checkpoint(self._log, manifest, self._append)
-        self._saved_at = time.monotonic()
+        return events.Saved(record.step)
 
     def _resume(self, job: Job, plain: bool) -> tuple[Reference, store.Checkpoint | None]:
-        def after(step: int) -> Reference:
-            amendments = self._log.state.amendments_through(step)
-            return Reference(change_for(job, self._log, amendments).applied(job), plain)
+        log = self._log
 
-        for checkpoint in reversed(self._log.state.checkpoints):
+        def after(step: int) -> Reference:
+            change = change_for(job, log, log.state.amendments_through(step))
+            return Reference(change.applied(job), plain)
+
+        for checkpoint in reversed(log.state.checkpoints):
             reference = after(checkpoint.step)
             try:
-                reference.load(self._store, store.read_manifest(self._store, checkpoint))
+                reference.load(log.store, store.read_manifest(log.store, checkpoint))
                 return reference, checkpoint
             except Damaged as error:
                 self._damaged[checkpoint] = str(error)
@@ -233,4 +199,13 @@ class _Writer:
 
     def _append(self, entry: store.Entry) -> None:
         if not self._log.append(entry):
-            raise Refused(f"Something else is writing to {self._store.url}. Use another --run.")
+            url = self._log.store.url
+            raise Refused(f"Something else is writing to {url}. Use another --run.")
+
+
+def _require_as_logged(record: StepRecord, logged: StepRecord | None) -> None:
+    if logged and record.digest != logged.digest:
+        raise Diverged(
+            f"Step {record.step} has digest {record.digest[:16]} in the reference, but "
+            f"{logged.digest[:16]} in the log. See `samebits replay`."
+        )
