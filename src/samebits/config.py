@@ -163,6 +163,11 @@ class LayoutWishes(Section, frozen=True):
     isa: str | None = None
     link_gbit: Positive | None = None  # a host's link, each way, which the choice then weighs
 
+    def with_options(self, **options: float | None) -> "LayoutWishes":
+        """With those of a command's `options` that were given."""
+        given = {name: value for name, value in options.items() if value is not None}
+        return convert(msgspec.structs.replace(self, **given), LayoutWishes, "layout")
+
 
 class Cluster(Section, frozen=True):
     timeout: Positive = 15.0
@@ -221,6 +226,17 @@ def read_tables(path: Path, overrides: Overrides = ()) -> Table:
     except tomllib.TOMLDecodeError as error:
         raise Refused(f"{path} is not valid TOML: {error}.") from None
     return override(tables, overrides)
+
+
+def dotted(tables: Table) -> Table:
+    """Each value by its whole key, so that setting it leaves its neighbours alone."""
+    flat: Table = {}
+    for name, value in tables.items():
+        if isinstance(value, dict):
+            flat |= {f"{name}.{key}": inner for key, inner in dotted(value).items()}
+        else:
+            flat[name] = value
+    return flat
 
 
 def override(tables: Table, overrides: Overrides) -> Table:

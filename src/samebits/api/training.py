@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.audit.inputs import dotted, stored_job
+from samebits.audit.inputs import stored_job
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.config import Overrides, Settings
@@ -148,7 +148,7 @@ def resolve_for(
 def _from_the_run(run: str | PathLike[str], overrides: Overrides) -> tuple[Job, Settings]:
     """Only settings can be set, and where the data is now."""
     log, tables = RunLog.open(run), config.override({}, overrides)
-    moved = dotted({"data": tables.pop("data", {})})
+    moved = config.dotted({"data": tables.pop("data", {})})
     if fixed := tables.keys() & {"model", "train", "optimizer", "schedule", "lora"}:
         raise Refused(f"Without a config, {min(fixed)} can't be set here. Use samebits amend.")
     settings = config.convert(tables, Settings)
@@ -193,8 +193,7 @@ def _prepare(
     **layout_keys: int | None,
 ) -> tuple[Job, Settings]:
     job, settings = resolve_for(run, job, overrides)
-    given = {name: value for name, value in layout_keys.items() if value is not None}
-    layout = config.convert(replace(settings.layout, **given), config.LayoutWishes, "layout")
+    layout = settings.layout.with_options(**layout_keys)
     if layout.tp is not None:
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.
     return job_for(open_store(run), job, settings, on_event), replace(settings, layout=layout)

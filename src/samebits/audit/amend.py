@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from samebits import config
 from samebits import data as datasets
 from samebits.audit.branch import misfits, rate_jumps
-from samebits.audit.inputs import dotted
 from samebits.audit.interject import interject
 from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
@@ -97,7 +96,7 @@ def _draft(
     settings = was | _checked_settings(tables, old)
     new = _with_recipe(old, recipe, after)
     lines = differences(old, new, "{} to {}")
-    if keys := dotted(recipe.get("data", {})):
+    if keys := config.dotted(recipe.get("data", {})):
         new, sources = _with_data(log, old, new, sources, keys, after, reshuffle)
         if (new.data, new.mixture) != (old.data, old.mixture):
             lines += [f"data.{key}: {value!s:.80}" for key, value in keys.items()]

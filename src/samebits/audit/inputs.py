@@ -160,17 +160,6 @@ def stored_job(
     return job
 
 
-def dotted(tables: config.Table) -> config.Table:
-    """Each value by its whole key, so that setting it leaves its neighbours alone."""
-    flat: config.Table = {}
-    for name, value in tables.items():
-        if isinstance(value, dict):
-            flat |= {f"{name}.{key}": inner for key, inner in dotted(value).items()}
-        else:
-            flat[name] = value
-    return flat
-
-
 def compare_specs(stored: Spec, given: Spec) -> None:
     """Raises `Mismatch` unless the auditor's own job is the one that the run recorded."""
     if lines := differences(stored, given):

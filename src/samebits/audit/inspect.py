@@ -18,25 +18,24 @@ from samebits.arithmetic import selftest
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.audit import replay
+from samebits.audit.computers import Computers
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
 from samebits.audit.receipts import Difference
 from samebits.audit.rows import Row, own_step, rows_of, tokenizer_for
-from samebits.audit.scratch import Hosts, Request, agree_on_head
+from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
 from samebits.audit.stretches import Stretch, forget_passing_checkpoints, go_back
 from samebits.cluster.events import Notice, Started
-from samebits.cluster.host.launch import spread
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.reference.plain.interpreter import Leaf
 from samebits.results.record import StepRecord
-from samebits.store import RunLog, open_store
+from samebits.store import RunLog
 from samebits.store.log import committed
-from samebits.system import machine, processes, shared
+from samebits.system import machine, shared
 from samebits.text import count, duration
 from samebits.training.local import Start
-from samebits.transport.addresses import LOOPBACK
 
 
 class ScoredRow(Row, frozen=True):
@@ -215,15 +214,14 @@ def inspect(
     `on_event` says what that will cost. `on_step` gets each step that was redone, and `on_progress`
     counts the rows of `step`. It writes nothing to the run.
     """
-    replay.require_hosts(hosts, scratch, min_hosts, address)
-    wishes, overrides = replay.split_layout(overrides, tp=tp, threads=threads)
-    ranks = processes.default_ranks(wishes.tp, wishes.threads, hosts) if ranks is None else ranks
-    processes.require_ranks(ranks)
+    computers = Computers(
+        overrides, ranks, tp, threads, hosts, scratch, min_hosts, address, on_event
+    )
+    ranks, meeting = computers.ranks, computers.scratch
     log = RunLog.open(run)
     last = min(log.state.step + 1, log.spec_after(log.state.all_amendments).train.steps)
     step = own_step(log, last if step is None else step, last)
     loaded, records = tokenizer_for(log, tokenizer), list(log.history())
-    meeting = None if scratch is None else open_store(scratch)
     if meeting:
         request = Request(log.head, log.spec_after(()).hash, step, step, None, None)
         records = go_back(log, records, agree_on_head(meeting, request, [log.store.url]))
@@ -231,25 +229,20 @@ def inspect(
     logged = {record.step: record for record in committed(records)}
     stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))
     on_event(Notice(_cost(stretch, ranks, (min_hosts or 1) if meeting else 1)))
-    before, cluster = StateBefore(log.spec_after(stretch.amendments)), None
-    if meeting or hosts > 1:
-        settings, overrides = replay.split_settings(overrides, wishes, min_hosts)
-        where = address if meeting else LOOPBACK
-        cluster = Hosts(spread(ranks, hosts), settings, meeting, where, on_event, before.read)
+    before = StateBefore(log.spec_after(stretch.amendments))
+    if computers.hosts:
+        computers.hosts.on_done = before.read
     found: list[jobs.Job] = []
 
     def compute(job: jobs.Job, last: int, start: Start, each: Callable[[StepRecord], None]) -> None:
         found.append(job)
-        if cluster and last > (start[1].step if start else 0):
-            cluster.compute(job, last, start, each)
-        else:
-            replay.on_ranks(ranks, wishes, job, last, start, each, before.put)
+        computers.compute(job, last, start, each, before.put)
 
     try:
-        inputs = replay.brought_inputs(log, job, data, overrides)
+        inputs = replay.brought_inputs(log, job, data, computers.overrides)
         replay.recompute(stretch, inputs, False, compute, on_step)
         selftest.check()
-        cores = ranks * (wishes.threads or max(1, machine.core_count() // ranks))
+        cores = ranks * (computers.wishes.threads or max(1, machine.core_count() // ranks))
         parts = Dissection(found[-1], before.weights, step, before.quanta)
         seen = Inspection(parts, loaded, min(cores, machine.core_count()), on_progress)
         if record := logged.get(step):

@@ -2,20 +2,17 @@
 
 import time
 from collections.abc import Callable, Sequence
-from functools import partial
 from os import PathLike
 from typing import Any
-
-from msgspec.structs import replace
 
 import samebits
 from samebits import config
 from samebits import data as datasets
 from samebits import job as jobs
-from samebits.arithmetic import kernels, selftest
-from samebits.audit.inputs import Inputs, Mismatch, compare_specs, dotted
+from samebits.audit.computers import Computers
+from samebits.audit.inputs import Inputs, Mismatch, compare_specs
 from samebits.audit.receipts import Difference, Replay, spans
-from samebits.audit.scratch import Hosts, Request, agree_on_head
+from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
 from samebits.audit.stretches import (
     Stretch,
@@ -25,21 +22,16 @@ from samebits.audit.stretches import (
     stretches_of,
 )
 from samebits.cluster.events import Notice, Started
-from samebits.cluster.host.launch import require_counts, spread
+from samebits.cluster.host.launch import require_counts
 from samebits.errors import Damaged, Refused
 from samebits.job.amended import spec_once_had
-from samebits.layout.layout import HostShape
-from samebits.planning.choose import choose_layout
-from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store import RunLog, open_store, read_manifest
 from samebits.store.reading import was_retired
-from samebits.system import machine, processes
+from samebits.system import machine
 from samebits.text import printable
-from samebits.training.local import OnBlock, Start, run_steps
-from samebits.training.loop import StepPart, take_steps
-from samebits.transport.addresses import LOOPBACK
+from samebits.training.local import Start
 
 # Computes a job's steps up to the given one, from a start, and reports each.
 _Compute = Callable[[jobs.Job, int, Start, Callable[[StepRecord], None]], None]
@@ -83,28 +75,10 @@ def replay(
     """
     seed = None if seed is None else printable(str(seed))
     _require_sample(sample, seed)
-    require_hosts(hosts, scratch, min_hosts, address)
-    wishes, overrides = split_layout(overrides, tp=tp, threads=threads)
-    shared = None if scratch is None else open_store(scratch)
-    cluster = None
-    compute: _Compute
-    if plain:
-        if max(ranks or 1, wishes.tp or 1, hosts) > 1 or shared:
-            raise Refused(
-                "A plain replay runs in one process, so leave out --ranks and --tp, --hosts and "
-                "--scratch. It can use --threads."
-            )
-        compute = partial(_plainly, wishes)
-    else:
-        if ranks is None:
-            ranks = processes.default_ranks(wishes.tp, wishes.threads, hosts)
-        processes.require_ranks(ranks)
-        compute = partial(on_ranks, ranks, wishes)
-        if shared or hosts > 1:
-            settings, overrides = split_settings(overrides, wishes, min_hosts)
-            where = address if shared else LOOPBACK
-            cluster = Hosts(spread(ranks, hosts), settings, shared, where, on_event)
-            compute = cluster.compute
+    computers = Computers(
+        overrides, ranks, tp, threads, hosts, scratch, min_hosts, address, on_event, plain
+    )
+    shared, cluster = computers.scratch, computers.hosts
     log = RunLog.open(run)
     records = list(log.history())
     spec = log.state.start.spec if log.state.start else ""
@@ -129,13 +103,13 @@ def replay(
 
     difference = None
     try:
-        inputs = brought_inputs(log, job, data, overrides)
+        inputs = brought_inputs(log, job, data, computers.overrides)
         for stretch in stretches:
             if stretch.last not in stretch.steps:
                 raise Refused(
                     f"The record of step {stretch.last} was lost. Replay up to a later step."
                 )
-            recompute(stretch, inputs, stretch.log is not log, compute, matched)
+            recompute(stretch, inputs, stretch.log is not log, computers.compute, matched)
     except Mismatch as found:
         difference = Difference(found.kind, found.step, found.detail)
     return Replay(
@@ -166,16 +140,6 @@ def _require_sample(sample: int | None, seed: str | None) -> None:
         )
 
 
-def require_hosts(
-    hosts: int, scratch: Run | None, min_hosts: int | None, address: str | None
-) -> None:
-    require_counts(hosts=hosts, min_hosts=min_hosts)
-    if scratch is None and (min_hosts or address):
-        raise Refused("--min-hosts and --address are for hosts that meet in a --scratch store.")
-    if scratch is not None and hosts > 1:
-        raise Refused("With --scratch each machine is one host, so leave out --hosts.")
-
-
 def _runs_read(log: RunLog, parents: Sequence[Run]) -> list[str]:
     recorded = log.state.start and log.state.start.parent
     places = [*parents, recorded.url] if recorded else parents
@@ -190,20 +154,6 @@ def _range(log: RunLog, first: int | None, last: int | None) -> tuple[int, int]:
     return first, last
 
 
-def split_settings(
-    overrides: config.Overrides, wishes: config.LayoutWishes, min_hosts: int | None
-) -> tuple[config.Settings, config.Overrides]:
-    """The settings of the scratch runs, and the other overrides."""
-    tables = config.override({}, overrides)
-    own: config.Table = {
-        name: tables.pop(name) for name in ("cluster", "checkpoint") if name in tables
-    }
-    defaults = {"checkpoint": {"keep": 2, "keep_every": 0}, "eval": {"norms_every": 0}}
-    given = dotted(own) | ({"cluster.min_hosts": min_hosts} if min_hosts else {})
-    settings = config.convert(config.override(defaults, given), config.Settings)
-    return replace(settings, layout=wishes), dotted(tables)
-
-
 def brought_inputs(
     log: RunLog, job: jobs.Job | str | PathLike[str] | None, data: Any, overrides: config.Overrides
 ) -> Inputs:
@@ -216,16 +166,6 @@ def brought_inputs(
     if not spec_once_had(given, log):
         compare_specs(stored, given.resuming(stored, log.sources).spec)
     return Inputs(given.data, given.weights)
-
-
-def split_layout(
-    overrides: config.Overrides, **options: int | None
-) -> tuple[config.LayoutWishes, config.Overrides]:
-    """The layout that `overrides` and `options` ask for, and the other overrides."""
-    tables = config.override({}, overrides)
-    wishes = config.convert(tables.pop("layout", {}), config.LayoutWishes, "layout")
-    given = {name: value for name, value in options.items() if value is not None}
-    return config.convert(replace(wishes, **given), config.LayoutWishes, "layout"), dotted(tables)
 
 
 def recompute(
@@ -265,36 +205,6 @@ def recompute(
             raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None
         # The run is live. No step was computed, so begin again from a checkpoint that it still has.
         recompute(stretch._replace(log=RunLog(log.store)), inputs, ancestor, compute, matched)
-
-
-def on_ranks(
-    ranks: int,
-    wishes: config.LayoutWishes,
-    job: jobs.Job,
-    last: int,
-    start: Start,
-    on_step: Callable[[StepRecord], None],
-    on_block: OnBlock | None = None,
-) -> None:
-    host = HostShape(ranks, machine.core_count(), machine.available_memory())
-    run_steps(job, choose_layout(job.spec, [host], wishes), last, start, on_step, on_block)
-
-
-def _plainly(
-    wishes: config.LayoutWishes,
-    job: jobs.Job,
-    last: int,
-    start: Start,
-    on_step: Callable[[StepRecord], None],
-) -> None:
-    kernels.configure(wishes.isa, wishes.threads or 1)
-    selftest.check()
-    reference = Reference(job, plain=True)
-    if start:
-        reference.load(open_store(start[0]), start[1])
-    steps = range(reference.steps + 1, last + 1)
-    for part in take_steps(job, steps, lambda _: StepPart(reference.step()), reference.evaluate):
-        on_step(part.record)
 
 
 def compare_steps(logged: StepRecord, found: StepRecord) -> None:

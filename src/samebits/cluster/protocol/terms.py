@@ -35,11 +35,7 @@ PROTOCOL = f"{VERSION}-{short_hash(_shape(msgspec.inspect.type_info(Envelope)))}
 
 def flatten(settings: Settings) -> dict[str, Any]:
     """Every setting by its dotted key."""
-    return {
-        f"{section}.{key}": value
-        for section, table in msgspec.to_builtins(settings).items()
-        for key, value in table.items()
-    }
+    return config.dotted(msgspec.to_builtins(settings))
 
 
 def with_given(settings: Settings, given: Mapping[str, Any]) -> Settings:

@@ -1,0 +1,101 @@
+"""Who computes a replay's or an inspection's steps: this process, its ranks, or several hosts."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from samebits import config
+from samebits.arithmetic import kernels, selftest
+from samebits.audit.scratch import Hosts
+from samebits.audit.status import Run
+from samebits.cluster.events import Notice, Started
+from samebits.cluster.host.launch import require_counts, spread
+from samebits.errors import Refused
+from samebits.job import Job
+from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
+from samebits.reference.trainer import Reference
+from samebits.results.record import StepRecord
+from samebits.store import open_store
+from samebits.system import machine, processes
+from samebits.training.local import OnBlock, Start, run_steps
+from samebits.training.loop import StepPart, take_steps
+from samebits.transport.addresses import LOOPBACK
+
+OnStep = Callable[[StepRecord], None]
+
+
+class Computers:
+    """The arguments are `replay`'s. `overrides` keeps those that say nothing about computing."""
+
+    def __init__(
+        self,
+        overrides: config.Overrides,
+        ranks: int | None,
+        tp: int | None,
+        threads: int | None,
+        hosts: int,
+        scratch: Run | None,
+        min_hosts: int | None,
+        address: str | None,
+        on_event: Callable[[Started | Notice], None] | None,
+        plain: bool = False,
+    ) -> None:
+        require_counts(hosts=hosts, min_hosts=min_hosts)
+        if scratch is None and (min_hosts or address):
+            raise Refused("--min-hosts and --address are for hosts that meet in a --scratch store.")
+        if scratch is not None and hosts > 1:
+            raise Refused("With --scratch each machine is one host, so leave out --hosts.")
+        tables = config.override({}, overrides)
+        wishes = config.convert(tables.pop("layout", {}), config.LayoutWishes, "layout")
+        self.wishes = wishes = wishes.with_options(tp=tp, threads=threads)
+        self.scratch = None if scratch is None else open_store(scratch)
+        if plain and (max(ranks or 1, wishes.tp or 1, hosts) > 1 or self.scratch):
+            raise Refused(
+                "A plain replay runs in one process, so leave out --ranks and --tp, --hosts and "
+                "--scratch. It can use --threads."
+            )
+        if ranks is None:
+            ranks = processes.default_ranks(wishes.tp, wishes.threads, hosts)
+        processes.require_ranks(ranks)
+        self.ranks, self._plain = ranks, plain
+        self.hosts: Hosts | None = None
+        if self.scratch or hosts > 1:
+            settings = replace(_pop_settings(tables, min_hosts), layout=wishes)
+            where = address if self.scratch else LOOPBACK
+            self.hosts = Hosts(spread(ranks, hosts), settings, self.scratch, where, on_event)
+        self.overrides = config.dotted(tables)
+
+    def compute(
+        self, job: Job, last: int, start: Start, on_step: OnStep, on_block: OnBlock | None = None
+    ) -> None:
+        """Reports each step up to `last`. Ranks that run here then give `on_block` the state."""
+        steps = range(start[1].step + 1 if start else 1, last + 1)
+        if self._plain:
+            self._plainly(job, steps, start, on_step)
+        elif self.hosts and steps:
+            self.hosts.compute(job, last, start, on_step)
+        else:
+            host = HostShape(self.ranks, machine.core_count(), machine.available_memory())
+            layout = choose_layout(job.spec, [host], self.wishes)
+            run_steps(job, layout, last, start, on_step, on_block)
+
+    def _plainly(self, job: Job, steps: range, start: Start, on_step: OnStep) -> None:
+        kernels.configure(self.wishes.isa, self.wishes.threads or 1)
+        selftest.check()
+        plain = Reference(job, plain=True)
+        if start:
+            plain.load(open_store(start[0]), start[1])
+        for part in take_steps(job, steps, lambda _: StepPart(plain.step()), plain.evaluate):
+            on_step(part.record)
+
+
+def _pop_settings(tables: config.Table, min_hosts: int | None) -> config.Settings:
+    """Those of the scratch runs."""
+    given = config.dotted(
+        {name: tables.pop(name) for name in ("cluster", "checkpoint") if name in tables}
+    )
+    if min_hosts:
+        given["cluster.min_hosts"] = min_hosts
+    defaults = {"checkpoint": {"keep": 2, "keep_every": 0}, "eval": {"norms_every": 0}}
+    return config.convert(config.override(defaults, given), config.Settings)
