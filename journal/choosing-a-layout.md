@@ -59,6 +59,30 @@ given TP 1 and ran slower than PyTorch. With 256 tokens a rank, its weight gradi
 of the speed of the other products, because sixteen replicas each wrote a whole one to memory.
 The term was [fitted again](activation-memory.md) once ranks stole work.
 
+## The smallest within 3%
+
+Trading 1% of speed for 10% of memory still spent a gigabyte on 2%. The rule is plain again: the smallest layout that the model puts within 3% of the fastest.
+By the estimate, that takes M from 10.8 to 10.1 GiB and a GPT-2 of width 1,024 from 8.6 to 7.7. It leaves S, the GPT-2 of width 768 and the 1B model as they were.
+
+We had hoped that the model overcharged a second pass, which is where the memory is. It doesn't by much. [Layouts in turn](experiments/layouts_in_turn.py),
+in bf16 on 16 vCPUs of an idle Zen 3 machine, one run of 9 rounds for GPT-2 and 30 for S:
+
+| Job | TP, micro-batch | Time over the default's | The model says | GiB, estimated |
+|---|---|--:|--:|--:|
+| GPT-2 | 2, 4: the default | 1 | 1 | 5.9 |
+| | 1, 2 | 0.99 | 0.99 | 7.0 |
+| | 4, 8 | 1.01 | 1.03 | 5.2 |
+| | 2, 2, in waves | 1.04 | 1.08 | 4.9 |
+| | 4, 4, in waves | 1.05 | 1.06 | 4.2 |
+| | 4, 2, in waves | 1.08 | 1.13 | 4.0 |
+| S | 1, 2: the default | 1 | 1 | 1.5 |
+| | 1, 4 | 0.94 | 0.98 | 1.8 |
+| | 1, 1 | 1.11 | 1.04 | 1.5 |
+| | 2, 4 | 1.02 | 1.11 | 1.4 |
+
+PyTorch takes 3.7 GiB for that GPT-2, so **matching it costs at least 8%, and the default doesn't.** The constants stay: that processor's arithmetic is 2.4 times
+slower than Zen 5's, which makes every overhead look smaller. Runs of M and of two 1B shapes ran out of time there.
+
 ## A slow host
 
 Each rank times its passes without its waits for weights or ring space. The slowest time a leaf on

@@ -25,8 +25,27 @@ Planning that model showed three things that we had wrong:
 
 ## Two resolutions
 
-`layout/` times a step twice, from the same `leaf_seconds` and `slowdown`. `rough_seconds`
+`planning/` times a step twice, from the same `leaf_seconds` and `slowdown`. `rough_seconds`
 ranks every candidate layout, so it can't afford each one's buckets and shipped subtrees, and it adds
-the overheads that tell layouts apart. `CostModel.replica_seconds` times the one that was chosen, from
+the overheads that tell layouts apart. `expected_step` times the one that was chosen, from
 a rate that includes those overheads. Ranking by the second would change which layouts are chosen, and
 has not been measured.
+
+## Against real hosts
+
+Integer sums reuse the tree's formula, with one gradient a host, and each leaf given to whoever would finish it first. With a delay, a step is all the work over
+the summed rates, unless the link or the latency of two steps is the limit.
+
+These are the 2B model in int8 on 16 hosts of 8 vCPUs. `plan` got each host's solo rate and a link of 2.4 Gbit/s. One run each, of four to eight steps.
+
+| Spec | Rows | Mean step, s | `plan` before the fit | After | GiB, and `plan`'s |
+|---|--:|--:|--:|--:|--:|
+| bfloat16 tree, in release 0.2.0 | 45 | 37.8 | 32.7 | 39.8 | 23.1, 24.1 |
+| integer sums | 45 | 34.8 | 32.6 | 35.5 | 20.3, 21.4 |
+| with Muon and a delay | 45 | 34.4 | 27.5 | 33.1 | 25.7, 26.6 |
+| the same | 16 | 19.7; 17.3 once passes made way for the update | 11.5 | 16.4 | 25.7, 26.6 |
+
+The first guess was far too kind to a delay, because it took CPU time that is off the critical path to be small. Three constants now come from those runs' CPU
+accounting, so the table is no check of them. A byte costs 13 ns of a core, not 3.5: these runs gave 14.5, half of it the tunnel's, and 0.2.0's gave 10.8.
+Muon with the update takes twice what its arithmetic would at int8's training rate. Hosts were 96% busy. The 12% for two ranks a core is from
+0.2.0 on 64 hosts. Nothing was fitted to memory.

@@ -114,13 +114,6 @@ def test_only_the_groups_that_span_hosts_go_without_shared_memory():
     assert [activations(mixed, host) for host in hosts] == expected
 
 
-def test_balance_shows_what_losing_a_host_costs():
-    spec = job_of(*llama(), batch=192).spec
-    whole, short = (CostModel(spec, layout_of([8] * n, tp=8)).balance() for n in (64, 63))
-    assert (whole.most, whole.efficiency, whole.subtrees) == (3, 1.0, 64)
-    assert (short.most, round(short.efficiency, 2)) == (4, 0.76)
-
-
 def test_bfloat16_weights_count_as_differences_and_gradients_as_packed():
     job = job_of(*llama(**SHAPE), batch=16, precision="bf16")
     traffic = CostModel(job.spec, layout_of([4, 4])).traffic(0)

@@ -29,6 +29,7 @@ def test_the_plan_is_what_training_then_does(tmp_path):
 def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_not():
     tight = plan(batch=24)
     assert (tight.now.busiest_rows, tight.after_loss.busiest_rows, tight.spare_hosts) == (3, 4, 0)
+    assert (tight.now.balance, tight.after_loss.balance) == (1, 24 / 7 / 4)
     assert tight.batches_with_slack == (14, 21, 28)
     for batch in tight.batches_with_slack:
         loose = plan(batch=batch)
@@ -89,7 +90,10 @@ def test_each_host_may_have_its_own_rate():
     assert "6 to 9 GFLOP/s a core" in jobs.samebits(*command).stdout
 
 
-def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full():
+def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full(monkeypatch):
+    monkeypatch.setattr("samebits.planning.steps.CORE_SECONDS_A_BYTE", 0)
+    monkeypatch.setattr("samebits.planning.steps.BUSY", 1)
+
     def planned(link=1e6, **train):
         keys = {f"train.{key}": value for key, value in train.items()}
         keys |= {"train.batch": 10, "optimizer.kind": "muon"}
@@ -101,7 +105,7 @@ def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full()
     row = resolve(TARGET)[0].graph.flops / 80e9
     assert claimed.now.compute_seconds == pytest.approx(2 * row)
     assert late.now.compute_seconds == pytest.approx(10 / 7 * row)
-    assert late.now.step_seconds - late.now.muon_seconds == pytest.approx(10 / 7 * row, rel=0.02)
+    assert late.now.step_seconds == pytest.approx(10 / 7 * row + late.now.muon_seconds)
     assert slow.now.step_seconds >= slow.now.transfer_seconds > 2 * late.now.step_seconds
     assert claimed.now.traffic < tree.now.traffic - 2 * tree.parameters
     assert "integer" in tree.advice and "delay" in claimed.advice and late.advice is None

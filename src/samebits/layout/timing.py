@@ -6,7 +6,7 @@ from samebits.layout.assignment import BatchAssignment
 
 # Of a host's cores, for each byte that it sends, with the one that it receives and adds. Fitted on
 # virtual machines whose network runs on their own cores.
-CORE_SECONDS_A_BYTE = 3.5e-9
+CORE_SECONDS_A_BYTE = 13e-9
 
 
 class Speeds(NamedTuple):

@@ -1,8 +1,8 @@
-"""The cost model: a layout's memory, traffic and balance, from the spec alone."""
+"""The cost model: a layout's memory and traffic, from the spec alone."""
 
 import math
-from collections.abc import Callable, Sequence
-from functools import cached_property
+from collections.abc import Sequence
+from functools import cache
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
@@ -33,6 +33,7 @@ SPARSE_COPIES = 3
 POOL_ROUNDING = 9 / 8  # an owner's pool rounds sizes up by this much at most
 CODED_BYTES = 0.7  # of each value of a host's integer sums
 COST_OF_RECOMPUTING = 4 / 3
+COST_OF_SHARING_CORES = 1.12  # where ranks outnumber them
 THREAD_SCALING = 0.82  # a rank's speed grows as this power of its threads
 
 
@@ -52,16 +53,6 @@ class Memory(NamedTuple):
         return sum(self)
 
 
-class Balance(NamedTuple):
-    most: int  # leaves on the busiest replica
-    mean: float
-    subtrees: int  # gradient values that hosts ship, in each data-parallel group
-
-    @property
-    def efficiency(self) -> float:
-        return self.mean / self.most
-
-
 class CostModel:
     """One layout, with the batch assigned evenly. Making it is the slow part: ask it a lot."""
 
@@ -78,20 +69,10 @@ class CostModel:
         hosts = range(len(layout.ranks))
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
-        self._shipped = [
-            [self.assignment.shipped_by(host, tp_rank) for tp_rank in tp_ranks]
-            for host, tp_ranks in enumerate(self._tp_ranks)
-        ]
-        self._subtrees = sum(len(nodes) for shipped in self._shipped for nodes in shipped)
-        self._memory: dict[int, Memory] = {}
-        self._waiting: dict[int, int] = {}
         self._dense_sizes = dense_sizes(spec.graph, tp=1)
-        self._dense = sum(self._dense_sizes)
-
-    def memory(self, host: int) -> Memory:
-        if host not in self._memory:
-            self._memory[host] = self._estimate_memory(host)
-        return self._memory[host]
+        self.link = traffic_of(spec.graph, layout, self.buckets)
+        self.memory = cache(self._estimate_memory)
+        self._most_waiting = cache(self._count_waiting)
 
     def _estimate_memory(self, host: int) -> Memory:
         spec, layout = self.spec, self.layout
@@ -102,11 +83,13 @@ class CostModel:
             exchange += owned * copy_bytes(spec.graph.parameters)
         exchange += whole_matrices.home_bytes(self.homes[host], layout, host)
         exchange += self.matrix_traffic(host)[0]
-        read_here = self._copy_bytes(host, lambda info: info.copy_bytes)
-        copies = bytes_of_copies(spec.graph, spec.train.delay) / copy_bytes(spec.graph.parameters)
+        # A host touches only its own ranks' slices of the weights.
+        copies = bytes_of_copies(spec.graph, spec.train.delay)
+        split = copy_bytes([info for info in spec.graph.parameters if info.split])
+        unread = split * (layout.tp - len(self._tp_ranks[host])) // layout.tp
         being_written = shards_at_once(len(layout.ranks)) * SHARD_BYTES
         tensors = Memory(
-            weights=int(read_here * copies),
+            weights=copies - copies * unread // copy_bytes(spec.graph.parameters),
             state=int(owned * (state_bytes(spec) + self._summed)),
             snapshot=min(checkpoint_part(spec, layout, host), being_written),
             gradients=gradients,
@@ -122,29 +105,23 @@ class CostModel:
         ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
         rank_bytes = accumulator_bytes(graph, layout.tp) + self._sparse_bytes(1) * SPARSE_COPIES
         activations = sum(self._pass_bytes(1, rank in local) for rank in ranks)
-        summed = self._summed
-        totals = (1 + self.spec.train.delay) * summed * len(ranks) / layout.size
-        return rank_bytes * len(ranks), activations, totals + self._gradients_sent(host)
+        totals = (1 + self.spec.train.delay) * self._summed * len(ranks) / layout.size
+        return rank_bytes * len(ranks), activations, totals + self.link.gradient
 
     def _for_the_tree(self, host: int) -> tuple[int, int, float]:
         """The same. A smaller batch's tree may have larger passes, or need more levels."""
-        layout, buckets = self.layout, self.buckets
+        layout, itemsize = self.layout, self._space.dtype.itemsize
         needs = (self._for_passes(each, host) for each in (self.assignment, *self._ramp))
         gradients, activations = max(needs, key=sum)
         waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
-        exchange = (
-            self._space.dtype.itemsize * self._dense * waiting * layout.ranks[host] / layout.size
-        )
+        exchange = itemsize * sum(self._dense_sizes) * waiting * layout.ranks[host] / layout.size
         if not layout.on_one_host:  # the coded exponents of all that waits in the rings
             exchange += (1 - exponents.SAVED_BYTES) * self._space.ring_size * layout.ranks[host]
         if layout.waves and waiting:
             # The subtree that arrives takes an array of the pool, which keeps one of each size.
-            sizes = set(map(self._dense_in, range(len(buckets.buckets))))
-            exchange += self._space.dtype.itemsize * sum(sizes) * POOL_ROUNDING
+            sizes = {sum(self._dense_sizes[use] for use in x.uses) for x in self.buckets.buckets}
+            exchange += itemsize * sum(sizes) * POOL_ROUNDING
         return gradients, activations, exchange
-
-    def _dense_in(self, bucket: int) -> int:
-        return sum(self._dense_sizes[use] for use in self.buckets.buckets[bucket].uses)
 
     def _for_passes(self, assignment: BatchAssignment, host: int) -> tuple[int, int]:
         """The bytes of the host's gradients, and of its activations."""
@@ -175,19 +152,14 @@ class CostModel:
         owned, own = self.layout.ranks[host] / self.layout.size, self._matrix_bytes[host]
         return (sum(self._matrix_bytes) - own) * owned, own * (1 - owned)
 
-    def level_bytes(self, host: int) -> int:
-        """What one more stack level for every replica would take."""
-        return self._space.dtype.itemsize * self._space.dense_size * self.layout.ranks[host]
-
     def moving_bytes(self, host: int, levels: int) -> int:
         """What the host takes more, if each replica gets a full micro-batch and so many levels."""
-        layout, memory = self.layout, self.memory(host)
+        layout, memory, space = self.layout, self.memory(host), self._space
         leaves = min(layout.micro_batch, self.spec.graph.leaves)
         rank = self._pass_bytes(leaves, layout.groups_fit_on(host))
-        rank += self._space.ring_size * self._space.dtype.itemsize
+        rank += (space.ring_size + levels * space.dense_size) * space.dtype.itemsize
         rank += self._sparse_bytes(leaves) * (1 + levels + SPARSE_COPIES)
-        needed = rank * layout.ranks[host] + levels * self.level_bytes(host)
-        return max(0, needed - memory.activations - memory.gradients)
+        return max(0, rank * layout.ranks[host] - memory.activations - memory.gradients)
 
     def most_memory(self, host: int) -> int:
         """With all that moving rows between hosts may take, and a slow save's copies."""
@@ -204,35 +176,15 @@ class CostModel:
     def traffic(self, host: int) -> int:
         """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
         activations of a replica that spans hosts."""
-        owned = self.layout.ranks[host] / self.layout.size
-        weights = owned * (sum(self._weights_received) - self._weights_received[host])
-        return int(self._gradients_sent(host) + weights + sum(self.matrix_traffic(host)))
+        subtrees = max(len(self.assignment.shipped_by(host, at)) for at in self._tp_ranks[host])
+        gradients = self.link.gradient * (1 if self.spec.graph.integer_sums else subtrees)
+        return int(gradients + self.link.weights + sum(self.matrix_traffic(host)))
 
-    def _gradients_sent(self, host: int) -> float:
-        graph, layout = self.spec.graph, self.layout
-        away = 1 - layout.ranks[host] / layout.size
-        if graph.integer_sums:
-            slices = len(self._tp_ranks[host])
-        else:
-            slices = sum(map(len, self._shipped[host]))
-        return gradient_bytes(graph) * slices / layout.tp * away
-
-    @cached_property
-    def _weights_received(self) -> list[int]:
-        return [self._copy_bytes(host, sent_bytes) for host in range(len(self.layout.ranks))]
-
-    def balance(self) -> Balance:
-        replicas = self.layout.replicas
-        most = max(map(self.assignment.leaves_of, range(replicas)))
-        return Balance(most, self.spec.graph.leaves / replicas, self._subtrees // self.layout.tp)
-
-    def _most_waiting(self, tp_rank: int) -> int:
+    def _count_waiting(self, tp_rank: int) -> int:
         """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
         in the worst way. Hosts that keep in step hold a few buckets of each."""
-        if tp_rank not in self._waiting:
-            steps = (self.assignment, *self._ramp) if self.layout.waves else (self.assignment,)
-            self._waiting[tp_rank] = max(_most_waiting(x, self.hosts, tp_rank) for x in steps)
-        return self._waiting[tp_rank]
+        steps = (self.assignment, *self._ramp) if self.layout.waves else (self.assignment,)
+        return max(_most_waiting(each, self.hosts, tp_rank) for each in steps)
 
     def _pass_bytes(self, leaves: int, pooled: bool) -> int:
         """One rank's arena, and its part of its group's memory, for a pass of so many leaves."""
@@ -240,14 +192,6 @@ class CostModel:
         rows = leaves * graph.leaf_rows
         own, shared = activation_bytes(graph, rows, tp, self.layout.recompute, pooled)
         return own + shared // tp
-
-    def _copy_bytes(self, host: int, bytes_of: Callable[[ParameterInfo], int]) -> int:
-        tp_ranks = len(self._tp_ranks[host])
-        return sum(
-            bytes_of(info) * (tp_ranks if info.split else self.layout.tp) // self.layout.tp
-            for info in self.spec.graph.parameters
-            if tp_ranks
-        )
 
 
 def gradient_bytes(graph: Graph) -> float:
@@ -259,8 +203,9 @@ def gradient_bytes(graph: Graph) -> float:
 
 
 def traffic_of(graph: Graph, layout: Layout, buckets: Buckets) -> Traffic:
-    """Nothing hides the embeddings, or one bucket of weights."""
-    away = 1 - 1 / sum(map(bool, layout.ranks))
+    """Between equal hosts. Nothing hides the embeddings, or one bucket of weights."""
+    slices = min(max(layout.ranks), layout.tp) / layout.tp
+    away = slices * (1 - 1 / sum(map(bool, layout.ranks)))
     copies = {info.name: sent_bytes(info) * away for info in graph.parameters if info.trainable}
     weights, last = sum(copies.values()), _last_bucket(buckets)
     embeddings = sum(copies.get(use.parameter, 0) for use in graph.uses if use.sparse)
@@ -304,7 +249,7 @@ def leaf_seconds(graph: Graph, layout: Layout, core_flops: float) -> float:
 
 def slowdown(layout: Layout, cores: float) -> float:
     """What recomputing, and having so many `cores` a rank, multiply the time of compute by."""
-    speed = min(cores, math.pow(cores, THREAD_SCALING))
+    speed = math.pow(cores, THREAD_SCALING) if cores >= 1 else cores / COST_OF_SHARING_CORES
     return (COST_OF_RECOMPUTING if layout.recompute else 1) / speed
 
 

@@ -171,7 +171,9 @@ def plan(
     link = rates.link_gbit or wishes.link_gbit
     wishes = config.convert(replace(wishes, link_gbit=link), LayoutWishes, "layout")
     spec = job.draft
-    gflops = rates.core_gflops or _usual_gflops(spec, wishes)
+    has_bf16 = (wishes.isa or kernels.instruction_sets()[0]) == "avx512bf16"
+    usual = _GFLOPS_WITH_BF16_INSTRUCTIONS if has_bf16 else _GFLOPS
+    gflops = rates.core_gflops or usual[spec.train.precision]
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
     now = _situation(spec, choose_layout(spec, shapes, wishes), shapes[0], rates)
     after_loss: Situation | str | None = None
@@ -210,15 +212,9 @@ def _advice(spec: Spec, hosts: int) -> str | None:
     return None
 
 
-def _usual_gflops(spec: Spec, wishes: LayoutWishes) -> float:
-    if (wishes.isa or kernels.instruction_sets()[0]) == "avx512bf16":
-        return _GFLOPS_WITH_BF16_INSTRUCTIONS[spec.train.precision]
-    return _GFLOPS[spec.train.precision]
-
-
 def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Situation:
     costs = CostModel(spec, layout)
-    balance = costs.balance()
+    busiest = max(map(costs.assignment.leaves_of, range(layout.replicas)))
     cores = min(max(layout.threads), host.cores / max(layout.ranks))
     hosts, given = len(layout.ranks), cast(float | tuple[float, ...], rates.core_gflops)
     gflops = given[:hosts] if isinstance(given, tuple) else (given,) * hosts
@@ -227,15 +223,14 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     speeds = Speeds(tuple(leaf / rate for rate in gflops), byte)
     step = partial(expected_step, costs, speeds, rates.jitter, host.cores)
     seconds = {leaves: step(leaves).total for leaves in spec.ramp_leaves}
-    traffic = max(map(costs.traffic, costs.hosts))
     return Situation(
         layout,
         max(map(costs.memory, costs.hosts), key=sum)._asdict(),
         max(map(costs.most_memory, costs.hosts)),
-        traffic,
+        max(map(costs.traffic, costs.hosts)),
         least_traffic(spec, len(costs.hosts)),
-        balance.most * spec.graph.leaf_rows,
-        balance.efficiency,
+        busiest * spec.graph.leaf_rows,
+        spec.graph.leaves / layout.replicas / busiest,
         *step(spec.graph.leaves),
         tuple(RampStage(last, rows, seconds[spec.leaves(last)]) for last, rows in spec.train.ramp),
     )

@@ -13,9 +13,12 @@ from samebits.layout.balancing import fastest
 from samebits.layout.layout import Layout
 from samebits.layout.timing import CORE_SECONDS_A_BYTE, Speeds, Traffic, step_seconds
 from samebits.optim import newton_schulz
-from samebits.planning.costs import CostModel, leaf_seconds, traffic_of
+from samebits.planning.costs import CostModel, leaf_seconds
 
 DRAWS = 8  # of the hosts' speeds, for the mean step
+# Fitted on 16 hosts. Muon's products, with the update, over their arithmetic at training's rate:
+COST_OF_MUON = 2
+BUSY = 0.96  # the part of the time in which hosts with a delay have work
 
 
 class StepSeconds(NamedTuple):
@@ -32,8 +35,7 @@ def expected_step(
 
     `jitter` is the standard deviation of a pace from step to step, as a fraction.
     """
-    spec, layout = costs.spec, costs.layout
-    traffic = traffic_of(spec.graph, layout, costs.buckets)
+    spec, layout, traffic = costs.spec, costs.layout, costs.link
     network = (traffic.weights + traffic.gradient) * CORE_SECONDS_A_BYTE / cores
     more = network * min(1, layout.replicas / leaves)
     beside = speeds._replace(paces=tuple(pace + more for pace in speeds.paces))
@@ -59,7 +61,7 @@ def expected_step(
 
     # Nobody waits, unless the link is full, or a whole step takes longer than two steps' work.
     busy = _flowing(layout, leaves, beside) + fmean(products)
-    total = max(busy, link + ways, (passes + muon) / 2)
+    total = max(busy / BUSY, link + ways, (passes + muon) / 2)
     return StepSeconds(_flowing(layout, leaves, speeds), link, total, fmean(products))
 
 
@@ -94,7 +96,7 @@ def _claimed_seconds(layout: Layout, counts: list[int], traffic: Traffic, speeds
 def _muon_seconds(costs: CostModel, host: int, speeds: Speeds) -> float:
     flops = sum(newton_schulz.flops(info.shape) for info in costs.homes[host])
     leaves = flops / costs.layout.ranks[host] / leaf_seconds(costs.spec.graph, costs.layout, 1)
-    return leaves * speeds.paces[host]
+    return leaves * speeds.paces[host] * COST_OF_MUON
 
 
 def _mean(seconds: Callable[[Speeds], float], speeds: Speeds, jitter: float) -> float:
