@@ -119,10 +119,12 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Inspecting a step, and a model that stays loaded](using-a-model.md)
 - [First use](first-use.md)
 - [Finding the design from the README: a model's reading](finding-the-design.md)
+- [Can a step be read from the source alone? A test by a model](reading-test.md)
 - [A review of the source's style, by a model](style-review.md)
 
 ## Measurements
 
+- [The benchmarks of release 0.2.0](benchmarks-of-0.2.0.md)
 - [Measuring against PyTorch](benchmark-method.md)
 - [The baseline, which entries call `first-cluster`](first-cluster.md)
 - [Where a step's time goes](where-the-time-goes.md)

@@ -64,5 +64,5 @@ Seconds a step on 4 ranks, as the median and range of 8 alternating runs, on a b
 
 That doesn't settle it, so we also took the CPU time of the single-process trainer, for one row in bf16, as the median of 24 steps. One trainer of each gave 0.556 s imported against 0.475 s. Two of each, stepped in
 random order, gave 0.495 and 0.524 s imported against 0.494 and 0.503 s, and their fastest steps were 0.423 s and 0.424 s. The imported graph has 10 more nodes, all on the targets, and the same activation memory.
-On an idle machine, three pairs in bf16 at TP 2 [differed by -0.4%, 1.3% and 1.0%](../docs/benchmarks.md#an-imported-model-and-lora), so the gap was noise. Those runs were cut off before their fp32 pair.
+On an idle machine, three pairs in bf16 at TP 2 [differed by -0.4%, 1.3% and 1.0%](benchmarks-of-0.2.0.md#an-imported-model-and-lora), so the gap was noise. Those runs were cut off before their fp32 pair.
 One fp32 pair on the busy machine gave 1.34 s imported against 1.31 s.

@@ -76,7 +76,7 @@ SmolLM2's drop is only 0.1, and one scheme's share differs by 3 points between t
 
 ## In the product
 
-[The benchmarks](../docs/benchmarks.md#how-well-each-arithmetic-learns) have the runs that decided it. The rates were first swept in bf16, on seed 0:
+[The benchmarks](benchmarks-of-0.2.0.md#how-well-each-arithmetic-learns) have the runs that decided it. The rates were first swept in bf16, on seed 0:
 
 | Held-out loss | 5e-5 | 1e-4 | 2e-4 | 4e-4 | 8e-4 | 1.6e-3 |
 |---|--:|--:|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
 # Against PyTorch: the goals, the sweep and every run
 
-[The benchmarks](../docs/benchmarks.md#training-on-one-machine) have the current table and the method.
+[The benchmarks](benchmarks-of-0.2.0.md#training-on-one-machine) have the current table and the method.
 [where-the-time-goes.md](where-the-time-goes.md) shows what is left.
 
 ## This version on Zen 5

@@ -1,6 +1,6 @@
 # Recovery and scale on one machine: the goals, and side runs
 
-[The benchmarks](../docs/benchmarks.md#recovery) have the tables. Everything ran as real processes on one virtual machine of
+[The benchmarks](benchmarks-of-0.2.0.md#recovery) have the tables. Everything ran as real processes on one virtual machine of
 32 vCPUs and 125 GB, with hosts talking TCP over loopback.
 
 ## The cost of a kill

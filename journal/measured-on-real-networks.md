@@ -2,7 +2,7 @@
 
 What samebits did on separate machines: through faults, on capped links, and as hosts were added.
 Every timed step, redone ones included, had the reference's digest. These are the notes behind
-[the benchmarks](../docs/benchmarks.md#training-across-machines), which also say how to run them.
+[the benchmarks](benchmarks-of-0.2.0.md#training-across-machines), which also say how to run them.
 
 | Goal | Result |
 |---|---|
@@ -60,7 +60,7 @@ This run trained `examples/demo.toml` (3M parameters) on 1,024 ranks at TP 16, w
 of 16 tokens, for 366 steps and 7 redone ones. Sixteen ranks shared two vCPUs, so it shows correctness
 and recovery, and not speed. A save came every 3 to 4 s.
 
-[The benchmarks](../docs/benchmarks.md#on-separate-machines) have the time that each fault cost.
+[The benchmarks](benchmarks-of-0.2.0.md#on-separate-machines) have the time that each fault cost.
 
 A generation's first step takes 2 to 3 s, since it also makes the ranks' connections.
 

@@ -1,6 +1,6 @@
 # What separate machines changed
 
-The current figures are in `docs/benchmarks.md`. These are the decisions that they forced.
+The current figures are in `benchmarks-of-0.2.0.md`. These are the decisions that they forced.
 
 ## A second write after each log entry in a bucket
 

@@ -2,7 +2,7 @@
 
 **Decision:** weights and gradients wait in one line for all of a rank's peers, and leave as receipts come
 back. Buckets between hosts are cut as fine as a pass's compute pays for. The current figures are in
-`docs/benchmarks.md`.
+`benchmarks-of-0.2.0.md`.
 
 ## The problem
 

@@ -86,7 +86,7 @@ still compared. The price is that no job is much over a minute old, so a long lo
 ## How much the runs vary
 
 The fault runs and the recovery benchmark also ran just before the last change to the source, on other
-virtual machines of the kind in [docs/benchmarks.md](../docs/benchmarks.md). All passed, with no false alarm at
+virtual machines of the kind in [benchmarks-of-0.2.0.md](benchmarks-of-0.2.0.md). All passed, with no false alarm at
 1,024 ranks, but some figures were worse. At TP 16 the cold start took 12.6 s, and a new step came
 24.1 s after the kill. TP 4 used 21.6 GB. On 8 hosts, a new step came up to 1.7 s after a killed host,
 and the minutes with a kill kept 91.3% and 104.3%. Two pairs of minutes can't resolve a cost of 5%.

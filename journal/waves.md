@@ -37,7 +37,7 @@ and gradient over one memory bus again, which the model now charges for.
 
 ## Against PyTorch
 
-Peak PSS of `samebits train` in bf16, with its last save, one run each. PyTorch's figures are [the earlier ones](../docs/benchmarks.md), and it saves nothing.
+Peak PSS of `samebits train` in bf16, with its last save, one run each. PyTorch's figures are [the earlier ones](benchmarks-of-0.2.0.md), and it saves nothing.
 
 | GiB | Before | Now | PyTorch | A leaner layout |
 |---|--:|--:|--:|---|

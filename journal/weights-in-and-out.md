@@ -6,7 +6,7 @@ loses the export and evaluation at other lengths. A hook in each linear layer wo
 The factor on a layer's split side is split like it, so the TP degrees and the grain stay the model's own. A fused layer is several weights in the graph, and so gets several adapters. PEFT takes them as one of a higher rank with a
 block-diagonal B, and computes the same logits.
 
-A step takes [13 to 24% less time](../docs/benchmarks.md#an-imported-model-and-lora) than full training on a Llama of width 512. The bound from products alone is a third, since only the weights' gradients go. The program grows
+A step takes [13 to 24% less time](benchmarks-of-0.2.0.md#an-imported-model-and-lora) than full training on a Llama of width 512. The bound from products alone is a third, since only the weights' gradients go. The program grows
 from 447 calls to 814, because each adapter has its own small products and sums. Fusing those was not tried. Checkpoints still hold the frozen weights: 525 MiB for SmolLM2-135M, whose adapter is 3.6 MiB.
 
 **An export trusts the graph, and not the class.** A subclass may cap its logits or reorder its blocks, and would then load in transformers and compute something else. So the run records only a candidate config.

@@ -1,7 +1,7 @@
 # Where a step's time goes
 
 The goal was twice the speed of tuned PyTorch. It is missed in all but one case.
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures; this is why, and what was tried.
+[benchmarks-of-0.2.0.md](benchmarks-of-0.2.0.md) has the figures; this is why, and what was tried.
 
 ## The goal needs a slower peer than we found
 
