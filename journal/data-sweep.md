@@ -27,6 +27,9 @@ dropout left on by mistake, so only its `eval` counts as agreeing.
   prose. Now a role key and a content key anywhere make it a chat, and Python's quotes are refused.
 - A role such as `agent` stayed untrained. Most templates write any role, so they can't be asked. Refusing every other role would
   lose Llama's `ipython` and a user's own `narrator`. Now a role passes if the template's source names it, or if the record marks it as context.
+- A `system_prompt` column was not read.
+- OLMo 3's thinking template ends an answer with another token when it is the last, as it is in the prompt for a second answer in a row.
+  That answer's header was therefore a target (3 cases). Two different end tokens now count as the same.
 - `**/train/**/*.npy` gave a file twice on a disk, as `glob` does.
 
 ## What was refused without need
@@ -51,6 +54,6 @@ gained nothing that the noise let through. A cache of transformers' answers woul
 - 725 chats are refused because the template itself fails on them or drops a part. Those of vision models want content as a list, and refuse nearly all.
 - 41 are refused though the template writes every part: two answers in a row with no end token between them (23), and Gemma 4's text
   beside a tool call, which it writes after the tool's result (18).
-- 29 masks are wider than TRL's tags: by the answer's own reasoning (12), by the line feed after an end token (14), and by the header of a second
-  answer in a row in OLMo 3's thinking template (3). gpt-oss forgets the text beside an earlier tool call, as it does in transformers.
-- A `system_prompt` column is not read. Imported models, such as Phi-3, can't take packed rows. An adapter that unties a tied output layer is refused.
+- 26 masks are wider than TRL's tags: by the answer's own reasoning (12), or by the line feed after an end token (14).
+  gpt-oss forgets the text beside an earlier tool call, as it does in transformers.
+- Imported models, such as Phi-3, can't take packed rows. An adapter that unties a tied output layer is refused.

@@ -1,5 +1,7 @@
 """A fork counts the rows used of each dataset, and holds out nothing that was trained on."""
 
+import shutil
+
 import numpy as np
 import pytest
 from click.testing import CliRunner
@@ -102,3 +104,19 @@ def test_a_script_is_held_to_the_same_rules(line, kind):
     with pytest.raises(Refused, match="rows would repeat"):
         samebits.fork(parent, job(3), fork)
     assert samebits.fork(parent, job(4), fork)[1] == []
+
+
+@pytest.mark.parametrize(
+    ("data", "seq", "cause"),
+    [
+        ('files = "copy.npy"', 8, "rows would repeat"),
+        ('files = "copy.npy"\nheld_out = 5', 4, "Hold out at most 4"),
+        (f'{B}\nheld_out = "copy.npy"', 8, "Hold out other data"),
+    ],
+)
+def test_a_copy_under_another_name_is_the_same_data(line, data, seq, cause):
+    first = line.step(f"{A}\nheld_out = 4")
+    shutil.copy(line.folder / "a.npy", line.folder / "copy.npy")
+    with pytest.raises(Refused, match=cause):
+        line.step(data, seq)
+    assert not set(first) & set(line.step('files = "copy.npy"\nheld_out = 4'))

@@ -1,3 +1,4 @@
+import json
 from pathlib import Path
 
 import pytest
@@ -5,6 +6,7 @@ import pytest
 from samebits import data
 from samebits.data import table
 from samebits.errors import Refused
+from tests.data.test_turns import PLAIN, chat, save
 from tests.data.tokenizers import byte_level
 from tests.data.writers import everything, npy, some_tokens
 
@@ -55,3 +57,16 @@ def test_text_over_the_limit_is_sent_to_prepare(tmp_path, monkeypatch):
 def test_a_bad_table_is_refused(keys, cause):
     with pytest.raises(Refused, match=cause):
         data.from_table(keys, Path(), 100)
+
+
+def test_chats_in_json_text_are_prose_only_for_a_run_that_began_so(tmp_path):
+    save(tmp_path, PLAIN)
+    text = json.dumps(chat("a", "1"))
+    (tmp_path / "a.jsonl").write_text(json.dumps({"messages": text}))
+    keys = {"kind": "text", "seq": 4, "files": str(tmp_path / "a.jsonl"), "field": "messages"}
+    with pytest.raises(Refused, match=r"holds chats|no chat template"):
+        data.from_table(keys, tmp_path, 512)
+    with pytest.raises(Refused, match="holds chats"):
+        data.from_table(keys | {"tokenizer": str(tmp_path)}, tmp_path, 512)
+    recorded, _ = table.from_record(keys, 512)
+    assert text.encode().startswith(bytes(everything(recorded)["inputs"].ravel().tolist()))

@@ -248,3 +248,23 @@ def test_messages_as_text_are_never_taken_for_prose(tmp_path):
     assert prepared(tmp_path, {"messages": json.dumps(messages)})[1] == ["1<done>\n"]
     with pytest.raises(Refused, match="not valid JSON"):
         prepared(tmp_path, {"messages": repr(messages)})
+
+
+@pytest.mark.parametrize("name", ["system_prompt", "system_message", "system_instruction"])
+def test_a_system_text_beside_the_messages_has_several_names(tmp_path, name):
+    save(tmp_path, PLAIN)
+    record = {"messages": chat("a", "1"), name: "s"}
+    assert prepared(tmp_path, record) == prepared(tmp_path, record | {"system": "s"})
+    assert prepared(tmp_path, record)[0].startswith("<go>system\ns<done>")
+    with pytest.raises(Refused, match="different texts"):
+        prepared(tmp_path, record | {"system": "t"})
+
+
+@pytest.mark.parametrize("first", ["1", "<b>1</b>"])
+def test_no_header_is_trained_between_two_answers_in_a_row(tmp_path, first):
+    save(
+        tmp_path,
+        OWN_LAST.replace("'<done>'", "'<done>\n'").replace("assistant\n", "assistant\n<t>"),
+    )
+    messages = chat("a", first) + chat("b", "2")[1:]
+    assert prepared(tmp_path, {"messages": messages})[1] == [f"{first}<done>", "2<last>"]

@@ -5,9 +5,13 @@ at its first row, which is right only if it is new. The same files with one more
 rows, are shuffled anew, and no order can then leave out just what was seen.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
 
 import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
 
 from samebits.config import Table
 from samebits.data.corpus import Corpus
@@ -16,6 +20,7 @@ from samebits.job import Job
 from samebits.spec import Spec
 
 _KEY = "trained_before"  # in a fork's sources
+_SAMPLE = 1 << 14  # bytes at a file's start, middle and end, by which its copies are known
 
 
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
@@ -24,8 +29,20 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     trained = msgspec.convert(sources.get(_KEY, ()), list[Corpus])
     trained += [each for each in _corpora(old, sources) if each.data in used]
     trained = list(dict.fromkeys(trained))
-    _require_unseen_held_out(sources, job.sources, used, trained)
-    for corpus in _corpora(new, job.sources):
+    recorded = job.sources | {_KEY: msgspec.to_builtins(trained)}
+    corpora, held_out = list(_corpora(new, job.sources)), _held_out_files(job.sources)
+    names = _first_names([*(file for each in trained + corpora for file in each.files), *held_out])
+
+    def renamed(corpus: Corpus) -> Corpus:
+        return replace(corpus, files=tuple(names[file] for file in corpus.files))
+
+    trained = list(map(renamed, trained))
+    seen = {names[file] for file in held_out} & {file for each in trained for file in each.files}
+    if (_held_out_fingerprints(job.sources) - _held_out_fingerprints(sources)) & used.keys():
+        seen = seen or {"the new held-out rows"}
+    if seen:
+        raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
+    for corpus in map(renamed, corpora):
         for earlier in trained:
             if not (shared := set(corpus.files) & set(earlier.files)):
                 continue
@@ -41,7 +58,21 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
                     "as one source of a mixture. To accept repeats, as another data.seq must, "
                     "pass --reshuffle."
                 )
-    return job.sources | {_KEY: msgspec.to_builtins(trained)}
+    return recorded
+
+
+def _first_names(files: Iterable[str]) -> dict[str, str]:
+    """For each file, the first that it is a copy of. Only those on a disk can be compared."""
+    firsts: dict[object, str] = {}
+    names = {file: file for file in files}
+    for name in names:
+        with suppress(OSError), Path(name).open("rb") as file:
+            size, hasher = Path(name).stat().st_size, blake3()
+            for offset in 0, size // 2, max(size - _SAMPLE, 0):
+                file.seek(offset)
+                hasher.update(file.read(_SAMPLE))
+            names[name] = firsts.setdefault((size, hasher.digest()), name)
+    return names
 
 
 def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
@@ -67,17 +98,10 @@ def _most_held_out(corpus: Corpus, earlier: Corpus) -> int:
     return max(earlier.held_out * earlier.seq // corpus.seq - 1, 0)
 
 
-def _require_unseen_held_out(
-    before: Table, now: Table, used: dict[str, int], trained: list[Corpus]
-) -> None:
-    tables = now.get("held_out_tables", {}).values()
-    named = [now.get("data", {}).get("held_out"), *(table.get("files") for table in tables)]
-    held_out = {file for files in named if isinstance(files, list) for file in files}
-    seen = held_out & {file for corpus in trained for file in corpus.files}
-    if (_held_out_fingerprints(now) - _held_out_fingerprints(before)) & used.keys():
-        seen = seen or {"the new held-out rows"}
-    if seen:
-        raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
+def _held_out_files(sources: Table) -> list[str]:
+    tables = sources.get("held_out_tables", {}).values()
+    named = [sources.get("data", {}).get("held_out"), *(table.get("files") for table in tables)]
+    return [file for files in named if isinstance(files, list) for file in files]
 
 
 def _held_out_fingerprints(sources: Table) -> set[str]:

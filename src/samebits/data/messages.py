@@ -10,7 +10,8 @@ from samebits.errors import Refused
 Message = dict[str, Any]
 Messages = Sequence[Mapping[str, Any]]
 
-BESIDE = ("tools", "functions", "system", "chat_template_kwargs")  # fields that belong to a chat
+_SYSTEM = ("system", "system_prompt", "system_message", "system_instruction")
+BESIDE = ("tools", "functions", "chat_template_kwargs", *_SYSTEM)  # fields that belong to a chat
 REASONING = ("reasoning_content", "thinking", "reasoning")
 ROLES = ("system", "user", "assistant", "tool")
 _SWITCHES = ("weight", "train", "training", "loss")  # 0 or false keeps a message as mere context
@@ -33,7 +34,7 @@ class Chat(NamedTuple):
     messages: Any
     tools: Any = None
     variables: Any = None
-    system: Any = None
+    systems: Sequence[Any] = ()  # from the fields beside the messages
 
 
 class Arguments(dict[str, Any]):
@@ -59,7 +60,8 @@ def chat_in(record: Mapping[str, Any], field: str, prompt_field: str | None) -> 
     elif not _is_list(messages):
         return None
     tools = record.get("tools") or record.get("functions")
-    return Chat(messages, tools, record.get("chat_template_kwargs"), record.get("system"))
+    systems = [record[name] for name in _SYSTEM if record.get(name)]
+    return Chat(messages, tools, record.get("chat_template_kwargs"), systems)
 
 
 def _is_list(messages: object) -> bool:
@@ -72,7 +74,9 @@ def normalised(chat: Chat) -> Chat:
     try:
         tools = _objects(chat.tools, "tools")
         variables = _objects(chat.variables, "chat_template_kwargs")
-        system = _text(chat.system or "", "system")
+        system, *others = {_text(each, "system") for each in chat.systems} or {""}
+        if others:
+            raise Refused(f"has different texts in two of {', '.join(_SYSTEM)}. Keep one.")
         for number, given in enumerate(_objects(chat.messages, "messages"), 1):
             subject = f"Message {number}"
             messages.append(_message(given))

@@ -136,11 +136,11 @@ def _datasets(table: Table, vocab: int, new: bool) -> tuple[Dataset, Dataset | N
         case TextTable():
             if not new and data.field is None:  # It is plain text, whatever it looks like.
                 data = replace(data, field="")
-            train = _text(data.files, data, vocab)
+            train = _text(data.files, data, vocab, new)
             if not isinstance(data.held_out, int):
                 if new:
                     require_apart(find(data.files), find(data.held_out))
-                return train, _text(data.held_out, data, vocab)
+                return train, _text(data.held_out, data, vocab, new)
         case TokensTable():
             common: dict[str, Any] = {"seq": data.seq, "vocab": vocab, "dtype": data.dtype}
             common["documents"] = data.documents
@@ -314,7 +314,7 @@ def _pydoc(data: PydocTable, vocab: int) -> Dataset:
     return InMemoryTokens(tokens, "Python's documentation", seq=data.seq, vocab=vocab)
 
 
-def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
+def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset:
     paths = find(patterns)
     name = str(paths[0]) + (f" and {len(paths) - 1} more" if paths[1:] else "")
     too_large = Refused(
@@ -325,7 +325,7 @@ def _text(patterns: Patterns, data: TextTable, vocab: int) -> Dataset:
         raise too_large
     parts, count, starts = [np.empty(0, np.uint8)], 0, []
     tokenizer = load_tokenizer(*data.named(data.tokenizer))
-    for piece in pieces(paths, tokenizer, data.field, apart=data.documents is True):
+    for piece in pieces(paths, tokenizer, data.field, apart=data.documents is True, json_chats=new):
         if piece.chat:
             raise Refused(f"{name} holds chats. Run samebits prepare on it, for their loss mask.")
         parts.append(piece.tokens)

@@ -42,7 +42,7 @@ def answers(
         if message["role"] != "assistant":
             continue
         prompt = _prompt(marked[:index], render)
-        start = layout.start(index, prompt)
+        start = layout.start(index, prompt, ending)
         if prompt is None:  # Its mark is inside any tags that it opens with.
             tags = _core(message["content"] or "")[0].lstrip()
             start = len(text[:start].removesuffix(tags))
@@ -91,7 +91,7 @@ class _Layout:
     def places(self, index: int) -> list[int]:
         return [at for (owner, _), at in self.marks.items() if owner == index]
 
-    def start(self, index: int, prompt: "_Layout | None") -> int:
+    def start(self, index: int, prompt: "_Layout | None", ending: re.Pattern[str]) -> int:
         """Steps from the mark before an answer over what its prompt has there too."""
         first = min(self.places(index), default=len(self.text))
         if prompt is None:
@@ -99,10 +99,17 @@ class _Layout:
         shared = [mark for mark in prompt.marks if mark in self.marks]
         anchor = max(shared, key=prompt.marks.__getitem__, default=None)
         at, theirs = (self.marks[anchor], prompt.marks[anchor]) if anchor else (0, 0)
-        for symbol in _SYMBOL.findall(prompt.text, theirs):
-            if at + len(symbol) > first or not self.text.startswith(symbol, at):
-                break
-            at += len(symbol)
+        turn_end = re.compile(f"(?:{ending.pattern})\n*")
+        while symbol := _SYMBOL.match(prompt.text, theirs):
+            if self.text.startswith(symbol[0], at, first):
+                at += len(symbol[0])
+            else:  # An answer just before may have another end token where it is the last.
+                ours = turn_end.match(self.text, at, first)
+                symbol = turn_end.match(prompt.text, theirs)
+                if not ours or not symbol:
+                    break
+                at = ours.end()
+            theirs = symbol.end()
         return at
 
     def neighbours(self, index: int, start: int) -> Span:
