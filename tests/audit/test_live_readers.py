@@ -111,6 +111,31 @@ def test_verify_passes_a_run_whose_checkpoints_are_all_voided_under_it(live, mon
     assert found.ok and found.checkpoints == ()
 
 
+def test_a_checkpoint_that_was_set_aside_is_read_only_by_its_folder(live, tmp_path):
+    samebits.export(live.url, tmp_path / "before")
+    log = RunLog.open(live.url)
+    now, last = log.state.generation, log.state.latest
+    lost = tuple((c.step, c.generation) for c in log.state.checkpoints)
+    log.append(Rewound(0, fault=Fault(now, 12, (), "", 0, 12, lost, now, set_aside=lost[-1:])))
+    live.train(8)
+    with pytest.raises(samebits.Refused, match="no checkpoint of step 12"):
+        samebits.export(live.url, tmp_path / "after", step=12)
+    with pytest.raises(samebits.Refused, match="no checkpoint of step 12"):
+        samebits.fork(live.url, live.config, tmp_path / "fork", step=12)
+    with pytest.raises(samebits.Refused, match="Only a voided checkpoint"):
+        samebits.export(f"{live.url}/{RunLog.open(live.url).state.latest.folder}", tmp_path / "no")
+
+    folder = f"{live.url}/{last.folder}"
+    assert "step 12 was voided" in command("export", folder, tmp_path / "after").stderr
+    before, after = (tmp_path / name / "model.safetensors" for name in ("before", "after"))
+    assert before.read_bytes() == after.read_bytes()
+    assert not samebits.verify_export(tmp_path / "after").ok
+    with pytest.warns(UserWarning, match="step 12 was voided"):
+        samebits.fork(folder, live.config, tmp_path / "fork")
+    assert RunLog.open(tmp_path / "fork").state.origin.digest == last.digest
+    assert samebits.verify(tmp_path / "fork").ok
+
+
 def test_diff_passes_over_a_checkpoint_that_has_gone(live, monkeypatch, tmp_path):
     other = tmp_path / "other"
     samebits.train_reference(live.config, other, until=12, overrides={"train.seed": 1})

@@ -44,7 +44,7 @@ from samebits.store.checkpoints import manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
-from samebits.store.reading import read_whole
+from samebits.store.reading import open_named, read_whole, when_kept
 from samebits.store.starting import keep_weights
 from samebits.text import printable
 
@@ -135,10 +135,11 @@ def fork(
     fields of the spec that changed. `reshuffle` accepts data that repeats rows of the parent's.
     `supersede` ends the parent at that step, so that no host goes on training it.
     """
-    source = RunLog.open(parent)
-    voided = _voided(source, step)
-    checkpoint = voided[0] if voided else source.checkpoint(step)
-    amendments = (voided[2] if voided else source.state).amendments_before(checkpoint.step)
+    source, voided = open_named(parent, step)
+    voided = voided or _rewound(source, step)
+    checkpoint = voided or source.checkpoint(step)
+    head, state = when_kept(source, voided) if voided else (source.head, source.state)
+    amendments = state.amendments_before(checkpoint.step)
     old = source.spec_after(amendments)
     job, settings = jobs.resolve(job, overrides, partial(source.sources, amendments))
     new = job.spec
@@ -165,7 +166,7 @@ def fork(
         return _copy(reader, target.store, placed.hash), head
 
     if voided:
-        manifest, head = copy(*voided)
+        manifest, head = copy(voided, head, state)
     else:
         manifest, head = read_whole(
             source, step, lambda now, found: copy(found, now.head, now.state)
@@ -240,18 +241,15 @@ def _require_steps_after(checkpoint: Checkpoint, new: Spec) -> None:
         )
 
 
-def _voided(source: RunLog, step: int | None) -> tuple[Checkpoint, str, RunState] | None:
-    """A checkpoint of `step` that a user's rewind left, and a head and state that kept it."""
+def _rewound(source: RunLog, step: int | None) -> Checkpoint | None:
+    """A checkpoint of `step` that a user's rewind left."""
     voided = [checkpoint for checkpoint in source.state.voided if checkpoint.step == step]
     voided = [checkpoint for checkpoint in voided if checkpoint in source.state.stored]
     if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
         return None
     if source.store.size(manifest_name(voided[-1])) is None:  # The user may delete a voided one.
         return None
-    for record in source.history():
-        if record.state and voided[-1] in record.state.checkpoints:
-            return voided[-1], record.hash, record.state
-    return voided[-1], source.head, source.state
+    return voided[-1]
 
 
 def misfits(old: Spec, new: Spec) -> Iterator[str]:

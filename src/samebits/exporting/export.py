@@ -74,7 +74,7 @@ def export(
             path.unlink()
     hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
     provenance = Provenance(
-        run=None if is_config else open_store(run).url,
+        run=None if is_config else open_store(trained.name).url,
         spec=trained.spec,
         steps=tuple(Step(each.step or 0, each.digest) for each in checkpoints),
         dtype=dtype,

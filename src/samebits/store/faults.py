@@ -215,7 +215,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         return f"{self.passed:,} passed; no full sweep has followed {named}"
 
     def discarded(self, step: int, generation: int) -> bool:
-        """Whether a fault voided this checkpoint. Nothing loads it, even if it is set aside."""
+        """Whether a fault voided this checkpoint. No step selects it, even if it is set aside."""
         return any((step, generation) in fault.checkpoints for fault in self.faults)
 
     def _all_gaps(self) -> list[Gap]:

@@ -4,17 +4,53 @@ A reader writes nothing, so it can't hold a checkpoint in place. It finds out af
 retires a checkpoint before any file is deleted, so it tells a deletion from damage.
 """
 
+import os
+import warnings
 from collections.abc import Callable
 from typing import TypeVar
 
-from samebits.errors import Damaged, Unavailable
-from samebits.store.entries import Checkpoint
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.store.checkpoints import manifest_name
+from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState
 from samebits.store.files import Store
 from samebits.store.log import RunLog
 
 Result = TypeVar("Result")
 
 ATTEMPTS = 20
+
+
+def open_named(name: str | os.PathLike[str], step: int | None) -> tuple[RunLog, Checkpoint | None]:
+    """The run that `name` is or is in, and the voided checkpoint if `name` is the folder of one.
+
+    No step selects what a wrong result voided, so nobody reads that by accident.
+    """
+    run, inside, folder = os.fspath(name).rstrip("/").rpartition("checkpoints/")
+    if not (inside and FOLDER_NAME.fullmatch(folder)):
+        return RunLog.open(name), None
+    log = RunLog.open(run or ".")
+    found = [each for each in log.state.voided if each.folder == inside + folder]
+    if not found or step is not None:
+        raise Refused(
+            f"Name the run, {log.store.url}, and a step. Only a voided checkpoint is named by its "
+            "folder, and then with no step."
+        )
+    if log.store.size(manifest_name(found[0])) is None:
+        raise Refused(f"The voided checkpoint {name} has been deleted.")
+    warnings.warn(
+        f"This checkpoint of step {found[0].step} was voided. It is not the run's state at that "
+        "step, and may hold a wrong result.",
+        stacklevel=3,
+    )
+    return log, found[0]
+
+
+def when_kept(log: RunLog, voided: Checkpoint) -> tuple[str, RunState]:
+    """A head and a state of the log from when it kept a checkpoint that is now `voided`."""
+    for record in log.history():
+        if record.state and voided in record.state.checkpoints:
+            return record.hash, record.state
+    return log.head, log.state
 
 
 def was_retired(store: Store, checkpoint: Checkpoint) -> bool:

@@ -24,10 +24,9 @@ from samebits.models.lora import adapted, factors, with_adapters
 from samebits.models.pytorch.model import Imported
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
-from samebits.store import RunLog
 from samebits.store.masters import open_masters
 from samebits.store.memo import StoreMemo
-from samebits.store.reading import read_whole
+from samebits.store.reading import open_named, read_whole, when_kept
 from samebits.store.starting import StoredWeights, stored_weights
 
 _READ = ("inputs", "targets", "documents")  # all that a built-in model needs for its logits
@@ -58,17 +57,23 @@ class Trained:
 
     @staticmethod
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
-        """The kept checkpoint of `step`, or the last one."""
-        log = RunLog.open(run)
+        """The kept checkpoint of `step`, or the last one. `run` may be a voided one's folder."""
+        log, voided = open_named(run, step)
+        if voided:
+            run, step = log.store.url, voided.step
         spec, sources = Spec.decode(log.spec()), log.sources()
         starting = stored_weights(log.store, spec.weights)
         if not log.state.first_step and (log.state.step if step is None else step) == 0:
             start = Trained.at_start(run, spec, sources, starting or _published(spec, sources))
             return dataclasses.replace(start, spec=spec.hash)
-        checkpoint, masters = read_whole(
-            log, step, lambda log, found: (found, open_masters(log, spec, found))
-        )
-        if amendments := log.state.amendments_before(checkpoint.step):
+        if voided:
+            checkpoint, masters = voided, open_masters(log, spec, voided)
+        else:
+            checkpoint, masters = read_whole(
+                log, step, lambda log, found: (found, open_masters(log, spec, found))
+            )
+        state = when_kept(log, voided)[1] if voided else log.state
+        if amendments := state.amendments_before(checkpoint.step):
             spec, sources = log.spec_after(amendments), log.sources(amendments)
         return dataclasses.replace(
             Trained.at_start(run, spec, sources, starting),
