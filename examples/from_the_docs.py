@@ -217,7 +217,7 @@ V = math.ceil(model.vocab / grain) * grain
 L = train.batch // train.leaf_rows
 op = np.asarray if train.precision == "fp32" else bf
 
-# docs/guides/data.md: the sample order.
+# docs/canonical-order/sample-order.md: the sample order.
 
 
 def batch(step):
