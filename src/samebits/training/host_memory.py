@@ -2,16 +2,14 @@
 
 import numpy as np
 
-from samebits.graph.graph import Graph
 from samebits.layout.assignment import BatchAssignment
 from samebits.layout.layout import Layout
-from samebits.results import metrics
 from samebits.runtime.program import PassBytes, activation_bytes
 from samebits.spec import Spec
 from samebits.system import shared
-from samebits.system.shared import Barriers
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.training.kept_memory import KeptMemory
+from samebits.training.totals import TotalsMemory
 from samebits.zero.integer.memory import IntegerMemory, accumulator_bytes
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.snapshot import upload_slots
@@ -19,13 +17,6 @@ from samebits.zero.summed_gradients import SummedGradients
 from samebits.zero.tree.memory import TreeMemory
 from samebits.zero.whole_matrices import MatrixMemory
 from samebits.zero.working_copy import bytes_of_copies
-
-# Room for a rank's totals: a partial digest, its losses, times for each host, and an assignment.
-TOTALS_BYTES = 8192
-TOTALS_BYTES_A_HOST = 48
-TOTALS_BYTES_A_REPLICA = 512
-TOTALS_BYTES_A_NAME = 128  # and the name's own
-TOTALS_BYTES_A_LEAF = 32  # for integer sums, whose losses come one by one
 
 
 class RememberedSpeeds:
@@ -47,11 +38,6 @@ class HostMemory(ZeroMemory):
         kept: KeptMemory | None = None,
     ) -> None:
         graph, ranks = spec.graph, layout.ranks_on(host)
-        rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
-        firsts = layout.local_groups_on(host)[:: layout.tp] if layout.tp > 1 else ()
-        sizes = activation_bytes(
-            graph, rows, layout.tp, layout.recompute, layout.groups_fit_on(host)
-        )
         self._graph = graph
         self.even_assignment = BatchAssignment.even(layout, graph.leaves)
         kept = kept or KeptMemory()
@@ -67,27 +53,10 @@ class HostMemory(ZeroMemory):
                 self.integers = IntegerMemory(graph, layout, host, buckets, spaces)
             else:
                 self.tree = TreeMemory(spec, layout, host, self.buckets)
-            # The room doesn't depend on the number of hosts, so that a resize can keep it.
-            least = min((self._rows_at_once(graph, rank // layout.tp) for rank in ranks), default=0)
-            least = rows if graph.integer_sums else least  # since any replica may claim a leaf
-            needed = PassBytes(*(size * least // rows for size in sizes))
-            kept.prepare(len(ranks), len(firsts), sizes, needed)
-            regions = zip(firsts, kept.regions, strict=True)
-            self.groups = {first: GroupMemory(layout.tp, x) for first, x in regions}
-            self.arenas = dict(zip(ranks, kept.arenas, strict=True))
+            self._place_activations(layout, kept)
             self.matrices = MatrixMemory(spec, layout, self)
         self.spec_hash = spec.hash
-
-        room = TOTALS_BYTES + TOTALS_BYTES_A_HOST * len(layout.ranks)
-        room += 0 if layout.stack_levels is None else TOTALS_BYTES_A_REPLICA * layout.replicas
-        names = metrics.names(graph)
-        if graph.integer_sums:  # Each parameter has a peak, and may have saturated.
-            names += [use.parameter for use in graph.uses] * 2
-            room += TOTALS_BYTES_A_LEAF * graph.leaves
-        room += sum(TOTALS_BYTES_A_NAME + len(name.encode()) for name in names)
-        self.totals = shared.array((len(ranks) + 1, room), np.uint8)
-        self.totals_in = Barriers([len(ranks)])
-        self.result_out = Barriers([1])
+        self.totals = TotalsMemory(graph, layout, host)
         self.upload_slots = upload_slots(len(layout.ranks))
 
     def summed_gradients(self, rank: int) -> SummedGradients:
@@ -97,6 +66,24 @@ class HostMemory(ZeroMemory):
             return SummedGradients(self._graph, pieces)
         return self.tree.summed_gradients(rank, pieces)
 
-    def _rows_at_once(self, graph: Graph, replica: int) -> int:
+    def _place_activations(self, layout: Layout, kept: KeptMemory) -> None:
+        """The room doesn't depend on the number of hosts, so that a resize can keep it."""
+        graph, host, ranks = self._graph, self.host, layout.ranks_on(self.host)
+        rows = min(layout.micro_batch, graph.leaves) * graph.leaf_rows
+        room = activation_bytes(
+            graph, rows, layout.tp, layout.recompute, layout.groups_fit_on(host)
+        )
+        if graph.integer_sums:  # any replica may claim a leaf
+            least = rows
+        else:
+            least = min((self._rows_at_once(rank // layout.tp) for rank in ranks), default=0)
+        needed = PassBytes(*(size * least // rows for size in room))
+        firsts = layout.local_groups_on(host)[:: layout.tp] if layout.tp > 1 else ()
+        kept.prepare(len(ranks), len(firsts), room, needed)
+        regions = zip(firsts, kept.regions, strict=True)
+        self.groups = {first: GroupMemory(layout.tp, region) for first, region in regions}
+        self.arenas = dict(zip(ranks, kept.arenas, strict=True))
+
+    def _rows_at_once(self, replica: int) -> int:
         sizes = (each.leaves.size for each in self.even_assignment.micro_batches(replica))
-        return max(sizes, default=0) * graph.leaf_rows
+        return max(sizes, default=0) * self._graph.leaf_rows

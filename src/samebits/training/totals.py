@@ -12,16 +12,40 @@ import numpy as np
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
+from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.optim.clipping import add_squares
 from samebits.results import digest, metrics, worst_rows
-from samebits.training.host_memory import HostMemory
+from samebits.system import shared
 from samebits.training.spot_checks import tally
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh, Transfer, sent_by
 
 Key = TypeVar("Key")
 NamedSums = dict[str, tuple[str | None, int]]
+
+# Room for a rank's totals: a partial digest, its losses, times for each host, and an assignment.
+ROOM = 8192
+ROOM_A_HOST = 48
+ROOM_A_REPLICA = 512
+ROOM_A_NAME = 128  # and the name's own
+ROOM_A_LEAF = 32  # for integer sums, whose losses come one by one
+
+
+class Balancing(msgspec.Struct, frozen=True, array_like=True):
+    """What travels with the totals for `Rebalancing`. Nothing else reads it."""
+
+    held: tuple[int, float] = (0, 0.0)  # what ranks had waiting for the link: see `Mesh.held`
+    # Speeds, which hosts offer at the start and rank 0 answers with, and any new assignment.
+    paces: dict[int, float] = {}
+    byte: float = 0.0
+    subtrees: tuple[tuple[Span, ...], ...] = ()
+
+    @staticmethod
+    def merge(parts: Sequence["Balancing"]) -> "Balancing":
+        held = sum(part.held[0] for part in parts), sum(part.held[1] for part in parts)
+        paces = {host: pace for part in parts for host, pace in part.paces.items()}
+        return Balancing(held, paces, max(part.byte for part in parts))
 
 
 class Totals(msgspec.Struct, frozen=True, array_like=True):
@@ -41,11 +65,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     seconds: float = 0.0  # the longest that a rank took to get to this point, waits included
     partial_digest: bytes = b""
     mismatch: str = ""
-    held: tuple[int, float] = (0, 0.0)  # what ranks had waiting for the link: see `Mesh.held`
-    # Speeds, which hosts offer at the start and rank 0 answers with, and any new assignment.
-    paces: dict[int, float] = {}
-    byte: float = 0.0
-    subtrees: tuple[tuple[Span, ...], ...] = ()
+    balancing: Balancing = Balancing()
     named: NamedSums = {}  # the sums for metrics, layers' norms and held-out sets
     checks: Tally = Tally()
     rows: dict[int, int] = {}  # that each host computed
@@ -116,9 +136,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         _largest(part.compute for part in parts),
         max(part.seconds for part in parts),
         digest.add_encoded(digests).tobytes() if digests else b"",
-        held=(sum(part.held[0] for part in parts), sum(part.held[1] for part in parts)),
-        paces={host: pace for part in parts for host, pace in part.paces.items()},
-        byte=max(part.byte for part in parts),
+        balancing=Balancing.merge([part.balancing for part in parts]),
         named=named(item for part in parts for item in part.sums.items()),
         checks=tally.merge([part.checks for part in parts]),
         rows=dict(rows),
@@ -135,15 +153,43 @@ def _largest(parts: Iterable[dict[Key, float]]) -> dict[Key, float]:
     return found
 
 
+class TotalsMemory:
+    """Shared by a host's ranks: a slot for each one's part, and a last slot for the result."""
+
+    def __init__(self, graph: Graph, layout: Layout, host: int) -> None:
+        room, names = ROOM + ROOM_A_HOST * len(layout.ranks), metrics.names(graph)
+        if layout.stack_levels is not None:
+            room += ROOM_A_REPLICA * layout.replicas
+        if graph.integer_sums:  # Each parameter has a peak, and may have saturated.
+            names += [use.parameter for use in graph.uses] * 2
+            room += ROOM_A_LEAF * graph.leaves
+        room += sum(ROOM_A_NAME + len(name.encode()) for name in names)
+        self.ranks, self.leaves = layout.ranks_on(host), graph.leaves
+        self.parts_in, self.result_out = shared.Barriers([len(self.ranks)]), shared.Barriers([1])
+        self._slots = shared.array((len(self.ranks) + 1, room), np.uint8)
+
+    def write(self, slot: int, part: Totals) -> None:
+        encoded = msgspec.msgpack.encode(part)
+        framed = len(encoded).to_bytes(4, "little") + encoded
+        self._slots[slot].data[: len(framed)] = framed
+
+    def read(self, slot: int) -> Totals:
+        space = self._slots[slot].data
+        return _decode(space[4 : 4 + int.from_bytes(space[:4], "little")])
+
+
 class TotalsAllReduce:
     """A host's first rank merges its ranks' parts, and rank 0 merges the hosts' and answers."""
 
-    def __init__(self, layout: Layout, rank: int, memory: HostMemory, mesh: Mesh) -> None:
+    def __init__(self, layout: Layout, rank: int, memory: TotalsMemory, mesh: Mesh) -> None:
         self._rank, self._memory, self._mesh = rank, memory, mesh
-        self.root = memory.even_assignment.root
-        self._slot = rank - layout.ranks_on(memory.host).start
-        hosts = range(len(layout.ranks) if rank == 0 else 0)
-        self._heads = [ranks[0] for host in hosts if (ranks := layout.ranks_on(host))][1:]
+        self.root = Span(0, memory.leaves)
+        self._slot = rank - memory.ranks.start
+        self._heads: list[int] = []  # for rank 0, the first rank of every other host
+        if rank == 0:
+            self._heads = [
+                layout.ranks_on(host)[0] for host in layout.hosts_after(layout.host_of(0))
+            ]
         self._rounds = 0
 
     def all_reduce(self, part: Totals, answer: Answer = lambda total: total) -> Totals:
@@ -153,16 +199,16 @@ class TotalsAllReduce:
         """
         memory, spin = self._memory, self._mesh.spin
         self._rounds += 1
-        self._write(self._slot, part)
-        memory.totals_in.arrive()
+        memory.write(self._slot, part)
+        memory.parts_in.arrive()
         if self._slot:
             memory.result_out.wait(0, self._rounds, spin)
-            total = self._read(-1)
+            total = memory.read(-1)
         else:
-            memory.totals_in.wait(0, self._rounds, spin)
-            parts = [self._read(slot) for slot in range(len(memory.totals) - 1)]
+            memory.parts_in.wait(0, self._rounds, spin)
+            parts = [memory.read(slot) for slot in range(len(memory.ranks))]
             total = self._between_hosts(merge(self.root, parts), answer)
-            self._write(-1, total)
+            memory.write(-1, total)
             memory.result_out.arrive()
         if total.mismatch:
             raise Refused(total.mismatch)
@@ -182,15 +228,6 @@ class TotalsAllReduce:
         for sent in [mesh.send(head, number, "result", [encoded]) for head in self._heads]:
             sent.wait()
         return total
-
-    def _write(self, slot: int, part: Totals) -> None:
-        encoded = msgspec.msgpack.encode(part)
-        framed = len(encoded).to_bytes(4, "little") + encoded
-        self._memory.totals[slot].data[: len(framed)] = framed
-
-    def _read(self, slot: int) -> Totals:
-        space = self._memory.totals[slot].data
-        return _decode(space[4 : 4 + int.from_bytes(space[:4], "little")])
 
 
 def _received(rank: int, transfer: Transfer) -> Totals:

@@ -80,7 +80,7 @@ class Worker:
         shards = [each.own for each in self._all_gathers]
         self.optimizer = ShardedOptimizer(spec, rank, memory, memory.summed_gradients(rank), shards)
         self._matrices = WholeMatrices(layout, rank, memory, memory.matrices, mesh)
-        self._totals = TotalsAllReduce(layout, rank, memory, mesh)
+        self._totals = TotalsAllReduce(layout, rank, memory.totals, mesh)
         self._replica = Replica(job, layout, memory, mesh, self._all_gathers, self._checks)
         side = ClaimedCompute if spec.graph.integer_sums else AssignedCompute
         self.compute: ComputeSide = side(

@@ -81,7 +81,7 @@ class AssignedCompute:
         self._reduce_scatter.expect(leaves)  # which peers may send once they have these totals
         all_reduce = self._rebalancing.step if self._steps else self._rebalancing.start
         total = all_reduce(part, leaves)
-        self._next_subtrees = total.subtrees
+        self._next_subtrees = total.balancing.subtrees
         return total
 
     def between_passes(self, function: Callable[[], Result]) -> Result:

@@ -12,7 +12,7 @@ from samebits.layout.timing import Speeds
 from samebits.planning.costs import traffic_of
 from samebits.spec import Spec
 from samebits.training.host_memory import HostMemory
-from samebits.training.totals import Totals, TotalsAllReduce
+from samebits.training.totals import Balancing, Totals, TotalsAllReduce
 from samebits.transport.mesh import Mesh
 
 
@@ -35,15 +35,17 @@ class Rebalancing:
         """Here and in `step`, `leaves` are the next step's, which any new assignment is for."""
         pace, byte = self._memory.speeds.tolist()
         if self._speaks and pace:
-            part = replace(part, paces={self._memory.host: pace / self._layout.tp}, byte=byte)
+            paces = {self._memory.host: pace / self._layout.tp}
+            part = replace(part, balancing=Balancing(paces=paces, byte=byte))
         return self._totals.all_reduce(part, partial(self._after_start, leaves))
 
     def step(self, part: Totals, leaves: int) -> Totals:
         before, self._held = self._held, self._mesh.held
         held = self._held[0] - before[0], self._held[1] - before[1]
-        total = self._totals.all_reduce(replace(part, held=held), partial(self._after_step, leaves))
-        if self._speaks and total.paces:
-            self._memory.speeds[:] = total.paces[self._memory.host] * self._layout.tp, total.byte
+        part = replace(part, balancing=Balancing(held))
+        total = self._totals.all_reduce(part, partial(self._after_step, leaves))
+        if self._speaks and (told := total.balancing).paces:
+            self._memory.speeds[:] = told.paces[self._memory.host] * self._layout.tp, told.byte
         return total
 
     def _begin(self, leaves: int, paces: Mapping[int, float], byte: float) -> None:
@@ -54,12 +56,12 @@ class Rebalancing:
             self.balancer.remember(paces, byte)
 
     def _after_start(self, leaves: int, total: Totals) -> Totals:
-        self._begin(leaves, total.paces, total.byte)
+        self._begin(leaves, total.balancing.paces, total.balancing.byte)
         return self._answer(total)
 
     def _after_step(self, leaves: int, total: Totals) -> Totals:
         if self.balancer:
-            (nbytes, seconds), ranks = total.held, max(self._layout.ranks)
+            (nbytes, seconds), ranks = total.balancing.held, max(self._layout.ranks)
             byte = seconds / nbytes / ranks if nbytes else 0.0  # a host's ranks share its link
             with self._mesh.timeline.span("balance"):
                 self.balancer.observe(total.compute, total.seconds, byte)
@@ -71,7 +73,10 @@ class Rebalancing:
     def _answer(self, total: Totals) -> Totals:
         if not self.balancer:
             return total
+        answer = total.balancing
         if speeds := self.balancer.speeds():
-            total = replace(total, paces=dict(enumerate(speeds.paces)), byte=speeds.byte)
-        before, self._told = self._told, self.balancer.assignment.subtrees
-        return total if before == self._told else replace(total, subtrees=self._told)
+            answer = replace(answer, paces=dict(enumerate(speeds.paces)), byte=speeds.byte)
+        if self._told != self.balancer.assignment.subtrees:
+            self._told = self.balancer.assignment.subtrees
+            answer = replace(answer, subtrees=self._told)
+        return replace(total, balancing=answer)
