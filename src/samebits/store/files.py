@@ -179,7 +179,8 @@ class Store:
                     raise Refused(problem) from None
                 if isinstance(error, TimeoutError):  # An upload's comes after two time-outs.
                     silences += max(1, int((time.monotonic() - asked) / self.timeout))
-                if time.monotonic() >= deadline - self.timeout * (silences > 1):
+                last_try = deadline - self.timeout if silences > 1 else deadline
+                if time.monotonic() >= last_try:
                     raise Unavailable(
                         f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
                         "once the store works and has space, run the same command again."

@@ -65,7 +65,9 @@ def streaks_after(state: RunState) -> tuple[int, ...]:
         return ()
     began, saved = (each.step if each else 0 for each in (last.checkpoint, state.latest))
     *closed, going = last.streaks or (0,)
-    streaks = [*closed, going + max(0, state.position - began)] + [0] * (state.position > saved)
+    streaks = [*closed, going + max(0, state.position - began)]
+    if state.position > saved:
+        streaks.append(0)
     return tuple(streaks[-STREAKS_KEPT:])
 
 

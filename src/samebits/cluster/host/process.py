@@ -134,6 +134,7 @@ class Host:
         self._channel = ControlChannel(
             self._loop, self._listener, secret, 2 * self._timeout, self._events.append, self._tell
         )
+        alone = len(launch.ranks_per_host) == 1
         me = m.Peer(
             name=f"{socket.gethostname()}-{os.getpid()}-{os.urandom(2).hex()}",
             address=str(address_of(self._listener)),
@@ -143,7 +144,7 @@ class Host:
             machine=machine.processor(),
             computer=machine.identity(),
             diskless=not local_disk.exists(),
-            hostname=machine.name() + f"/{self._index}" * (len(launch.ranks_per_host) > 1),
+            hostname=machine.name() if alone else f"{machine.name()}/{self._index}",
         )
         setup = Setup(
             me=me,

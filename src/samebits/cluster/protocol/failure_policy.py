@@ -240,7 +240,8 @@ class FailurePolicy:
             case.common, case.narrowed_at = common, case.tries
         self.quarantine.acquit(case.on_trial - common)
         # The first retry leaves nobody out, so it doesn't count against narrowing it down.
-        patience = max(rule.tries - 1, 1 + (case.narrowed_at == 1 and self.spare_hosts(hosts) > 0))
+        first_retry = case.narrowed_at == 1 and self.spare_hosts(hosts) > 0
+        patience = max(rule.tries - 1, 2 if first_retry else 1)
         futile = case.tries - case.narrowed_at >= patience or case.tries >= MOST_TRIALS
         if not common or futile or (hosts == len(workers) == 1 and trouble.kind == "error"):
             self.quarantine.acquit(case.on_trial)
@@ -279,7 +280,7 @@ class FailurePolicy:
         return new if self._proven & self._membership.members.keys() else []
 
     def _cost(self, trouble: m.Trouble) -> float:
-        return self._context.setup.settings.cluster.watchdog * (trouble.kind == "stuck")
+        return self._context.setup.settings.cluster.watchdog if trouble.kind == "stuck" else 0.0
 
     def _turned(self, hosts: list[m.Peer]) -> tuple[m.Peer, ...]:
         turn = self._turn % len(hosts)

@@ -60,7 +60,7 @@ def next_generation(
     )
     checked = plan.workers if settings.cluster.spot_checks else []
     named = tuple(
-        Host(h.name, len(h.ports), h.address, h.machine, h.hostname * (h.name in checked))
+        Host(h.name, len(h.ports), h.address, h.machine, h.hostname if h.name in checked else "")
         for h in hosts
     )
     return plan, Generation(

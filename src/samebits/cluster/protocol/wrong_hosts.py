@@ -32,7 +32,8 @@ def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
         )
     else:
         text = f"In {piece}, {some([peer.name for peer in peers])} gave different results."
-        text += " There are too few hosts to tell which is wrong." * (len(peers) > 1)
+        if len(peers) > 1:
+            text += " There are too few hosts to tell which is wrong."
 
     def suspect(peer: m.Peer) -> Suspect:
         beside = (h.name for h in plan.hosts if h.hostname == peer.hostname and h not in peers)
