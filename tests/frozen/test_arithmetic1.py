@@ -21,6 +21,8 @@ from tests.frozen.jobs import JOBS, STEPS
 
 HERE = Path(__file__).parent
 MEASURED = {"eval.every": 10, "eval.norms_every": 15, "eval.batches": 3}
+# These have had other nodes since release 0.2.0, with equal bits. It gave their specs these hashes.
+RETRACED = {"everything-fp32": "0cdb93d702af77d4", "everything-bf16": "8b8fd74a86a6835e"}
 
 
 def stored_spec(name):
@@ -57,7 +59,9 @@ def test_a_stored_spec_gives_its_stored_steps(name, each_instruction_set):
 @pytest.mark.parametrize("name", JOBS)
 def test_the_same_code_still_traces_to_the_stored_spec_and_trains_equally(name, tmp_path):
     job, stored = JOBS[name](), stored_spec(name)
-    if not name.startswith("everything"):  # It has had other nodes since 0.2.0, with equal bits.
+    if name in RETRACED:
+        assert job.spec.hash[:16] == RETRACED[name]
+    else:
         assert differences(stored, job.spec) == []
     tp = job.graph.degrees[2]
     samebits.train(job, tmp_path, ranks=2 * tp, tp=tp, hosts=2)

@@ -16,11 +16,12 @@ from tests.promises.check import broken_promises, summary
 from tests.promises.jobs import LARGE_JOBS
 from tests.promises.miscomputing import Miscomputing
 from tests.promises.scratch import Scratch
+from tests.promises.steering import Steering
 from tests.promises.stores import STORES
 from tests.promises.storm import Storm
 from tests.promises.troubles import Troubles
 
-KINDS = {"troubles": Troubles, "wrong": Miscomputing, "scratch": Scratch}
+KINDS = {"troubles": Troubles, "wrong": Miscomputing, "scratch": Scratch, "steering": Steering}
 
 
 @click.command(help=__doc__)
@@ -31,6 +32,7 @@ KINDS = {"troubles": Troubles, "wrong": Miscomputing, "scratch": Scratch}
 @click.option("--troubles", "kind", flag_value="troubles", help="Bad hosts, copies and readers.")
 @click.option("--wrong", "kind", flag_value="wrong", help="One machine computes wrongly.")
 @click.option("--scratch", "kind", flag_value="scratch", help="Local disks fail. Not on a bucket.")
+@click.option("--steering", "kind", flag_value="steering", help="Amendments, and aimed faults.")
 @click.option("--timeout", default=4.0, help="The jobs' cluster.timeout.")
 @click.option("--records", type=Path, help="A folder to keep the records in. [default: if broken]")
 def main(seed, minutes, stores, large, kind, timeout, records):

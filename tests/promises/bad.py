@@ -59,10 +59,10 @@ class Proxy(socketserver.ThreadingTCPServer):
             host.shutdown(socket.SHUT_RDWR)
 
 
-def environment(file, how="infect"):
+def environment(file, how="infect", module=__name__):
     """Infects each interpreter of a host, since a job may be handed to a new one."""
     (site := file.with_suffix(".site")).mkdir()
-    (site / "sitecustomize.py").write_text(f"import {__name__} as bad\nbad.{how}({str(file)!r})")
+    (site / "sitecustomize.py").write_text(f"import {module} as bad\nbad.{how}({str(file)!r})")
     paths = [site, Path(__file__).parents[2], *filter(None, [os.environ.get("PYTHONPATH")])]
     return [f"PYTHONPATH={os.pathsep.join(map(str, paths))}", "OPENBLAS_NUM_THREADS=1"]
 

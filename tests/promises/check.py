@@ -8,7 +8,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache, cached_property
 
-from tests.promises import voids
+from tests.promises import amendments, voids
 
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
@@ -104,7 +104,7 @@ def every_step_equals_the_reference(history):
     rows += [
         ("`status`", parse(c["lines"][0])["last"], c["began"]) for c in history.calls("status")
     ]
-    held_out = {}  # The reference doesn't measure it, but every layout must agree.
+    held_out = {step: row["eval_loss"] for step, row in history.reference.items()}
     every = tomllib.loads(history.job["config"]).get("eval", {}).get("every")
     for where, row, began in rows:
         if row and history.ledger.excuses(row, began):
@@ -113,11 +113,7 @@ def every_step_equals_the_reference(history):
             due = bool(every) and row["step"] % every == 0
             if due != (row["eval_loss"] is not None):
                 yield f"{where} has a held-out loss of {row['eval_loss']} for step {row['step']}"
-        if (
-            row
-            and (loss := row.get("eval_loss"))
-            and held_out.setdefault(row["step"], loss) != loss
-        ):
+        if row and (loss := row.get("eval_loss")) and held_out.get(row["step"]) != loss:
             yield f"{where} has another held-out loss for step {row['step']}"
         if row:
             true = history.reference.get(row["step"], {})
@@ -238,6 +234,8 @@ def resumes_use_the_last_sound_checkpoint(history):
     """README, promises 2 and 4, and the rules for what is kept."""
     kept, every = [], history.job["keep_every"]
     pinned = {fault["step"] for fault in history.faults("pin")}
+    last = max((until["step"] for until in history.of["until"]), default=0)
+    pinned |= {after for after, _ in amendments.in_force(history) if after <= last}
     for entry in history.entries:
         where = f"entry {entry['index']}"
         match entry["type"]:
@@ -276,6 +274,7 @@ def damage_is_named_and_nothing_else_is(history):
     for call in history.of["call"]:
         named = any(f["file"].split("/")[1] in call["error"] for f in history.damaged.values())
         fine = call["code"] == 0 or (call["name"] == "verify" and call["code"] == 3 and named)
+        fine |= amendments.rightly_refused(call)
         fine |= (
             call["code"] == 75 and call["name"].startswith("live") and OVERTAKEN in call["error"]
         )
@@ -338,6 +337,7 @@ def gentle_changes_lose_no_step(history):
     statuses = [(call, parse(call["lines"][0])) for call in history.calls("status")]
     for turn in history.of["round"]:
         if turn["name"] in (
+            "amend",
             "gentle",
             "slow",
             "interrupt",
@@ -411,12 +411,12 @@ def compute_times_are_the_hosts(history):
 
     A trace says who had leaves. Without one, a replica still works as a whole. And until shares can
     follow the hosts' paces, none has more than its even share, rounded up. That is in the first
-    step of hosts that are all new: others remember their paces.
+    step of hosts that are all new: others remember their paces. With integer sums there are no shares.
     """
     generations = {entry["number"]: entry for entry in history.logged("generation")}
     train = tomllib.loads(history.job["config"])["train"]
     traces = {(row["generation"], row["step"], row["host"]): row for row in history.traces}
-    fresh, names = set(), set()
+    fresh, names, integer = set(), set(), train.get("gradients") == "integer"
     for number, generation in generations.items():
         if names.isdisjoint(own := {host["name"] for host in generation["hosts"]}):
             fresh.add(number)
@@ -429,14 +429,17 @@ def compute_times_are_the_hosts(history):
         began = (key(generation["checkpoint"]) or (0, 0))[1]
         for record in entry["records"]:
             step, times = record["step"], record["compute"]
-            batch = next((n for last, n in train.get("ramp", []) if step <= last), train["batch"])
+            batch = amendments.batch_of(history, step)
             timed = {host for host, seconds in enumerate(times) if seconds}
             working = [replica for replica in replicas if replica <= timed]
             even = entry["generation"] in fresh and step == began + 1
+            even &= not integer
+            # Every replica measures the first quanta. A late step's passes may precede its trace.
+            traced = not (integer and step == 1) and not (train.get("delay") and step > began + 1)
             share = math.ceil(batch / len(replicas)) if even else batch
             for host, ranks in enumerate(hosts):
                 row = traces.get((entry["generation"], step, host))
-                if row and row["ranks"] == ranks and row["forward"] != (host in timed):
+                if traced and row and row["ranks"] == ranks and row["forward"] != (host in timed):
                     yield f"step {step} has the compute times {times}, against host {host}'s trace"
             if (
                 len(times) != len(hosts)
@@ -502,6 +505,9 @@ def each_round_did_its_work(history):
                 yield f"no shard was forgotten at {began:.1f} s"
             for file in lost:
                 yield from a_lost_shard_starts_a_generation(history, file, end)
+        if turn["name"] in ("snipe", "step 1", "amend_in_a_save"):
+            if not any(began < trap["at"] < end for trap in history.of["sprung"]):
+                yield f"no host was struck at its moment in the round at {began:.1f} s"
         if turn["name"] == "cross":
             after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if after["generation"] not in {generation["number"] for generation, _ in crowded}:
@@ -591,6 +597,7 @@ PROMISES = [
     a_copy_is_a_run_of_its_own,
     held_copies_leave_nothing_behind,
     *voids.PROMISES,
+    *amendments.PROMISES,
 ]
 
 
@@ -610,6 +617,8 @@ def summary(record):
         name: len({(row["generation"], row["step"]) for row in history.traces if row[name]})
         for name in MECHANISMS
     }
+    sprung = Counter(trap["moment"] for trap in history.of["sprung"])
+    amended = len(amendments.in_force(history))
     ended = len(ended_with_moved_rows(history))
     found = Counter(voids.kind_of(fault) for _, fault in voids.faults(history))
     wrong = sum(
@@ -627,5 +636,6 @@ def summary(record):
         f"{len(history.of['call'])} calls. The longest calm took {max(waits, default=0):.1f} s.\n"
         + ", ".join(f"{name}: {count}" for name, count in sorted(faults.items()))
         + f"\nVoids: {dict(found)}, with {wrong} wrong steps." * bool(found)
+        + f"\nStruck in: {dict(sprung)}. Amendments in force: {amended}." * bool(sprung or amended)
         + traces * bool(history.traces)
     )

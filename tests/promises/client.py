@@ -22,7 +22,7 @@ def main(config, run, options):
     raised = False
     try:
         outcome = samebits.join(
-            config,
+            config or None,
             run,
             on_step=lambda record: say("Step", **msgspec.to_builtins(record)),
             on_event=on_event,

@@ -71,6 +71,24 @@ model = {kind="llama", dim=128, layers=8, heads=4, kv_heads=4, ffn=384, vocab=25
 data = {kind="zipf", seq=512}
 eval = {norms_every=2}
 """,
+    # Integer sums, so hosts claim rows during a step. Some rows have no target.
+    "claimed": """
+model = {kind="gpt2", dim=64, layers=2, heads=4, vocab=99, positions=16, dropout=0.1}
+data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
+eval = {every=7, batches=2}
+""",
+    # The same with a delay, so two steps are in flight.
+    "late": """
+model = {kind="llama", dim=64, layers=2, heads=4, kv_heads=2, ffn=128, vocab=99, tied=true, \
+dropout=0.1}
+optimizer = {kind="muon"}
+eval = {every=7, batches=2, norms_every=5}
+[data]
+seq = 16
+held_out = 8
+sources.plain = {kind="tokens", files="more.npy", weight=0.5}
+sources.masked = {kind="tokens", files="tokens.npy", mask="mask.npy", weight=0.5}
+""",
 }
 # What the large jobs need of their hosts: whole TP groups, or much state for each rank.
 HOSTS = {
@@ -83,14 +101,18 @@ HOSTS = {
 BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24], "bulky": [4, 6]}
 BATCHES["uneven"] = [7, 8, 10]
 LINKS = {"bulky": "100mbit"}
-DISKS = {None: "256m", "recipes": "512m", "uneven": "2g"}
+DISKS = {None: "256m", "recipes": "512m", "uneven": "2g", "claimed": "1g", "late": "1g"}
 # Only traces show who had leaves, and which of the mechanisms that change no bit were at work.
 # Every storm traces each generation's start and first step, and these trace more.
 TRACES = {"uneven": {"trace.first": 1, "trace.last": 1000000}}
 RAMP = [[4, 1], [11, 5], [25, 2], *([25 + 15 * n, 3 + n % 4] for n in range(1, 30))]
 MUON = '[optimizer]\nkind = "muon"\n'
+PRECISIONS = ("fp32", "bf16", "int8")
+INTEGER = 'gradients = "integer"\nramp = [[4, 1], [11, 5], [25, 2]]\nskip = [3, 40]\n'
 # A precision and more of `[train]`, in place of the usual draw.
 RECIPES = {
+    "claimed": [(precision, INTEGER) for precision in PRECISIONS],
+    "late": [(precision, f"{INTEGER}delay = 1\n") for precision in PRECISIONS],
     "bulky": [("fp32", ""), ("bf16", 'gradients = "bf16"\n')],
     "recipes": [("int8", f'gradients = "bf16"\nramp = {RAMP}\nskip = [3, 40]\n')],
     "uneven": [

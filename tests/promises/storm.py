@@ -121,6 +121,7 @@ class Storm(Recorder):
         Hosts of one job must agree on the layout, so it is drawn anew only when none is running.
         """
         pick, url, machine = self._choice, url or self.url, options.pop("machine", None)
+        config = [] if options.pop("alone", False) else [self.config]
         shapes = {"ranks": [1, 2, 3], "threads": [1], "tp": [None, 1, 2, 4]} | self._shapes
         if not self.running(*MEMBERS):
             wishes = pick([{}, {"layout.micro_batch": 3}, {"layout.recompute": True}])
@@ -135,12 +136,12 @@ class Storm(Recorder):
         if role != "twin" and not program and pick([True, False]):
             command = [
                 *CLIENT,
-                self.config,
+                *(config or [""]),
                 url,
                 json.dumps(options | {"overrides": settings}),
             ]
         else:
-            command = [*(program or SAMEBITS), "train" if role == "twin" else "join", self.config]
+            command = [*(program or SAMEBITS), "train" if role == "twin" else "join", *config]
             command += [f"--run={url}"]
             command += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
             command += [f"--set={key}={json.dumps(value)}" for key, value in settings.items()]
@@ -172,13 +173,21 @@ class Storm(Recorder):
             self._follow()
 
     def _follow(self):
-        """Has the reference go as far as the run has ever been."""
+        self._reference_to(self._highest())
+
+    def _highest(self):
+        """The step that the run has been seen to reach, though it may have been rewound since."""
         reports = [e for e in self.events if e.get("name") in ("status", "entries") and e["lines"]]
         steps = [json.loads(e["lines"][0])["step"] for e in reports if e["name"] == "status"]
         for line in next((e["lines"] for e in reports[::-1] if e["name"] == "entries"), []):
             steps += [record["step"] for record in json.loads(line)["entry"].get("records", [])]
-        where = ["--run", self.folder / "reference", "--until", max([1, *steps])]
-        self.call("follow", "reference", self.config, *where)
+        return max([1, *steps])
+
+    def _reference(self):
+        return self.folder / "reference"
+
+    def _reference_to(self, last):
+        self.call("follow", "reference", self.config, "--run", self._reference(), "--until", last)
 
     def _until(self, condition, what, pause=0.2):
         deadline = time.monotonic() + PATIENCE
@@ -558,4 +567,4 @@ class Storm(Recorder):
             self.call("replay", "replay", self.url, "--from", max(status.step - 30, 1), "--ranks=2")
         self.note("traces", hosts=traced(self.url))
         self._follow()
-        self.call("reference", "log", "--json", self.folder / "reference")
+        self.call("reference", "log", "--json", "--parents", self._reference())

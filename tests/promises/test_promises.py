@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from samebits.store import open_store
 from tests.promises import check
 from tests.promises.miscomputing import Miscomputing
+from tests.promises.steering import Steering
 from tests.promises.stores import Bucket
 from tests.promises.storm import Storm
 from tests.promises.troubles import Troubles
@@ -49,6 +50,14 @@ def test_a_machine_that_computes_wrongly_is_barred_though_the_leader_dies_unawar
     record = storm.run(0, ["wrong"])
     assert check.broken_promises(record) == []
     assert missed_by_the_check(record, VOID_DOCTORS) == []
+
+
+def test_late_integer_sums_keep_the_promises_through_amendments_and_aimed_faults(tmp_path):
+    storm = Steering(tmp_path, 1, "directory", TIMEOUT, "late")
+    storm.moments = ["an update", "an evaluation"]
+    record = storm.run(0, ["amend", "snipe", "amend_in_a_save", "snipe", "amend_unattended"])
+    assert check.broken_promises(record) == []
+    assert missed_by_the_check(record, AMENDMENT_DOCTORS) == []
 
 
 def missed_by_the_check(record, doctors):
@@ -261,6 +270,17 @@ def retire_every_checkpoint(rows):
         rows.append({"index": len(rows), "hash": str(len(rows)), "entry": entry})
 
 
+def retire_an_amendments_checkpoint(record):
+    step = events(record, "amendments")[0]["in_force"][0][0]
+
+    def retire(rows):
+        saves = [row["entry"]["checkpoint"] for row in rows if is_a(row, "saved")]
+        gone = [each for each in saves if each["step"] == step]
+        rows.append({"index": len(rows), "entry": {"type": "retired", "checkpoints": gone}})
+
+    edit("entries", retire)(record)
+
+
 def leave_a_file(record):
     record.append({"kind": "scratch", "held": 0, "files": ["a"], "taken": 0})
 
@@ -273,7 +293,8 @@ def stall(record):
 START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
 BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES[:12]
-NAMED, COPY, SCRATCH, BLAME, BARRED, VOID, TRUTH, FALLBACK = check.PROMISES[12:]
+NAMED, COPY, SCRATCH, BLAME, BARRED, VOID, TRUTH, FALLBACK, ASIDE = check.PROMISES[12:21]
+WRITTEN, BEGINS, ROWS = check.PROMISES[21:]
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
@@ -332,6 +353,18 @@ RECIPE_DOCTORS = [
     (edit_traces(held=False), AIMS, "no trace shows a 'held' message"),
     (move_no_rows, AIMS, "after rows had moved"),
 ]
+AMENDMENT_DOCTORS = [
+    (edit("reference", lambda rows: rows[-1].update(digest="")), BITS, "another digest"),
+    (edit("reference", lambda rows: rows[6].update(eval_loss=1.0)), BITS, "another held-out loss"),
+    (edit_entry("amended", lambda all: all[0].update(reason="bad")), WRITTEN, "0 entries"),
+    (put("call", {"name": "bad amend"}, code=0), WRITTEN, "bad ended with 0"),
+    (put("call", {"name": "amend"}, code=2), DAMAGE, "`amend`"),
+    (edit_entry("amended", lambda all: all[0].update(after=0)), BEGINS, "the committed step 1"),
+    (put("amendments", {}, in_force=[]), BEGINS, "don't begin after"),
+    (retire_an_amendments_checkpoint, RESUME, "had to be kept"),
+    (edit_entry("steps", lambda all: all[0]["records"][0]["rows"].append(1)), ROWS, "has the rows"),
+    (put("sprung", {}, at=0), AIMS, "no host was struck"),
+]
 VOID_DOCTORS = [
     (edit_the_void(lambda fault: fault["hosts"][0].update(hostname="a")), BLAME, "only the sound"),
     (
@@ -349,6 +382,7 @@ VOID_DOCTORS = [
     (fork_from_nowhere, TRUTH, "that its parent lacked"),
     (edit("entries", retire_every_checkpoint), FALLBACK, "the last cleared"),
     (put("exit", {"client": 4}, code=4, at=0), ENDS, "ended with 4"),
+    (edit_the_void(lambda fault: fault["checkpoints"].append([100, 0])), ASIDE, "deletes the kept"),
     (leave_a_file, SCRATCH, "were left on a scratch disk"),
     (leave_a_file, SCRATCH, "no copy was held"),
 ]

@@ -17,8 +17,8 @@ def traced(url, first=0):
         sent = {name for each in recordings for name in each.transfers.get("send", ())}
         row = dict(zip(("generation", "step", "host"), place, strict=True))
         row |= {key: any(n.startswith(name) for n in sent) for key, name in MESSAGES.items()}
-        row |= {
-            key: any(key in each.seconds for each in recordings) for key in ("forward", "helping")
-        }
+        row["helping"] = any("helping" in each.seconds for each in recordings)
+        passes = [event for each in recordings for event in each.events if event.name == "forward"]
+        row["forward"] = any(event.details["step"] == row["step"] for event in passes)
         rows.append(row | {"ranks": len(recordings)})
     return rows

@@ -194,10 +194,19 @@ def a_cleared_checkpoint_is_kept(history):
         saves = history.ledger.heads[entry["hash"]]["saves"]
 
 
+def a_void_sets_aside_what_was_kept(history):
+    """silent-faults.md. `the_store_holds_what_the_log_says` then looks for their files."""
+    for entry, fault in faults(history):
+        kept = [each for each in fault["checkpoints"] if each[0] % history.job["keep_every"] == 0]
+        if lost := [each for each in kept if each not in fault["set_aside"]]:
+            yield f"the void in entry {entry['index']} deletes the kept checkpoints {lost}"
+
+
 PROMISES = [
     the_wrong_host_is_named_and_no_other,
     a_barred_host_stays_out,
     a_void_leaves_no_wrong_step,
     readers_tell_the_truth,
     a_cleared_checkpoint_is_kept,
+    a_void_sets_aside_what_was_kept,
 ]

@@ -31,7 +31,8 @@ def plant(phase, errs, kernels=None):
     `errs(step)` says whether to. Plant it before the rank's Worker is made.
     The phase "redo" is that of redoing pieces for other ranks.
     """
-    now, rng, bind = {"step": 0, "phase": None, "thread": None}, random.Random(0), _native.bind
+    # Each thread's step and phase. One that has never said only reduces the owner side's step.
+    places, rng, bind = {}, random.Random(0), _native.bind
 
     def faulty_bind(name, arrays, integers, reals):
         call, out = bind(name, arrays, integers, reals), arrays[0]
@@ -41,8 +42,9 @@ def plant(phase, errs, kernels=None):
 
         def faulty():
             call()
-            ours = now["phase"] if threading.get_ident() == now["thread"] else "reduction"
-            if now["step"] and ours == phase and errs(now["step"]):
+            owner = next(iter(places.values()), {}) | {"phase": "reduction"}
+            now = places.get(threading.get_ident(), owner)
+            if now.get("step") and now.get("phase") == phase and errs(now["step"]):
                 words[tuple(map(rng.randrange, words.shape))] ^= 1
 
         return faulty
@@ -51,13 +53,14 @@ def plant(phase, errs, kernels=None):
         original = getattr(SpotChecks, method)
 
         def noted(self, first, *rest):
-            now.update(note(first), thread=threading.get_ident())
+            places.setdefault(threading.get_ident(), {}).update(note(first))
             return original(self, first, *rest)
 
         setattr(SpotChecks, method, noted)
 
     _native.bind = faulty_bind
-    before("begin", lambda step: {"step": step})
+    before("begin", lambda _: {})  # by the owner side, which thus comes first
+    before("work_on", lambda step: {"step": step})
     before("enter", lambda phase: {"phase": phase})
     before("redo", lambda _: {"phase": "redo"})
     before("conclude", lambda _: {"phase": "redo"})

@@ -1,0 +1,73 @@
+"""The promises of docs/guides/amend.md, as pure tests of a record."""
+
+import tomllib
+
+
+def in_force(history):
+    """Each amendment's last step before it, and all the keys that have been set by then."""
+    return [pair for event in history.of["amendments"] for pair in event["in_force"]]
+
+
+def batch_of(history, step):
+    train = tomllib.loads(history.job["config"])["train"]
+    keys = [{}, *(keys for after, keys in in_force(history) if after < step)][-1]
+    batch = keys.get("train.batch", train["batch"])
+    return next((rows for last, rows in train.get("ramp", []) if step <= last), batch)
+
+
+def rightly_refused(call):
+    """A live job may pass the step that was asked for while the command starts."""
+    late = "--step" in call["words"] and "has committed the steps up to" in call["error"]
+    return call["code"] == 2 and (late or call["name"] == "bad amend")
+
+
+def an_amendment_is_written_once_or_not_at_all(history):
+    """Code 0 means one entry, and a refusal none. After a store's failure it may be either."""
+    reasons = [entry["reason"] for entry in history.logged("amended")]
+    for call in history.of["call"]:
+        if call["name"] in ("amend", "bad amend"):
+            (reason,) = [word[9:] for word in call["words"] if word.startswith("--reason=")]
+            allowed = {0: [1], 75: [0, 1]}.get(call["code"], [0])
+            if reasons.count(reason) not in allowed or (reason == "bad" and call["code"] != 2):
+                count = reasons.count(reason)
+                yield f"`amend` {reason} ended with {call['code']}, and has {count} entries"
+
+
+def an_amendment_begins_where_it_should(history):
+    """At its `--step`, or else where its generation ends. Never at a committed step."""
+    asked = {
+        word[9:]: int(call["words"][call["words"].index("--step") + 1]) - 1
+        for call in history.of["call"]
+        for word in call["words"]
+        if call["name"] == "amend" and "--step" in call["words"] and word.startswith("--reason=")
+    }
+    afters, step = [], 0
+    for entry in history.entries:
+        step = history.ledger.heads[entry["hash"]]["step"]
+        if entry["type"] in ("generation", "ended", "rewound"):
+            afters = [step if after is None else after for after in afters]
+        if entry["type"] == "amended":
+            after = entry["after"]
+            if after != asked.get(entry["reason"], None if after is None else step):
+                yield f"entry {entry['index']} amends the steps after {after}, unasked"
+            if after is not None and after < step:
+                yield f"entry {entry['index']} amends the committed step {after + 1}"
+            first = step if after is None else after
+            afters = [each for each in afters if each is None or each <= first] + [after]
+    if afters != [after for after, _ in in_force(history)]:
+        yield f"the run's amendments don't begin after the steps {afters}"
+
+
+def every_row_is_computed_once(history):
+    """formats.md: whoever claimed them, the hosts' rows add up to the batch that was in force."""
+    for entry in history.logged("steps"):
+        for record in entry["records"]:
+            if sum(record["rows"]) != (batch := batch_of(history, record["step"])):
+                yield f"step {record['step']} has the rows {record['rows']}, of a batch of {batch}"
+
+
+PROMISES = [
+    an_amendment_is_written_once_or_not_at_all,
+    an_amendment_begins_where_it_should,
+    every_row_is_computed_once,
+]

@@ -1,0 +1,33 @@
+"""Holds up the first rank that reaches a named moment, so that a storm can strike just then."""
+
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+HOLD = 0.5  # seconds
+
+
+def lay(folder):
+    """A file named after a moment arms its trap. The rank that springs it appends its own id."""
+    from samebits.training.compute.claimed import ClaimedCompute
+    from samebits.training.compute.replica import Replica
+    from samebits.zero.sharded_optimizer import ShardedOptimizer
+    from samebits.zero.snapshot import Snapshot
+
+    def before(kind, method, moment):
+        original, file = getattr(kind, method), Path(folder, moment)
+
+        def trapped(*arguments, **named):
+            with suppress(FileNotFoundError):
+                file.rename(f"{file}.{os.getpid()}")
+                time.sleep(HOLD)
+            return original(*arguments, **named)
+
+        setattr(kind, method, trapped)
+
+    before(ClaimedCompute, "first_peaks", "step 1")
+    before(Replica, "backward", "a pass")  # With integer sums, it has claimed its next leaf too.
+    before(ShardedOptimizer, "update", "an update")  # With a delay, the next step is under way.
+    before(Replica, "score", "an evaluation")
+    before(Snapshot, "write", "a save")
