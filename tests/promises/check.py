@@ -411,7 +411,7 @@ def compute_times_are_the_hosts(history):
 
     A trace says who had leaves. Without one, a replica still works as a whole. And until shares can
     follow the hosts' paces, none has more than its even share, rounded up. That is in the first
-    step of hosts that are all new: others remember their paces. With integer sums there are no shares.
+    step of hosts that are all new: others remember their paces. Integer sums have no shares.
     """
     generations = {entry["number"]: entry for entry in history.logged("generation")}
     train = tomllib.loads(history.job["config"])["train"]
@@ -505,9 +505,9 @@ def each_round_did_its_work(history):
                 yield f"no shard was forgotten at {began:.1f} s"
             for file in lost:
                 yield from a_lost_shard_starts_a_generation(history, file, end)
-        if turn["name"] in ("snipe", "step 1", "amend_in_a_save"):
-            if not any(began < trap["at"] < end for trap in history.of["sprung"]):
-                yield f"no host was struck at its moment in the round at {began:.1f} s"
+        struck = any(began < trap["at"] < end for trap in history.of["sprung"])
+        if turn["name"] in ("snipe", "step 1", "amend_in_a_save") and not struck:
+            yield f"no host was struck at its moment in the round at {began:.1f} s"
         if turn["name"] == "cross":
             after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if after["generation"] not in {generation["number"] for generation, _ in crowded}:
