@@ -69,6 +69,12 @@ rank counts its own pieces, and a step is cleared by three of each kind. Skipped
 That showed how often a draw missed. An embedding's calls depend on the data, and with the last step's count a small job was first cleared
 in step 29. A call is now drawn from the fewest that its kind had in eight steps.
 
+A rank without rows has no piece of a pass to give. Its turn used to count anyway once it had sat out eight rounds, so that it couldn't hold back the others.
+With rows claimed live, a very slow host gets a row now and then, and those rows were cleared unchecked: with rows in every 25th step and errors
+from step 50, step 66 was cleared. Waiting until a turn happens to meet a row would be safe, but would take many sweeps. Drawing every kind from each
+rare pass would need memory for all of them. So such a turn is **owed**: the rank draws it from its next pass, and gives it in the next round. A debt lapses
+after 1,000 steps without rows, as that of a host that has left does.
+
 ## No false alarms
 
 Instruction sets differ in a NaN's bits, and in how far one spreads in attention. So a difference counts only if all inputs are below 2^32

@@ -2,7 +2,9 @@
 
 import pytest
 
+from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer
+from samebits.layout.assignment import BatchAssignment
 from samebits.results.spot_checks import Kind
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
@@ -88,6 +90,40 @@ def test_no_step_is_cleared_from_the_first_that_a_core_got_wrong():
     assert rounds[-1].difference.step >= STEPS
     assert rounds[0].cleared == 0
     assert STEPS - 12 < rounds[-1].cleared < STEPS
+
+
+def rounds_with_rare_rows(errs, steps):
+    """The last of three hosts has rows only in every 25th step, as a very slow one may."""
+    job, layout = job_of(*llama(), batch=4), test_balancing.layout_of([1, 1, 1])
+
+    def work(host, rank, memory, mesh):
+        if rank == 2:
+            bad_core.plant("backward", errs, ["attention_backward"])
+        worker, rounds = Worker(job, layout, rank, memory, mesh, ALWAYS), []
+        worker.initialize()
+        worker.compute._rebalancing.balancer = None
+        for step in range(1, steps + 1):
+            own = [[Span(0, 2)], [], []]
+            own[2 if step % 25 == 0 else 1].append(Span(2, 4))
+            worker.compute.adopt(BatchAssignment(layout, 4, own))
+            rounds += filter(None, [worker.step(step).spot_checks])
+            if rounds and rounds[-1].difference:
+                break
+        worker.close()
+        return tuple(rounds)
+
+    return spawn.run_ranks(layout.ranks, lambda host: HostMemory(job.spec, layout, host), work)[0]
+
+
+@pytest.mark.parametrize("first", [25, 50])
+def test_a_host_that_seldom_has_rows_is_checked_before_its_steps_are_cleared(first):
+    last = rounds_with_rare_rows(lambda step: step >= first, first + 80)[-1]
+    assert last.cleared < first
+    assert last.difference.wrong.host == 2
+
+
+def test_steps_are_cleared_though_a_sound_host_seldom_has_rows():
+    assert rounds_with_rare_rows(lambda step: False, 100)[-1].cleared >= 25
 
 
 @pytest.mark.parametrize(

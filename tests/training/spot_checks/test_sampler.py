@@ -18,7 +18,8 @@ def drawn(counts):
         for x in np.arange(count, dtype=np.float32)[:, None]:
             sampler.watched(NativeCall("convert", (x, x), (), ()), lambda: None)()
         sample = sampler.stop(step)
-        assert sample.missed(KIND) == (step > 0 and not sample.pieces)
+        assert sample.sat_out(KIND) == (not count)
+        assert sample.missed(KIND) == (step > 0 and count > 0 and not sample.pieces)
         found.append(int(sample.pieces[0].inputs.view("f4")[0]) if sample.pieces else None)
     return found[1:]
 

@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from samebits.arithmetic import kernels
 from samebits.layout.layout import Layout
 from samebits.results.spot_checks import Difference, Kind, Phase, Result, Round, Turns
+from samebits.store.faults import STEPS_REMEMBERED
 from samebits.system import machine
 from samebits.training.spot_checks import pieces
 from samebits.training.spot_checks.pieces import Piece, Redo
-from samebits.training.spot_checks.sampler import Sampler
-from samebits.training.spot_checks.schedule import Coverage, Schedule, cleared_by
+from samebits.training.spot_checks.sampler import Sample, Sampler
+from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule, cleared_by
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh, sent_by
 from samebits.zero.partition import relay_for
@@ -45,15 +46,20 @@ class SpotChecks:
         self._began = self._seconds = self._cost = 0.0
         self._kinds: dict[int, list[Kind]] = {}  # of each open step's round
         self._given: list[Piece] | None = None  # in the step before, if that had a round
+        self._last_pass = 0  # the last step in which this rank had rows
+        self._drawn: dict[Kind, int] = {}  # the last step that each kind was really drawn from
+        self._owed: list[Kind] = []  # whose turns came while it had no rows, after it had had some
+        self._held: dict[Kind, Piece | None] = {}  # drawn, and to be given in the next round
 
     def begin(self, step: int) -> None:
         """Before the step's first pass. With a delay, the step before is still open."""
         if not self._kinds:
             self._began = self._clock()
         self._kinds[step] = kinds = self._schedule.choose(step)
-        if self._budget and (kinds or not self._schedule.taken):
+        if self._budget and (kinds or self._owed or not self._schedule.taken):
             affordable = STEPS_A_PIECE * self._schedule.income / self._byte_seconds()
-            self._sampler.start(step, kinds, affordable)
+            room = max(MOST_KINDS - len(self._held), 0)
+            self._sampler.start(step, [*kinds, *self._owed[:room]], affordable)
 
     def work_on(self, step: int | None) -> None:
         """This thread's next calls are of that step, or with None of no step."""
@@ -61,6 +67,8 @@ class SpotChecks:
 
     def enter(self, phase: Phase) -> None:
         self._sampler.place.phase = phase
+        if phase == "forward":
+            self._last_pass = self._sampler.place.step or self._last_pass
 
     def redo(self, step: int) -> Tally:
         """Redo the pieces of the step before, and return this rank's part of the tally."""
@@ -100,18 +108,35 @@ class SpotChecks:
 
     def end(self, step: int, updated: bool) -> None:
         kinds = self._kinds.pop(step)
-        if (sample := self._sampler.stop(step)) and kinds:
-            # A kind that this rank no longer computes can't hold back the others. But a step that
-            # was skipped says nothing of the update.
-            due = (kind for kind in kinds if updated or kind.phase != "update")
-            self._coverage.add(step, (kind for kind in due if not sample.missed(kind)))
-            began, self._given = time.thread_time(), list(sample.pieces)
+        if sample := self._sampler.stop(step):
+            self._hold(sample, updated)
+        if sample and kinds:
+            for kind in self._held:
+                self._coverage.add(self._drawn[kind], [kind])
+            began, self._given = time.thread_time(), list(filter(None, self._held.values()))
+            self._held = {}
             if (checker := self._checker(self._mesh.rank, step)) != self._mesh.rank:
                 self._mesh.send(checker, step, "pieces", pieces.encode(self._given), bulk=True)
             self._cost = sample.seconds + time.thread_time() - began
         # The first step also lowers programs and touches memory, which earns no checks.
         self._seconds = self._clock() - self._began if self._steps else 0.0
         self._steps, self._began = self._steps + 1, self._clock()
+
+    def _hold(self, sample: Sample, updated: bool) -> None:
+        """Notes which kinds have had their turn. One that this rank doesn't compute has had it too.
+
+        But a skipped step says nothing of the update, and one without rows says nothing of the
+        passes before it. Such a turn is owed until the rank has rows again, or they are long past.
+        """
+        found = {piece.recipe.kind: piece for piece in sample.pieces}
+        lately = self._last_pass > sample.step - STEPS_REMEMBERED
+        for kind in sample.kinds:
+            if sample.sat_out(kind) and lately and self._last_pass > self._drawn.get(kind, 0):
+                self._owed += [kind] * (kind not in self._owed)
+            elif not sample.missed(kind) and (updated or kind.phase != "update"):
+                self._owed = [each for each in self._owed if each != kind]
+                self._drawn[kind] = sample.step
+                self._held[kind] = found.get(kind, self._held.get(kind))
 
     def _byte_seconds(self) -> float:
         _, held_seconds = self._mesh.held  # for which the link was the limit

@@ -21,22 +21,22 @@ class Sample:
     """What one step's calls gave."""
 
     def __init__(self, step: int, wanted: dict[Key, int], affordable: float) -> None:
+        self.kinds = [Kind(*key) for key in wanted]
         self.step, self.wanted = step, wanted  # for some kinds, the number of the call to take
         self.affordable = affordable
         self.counts: dict[Key, int] = {}
-        self.lately: set[Key] = set()  # the kinds that the steps before had
         self.pieces: list[Piece] = []
         self.seconds = 0.0
 
     def missed(self, kind: Kind) -> bool:
-        """Whether a wanted kind had too few calls to reach the one to take.
-
-        With none it was missed only if the rank ran passes lately, but none in this step.
-        """
+        """Whether a wanted kind had calls, but too few to reach the one to take."""
         key = kind.phase, kind.kernel
+        return key in self.wanted and key in self.counts
+
+    def sat_out(self, kind: Kind) -> bool:
+        """Whether it is a kind of the passes, and the rank had no rows."""
         idle = not any(phase == "forward" for phase, _ in self.counts)
-        sat_out = idle and key in self.lately and kind.phase in ("forward", "backward")
-        return key in self.wanted and (key in self.counts or sat_out)
+        return idle and kind.phase in ("forward", "backward")
 
 
 class Place(threading.local):
@@ -67,7 +67,6 @@ class Sampler:
             fewest = min((counts[key] for counts in self._counts if key in counts), default=0)
             wanted[key] = int(random.random() * fewest)
         self._samples[step] = Sample(step, wanted, affordable)
-        self._samples[step].lately.update(*self._counts)
         self._oldest = min(each.step for each in self._samples.values())
 
     def stop(self, step: int) -> Sample | None:
