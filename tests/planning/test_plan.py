@@ -80,10 +80,13 @@ def test_each_host_may_have_its_own_rate():
     shape = {"hosts": 16, "ranks": 128, "memory": 31, "tp": 8}
     shape["overrides"] = {"train.batch": 48, "train.precision": "bf16", "train.gradients": "bf16"}
 
-    def seconds(rates):
-        return samebits.plan(TARGET, rates={"core_gflops": rates}, **shape).now.step_seconds
+    def seconds(rates, of="step_seconds"):
+        return getattr(samebits.plan(TARGET, rates={"core_gflops": rates}, **shape).now, of)
 
-    assert seconds([150] * 16) == seconds(150) < seconds([75] + [150] * 15) < 1.5 * seconds(150)
+    # Each host has 3 rows. One at half speed can take only 2, so another takes 4.
+    uneven, compute = [75] + [150] * 15, "compute_seconds"
+    assert seconds(uneven, compute) == pytest.approx(4 / 3 * seconds(150, compute))
+    assert seconds([150] * 16) == seconds(150) < seconds(uneven) < 4 / 3 * seconds(150)
     with pytest.raises(Refused, match="has 2 rates, and the plan is for 16 hosts"):
         seconds([150, 75])
     command = "plan", TARGET, "--hosts", 2, "--ranks", 16, "--memory", 99, "--core-gflops", "9,6"
