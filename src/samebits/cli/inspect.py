@@ -1,6 +1,5 @@
 """samebits inspect"""
 
-from pathlib import Path
 from typing import Any
 
 import click
@@ -8,9 +7,9 @@ import msgspec
 
 from samebits.audit.dissection import BadValue, Statistics
 from samebits.audit.inspect import Inspection, Layer, ScoredRow, inspect
-from samebits.cli import model_options, options
+from samebits.cli import model_options, options, replay_options
 from samebits.cli.bar import progress
-from samebits.cli.replay import brought, event_line, host_options, input_options
+from samebits.cli.replay import event_line
 from samebits.cli.rows import origin, table, worst_first
 from samebits.cluster.events import Notice, Started
 from samebits.results.record import StepRecord
@@ -35,29 +34,13 @@ _FACTS = (
 @click.option("--rows", default=16, show_default=True, type=options.COUNT, help="Rows to list.")
 @click.option("--full", is_flag=True, help="Show all of each row's text, and the parameters.")
 @model_options.tokenizer
-@click.option("--ranks", type=options.COUNT, help="Processes to use. [default: one a core]")
-@options.tp
-@options.threads
-@host_options
-@input_options
+@replay_options.computers
+@replay_options.inputs
 @options.as_json
-def command(
-    run: str,
-    rows: int,
-    full: bool,
-    as_json: bool,
-    data: tuple[str, ...],
-    config: Path | None,
-    script: Path | None,
-    overrides: tuple[str, ...],
-    **rest: Any,
-) -> None:
+def command(run: str, rows: int, full: bool, as_json: bool, **rest: Any) -> None:
     """Compute a step of RUN again, and show its rows, activations and gradients."""
-    inputs = brought(data, config, script, overrides)
     with progress("Inspecting") as on_progress:
-        seen = inspect(
-            run, on_step=_redone, on_event=_tell, on_progress=on_progress, **inputs, **rest
-        )
+        seen = inspect(run, on_step=_redone, on_event=_tell, on_progress=on_progress, **rest)
     if as_json:
         click.echo(msgspec.json.encode({name: getattr(seen, name) for name in _FACTS}))
         return

@@ -15,10 +15,10 @@ from samebits.system.signals import last_job
 @options.run
 @click.option("--ranks", type=options.COUNT, help="Processes on this host. [default: one a core]")
 @click.option("--min-hosts", type=options.COUNT, help="Train only while this many hosts are up.")
-@click.option("--address", metavar="HOST[:PORT]", help="Where other hosts can reach this one.")
+@options.address
 @click.option(
     "--secret-file",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=options.FILE,
     help="A file with the secret that hosts prove. [default: one kept in the store]",
 )
 @options.tp

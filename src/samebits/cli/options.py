@@ -5,11 +5,10 @@ from pathlib import Path
 import click
 
 COUNT = click.IntRange(min=1)
+FILE = click.Path(dir_okay=False, path_type=Path)
 
-config = click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
-optional_config = click.argument(
-    "config", type=click.Path(dir_okay=False, path_type=Path), required=False
-)
+config = click.argument("config", type=FILE)
+optional_config = click.argument("config", type=FILE, required=False)
 run = click.option(
     "--run", required=True, metavar="STORE", help="The run's directory, or an s3:// or az:// URL."
 )
@@ -24,6 +23,10 @@ until = click.option(
 )
 tp = click.option("--tp", type=COUNT, help="Tensor-parallel degree. [default: chosen for speed]")
 threads = click.option("--threads", type=COUNT, help="Threads for each rank.")
+hosts = click.option("--hosts", type=COUNT, default=1, help="Agents to start here, on TCP.")
+address = click.option(
+    "--address", metavar="HOST[:PORT]", help="Where other hosts can reach this one."
+)
 plain = click.option(
     "--plain",
     is_flag=True,

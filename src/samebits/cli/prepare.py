@@ -18,7 +18,7 @@ from samebits.data.prepare import prepare
     "--out",
     "-o",
     required=True,
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=options.FILE,
     help="A .npy file.",
 )
 @click.option(

@@ -1,6 +1,7 @@
 """samebits report"""
 
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -13,11 +14,11 @@ from samebits.text import printable
 
 @click.command()
 @click.argument("run")
-@click.argument("receipts", nargs=-1, type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("receipts", nargs=-1, type=options.FILE)
 @click.option(
     "--out",
     "-o",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=options.FILE,
     default="report.html",
     show_default=True,
     help="The page. The JSON goes beside it.",
@@ -25,23 +26,14 @@ from samebits.text import printable
 @click.option("--overwrite", is_flag=True, help="Replace files that are not earlier reports.")
 @click.option("--checkpoints", is_flag=True, help="Verify every byte of the checkpoints too.")
 @options.head
-def command(
-    run: str,
-    receipts: tuple[Path, ...],
-    out: Path,
-    overwrite: bool,
-    checkpoints: bool,
-    head: str | None,
-) -> None:
+def command(run: str, out: Path, **rest: Any) -> None:
     """Verify RUN's log, and write one self-contained HTML page and the same facts as JSON.
 
     RECEIPTS are files that `replay --json` printed.
     """
-    facts = report(
-        run, out, head=head, receipts=receipts, overwrite=overwrite, checkpoints=checkpoints
-    )
+    facts = report(run, out, **rest)
     click.echo(f"Wrote {out} and {out.with_suffix('.json')}.\nhead {facts.verification.head}")
-    if receipts:
+    if facts.audits.receipts:
         click.echo(f"Steps that no receipt covers: {in_words(facts.audits.not_recomputed)}")
     if problems := facts.verification.problems:
         raise Damaged(printable(f"The run is damaged, as the report shows. {problems[0]}"))

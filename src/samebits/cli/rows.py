@@ -2,15 +2,13 @@
 
 import math
 from collections.abc import Sequence
-from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import click
 import msgspec
 
 from samebits.audit.rows import Row, rows
-from samebits.cli import model_options, options
-from samebits.cli.replay import brought, input_options
+from samebits.cli import model_options, options, replay_options
 from samebits.text import printable
 
 Listed = TypeVar("Listed", bound=Row)
@@ -22,21 +20,11 @@ _EXCERPT = 72  # characters
 @click.option("--step", type=options.COUNT, help="[default: the last committed one]")
 @click.option("--full", is_flag=True, help="Show all of each row's text.")
 @model_options.tokenizer
-@input_options
+@replay_options.inputs
 @click.option("--json", "as_json", is_flag=True, help="One JSON object a row.")
-def command(
-    run: str,
-    step: int | None,
-    full: bool,
-    tokenizer: str | None,
-    as_json: bool,
-    data: tuple[str, ...],
-    config: Path | None,
-    script: Path | None,
-    overrides: tuple[str, ...],
-) -> None:
+def command(run: str, full: bool, as_json: bool, **rest: Any) -> None:
     """List the rows of a step of RUN, the worst first, without computing anything."""
-    found = rows(run, step, tokenizer=tokenizer, **brought(data, config, script, overrides))
+    found = rows(run, **rest)
     if as_json:
         click.echo(b"\n".join(map(msgspec.json.encode, found)))
     else:

@@ -15,7 +15,7 @@ from samebits.system.signals import last_job
 @options.run
 @click.option("--ranks", type=options.COUNT, help="Processes in all. [default: one a core]")
 @options.tp
-@click.option("--hosts", type=options.COUNT, default=1, help="Agents to start here, on TCP.")
+@options.hosts
 @options.threads
 @options.until
 @options.overrides
