@@ -121,6 +121,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Finding the design from the README: a model's reading](finding-the-design.md)
 - [Can a step be read from the source alone? A test by a model](reading-test.md)
 - [A review of the source's style, by a model](style-review.md)
+- [One job a folder, and what could not be removed](one-job-a-folder.md)
 
 ## Measurements
 
