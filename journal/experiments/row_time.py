@@ -24,10 +24,10 @@ from samebits import job as jobs
 from samebits.arithmetic import _native
 from samebits.arithmetic.precision import Format
 from samebits.config import LayoutWishes
-from samebits.layout.choose import choose_layout
 from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
 from samebits.runtime.program import Program
-from samebits.state import digest
+from samebits.results import digest
 from samebits.training import local
 
 STEPS, ROUNDS = int(os.environ.get("STEPS", "3")), 1_000_000

@@ -163,7 +163,8 @@ static void ragged_epilogue(const Job *job, const float *sums, long width, long 
 typedef struct {
     const float *a, *b;
     long a_stride, b_stride, row, rows, column, columns;
-    long next_columns; // of B, that lie packed after these
+    const float *next; // the packed block of B that is read after this one,
+    long next_columns; // and its columns, if the tiles are to ask for it
     int cold;          // nothing has asked for these panels of B
     int last;          // chunk, after which the sums are written out
     float *stack;      // of the tile that is running, which so stays in the first-level cache
@@ -187,7 +188,6 @@ static void run_block(const Job *job, const Chunk *chunk, Block *x, Mode mode) {
     const long over = ceil_div(x->columns, TILE_COLUMNS), down = ceil_div(x->rows, tall);
     const long a_pace = ceil_div(4 * tall, over);
     const long b_pace = max(4, ceil_div(4 * TILE_COLUMNS, down));
-    const long next_block = over * x->b_stride;
     const long found = chunk->stretch->top + chunk->stretch->resumes;
     const long left = x->last ? 0 : chunk->levels;
     for (long i = 0; i < down; i++) {
@@ -203,7 +203,8 @@ static void run_block(const Job *job, const Chunk *chunk, Block *x, Mode mode) {
             Upcoming next_a = {(char *)(a + x->a_stride) + j * a_pace * chunk->words, a_pace};
             Upcoming next_b = {(char *)b, 0};
             if (j * TILE_COLUMNS < x->next_columns && b_asked < 4 * TILE_COLUMNS)
-                next_b = (Upcoming){(char *)(b + next_block) + b_asked * chunk->words, b_pace};
+                next_b = (Upcoming){(char *)(x->next + j * x->b_stride) + b_asked * chunk->words,
+                                    b_pace};
             if (x->last) prefetch_tile(job, row, column);
             for (long level = chunk->lowest; level < max(found, left); level++)
                 UNROLLED(p, TILE / 16) prefetch(x->saved + level * x->saved_level + TILE + 16 * p);
@@ -267,7 +268,8 @@ INLINE long chunk_words(long words, long leaves, Mode mode) {
 static int matmul(const Job *job) {
     const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1;
     const Mode mode = product_mode(job->integer[0]);
-    const Array *const packed_a = job->array + 1, *const packed_b = job->array + 2;
+    const Array *const packed_a = job->array + LEFT_PANELS;
+    const Array *const packed_b = job->array + RIGHT_PANELS;
     long words = 0, depth = 1, top = 0, thin = m <= THIN_ROWS && mode != INT8 && !packed_b->at;
     for (const Array *x = job->array + FIRST_A; x < job->array + job->arrays; x += 3) {
         words += leaves * packed_words(x->size[1] / leaves, mode);
@@ -307,6 +309,8 @@ static int matmul(const Job *job) {
     if (packed_a->at) a = packed_side(packed_a, tall, job->start['M' - 'A'], m, words);
     if (packed_b->at) b = packed_side(packed_b, TILE_COLUMNS, job->start['N' - 'A'], n, words);
     if (!a.at || !b.at) return -1;
+    // The caller may go on to the columns after these.
+    const long packed_columns = packed_b->size[0] * PACKED_LINES - job->start['N' - 'A'];
     Block block = {.a_stride = a.stride, .b_stride = b.stride};
     block.stack = stacks;
     block.saved_level = saved_level;
@@ -324,8 +328,12 @@ static int matmul(const Job *job) {
                 for (block.column = left; block.column < right; block.column += nc) {
                     block.columns = min(nc, right - block.column);
                     const int asks = b.packed && (mode != INT8 || block.rows >= ASKING_ROWS);
-                    block.next_columns = asks ? right - block.column - block.columns : 0;
-                    block.cold = b.packed && (!asks || block.column == left);
+                    block.cold = b.packed && !block.next_columns;
+                    long column = block.column + block.columns, word = chunk.first_word;
+                    if (column == right) word = block.last ? 0 : at.words;
+                    if (column == right && (!block.last || row + mc < m)) column = left;
+                    block.next = b.at + column / TILE_COLUMNS * b.stride + word * TILE_COLUMNS;
+                    block.next_columns = asks ? packed_columns - column : 0;
                     if (!one_b_block || row == 0)
                         block.b = panels_of(b, &chunk, 1, block.column, block.columns, mode, room);
                     run_block(job, &chunk, &block, mode);

@@ -27,6 +27,7 @@ typedef struct {
     _Atomic float stolen;   // the fraction that thieves took of this thread's recent parts
     long start[2], size[2]; // on the job's two axes that may be split
     long cut, step;         // which of the two the steps run along, and their length
+    long packed;            // whether the operand that every step of a product reads is in panels
 } Part;
 
 // What a rank is working on. Whoever has taken steps may read the rest, until it reports them done.
@@ -78,12 +79,13 @@ static void run_steps(Work *work, const Part *part, long first, long count) {
 
 static long idle_ranks(void) { return host.board ? host.board->idle : 0; }
 
-// Each run of a product's steps packs one operand again. So they are long, unless thieves are near.
+// Nobody can take steps from a run that has begun. But each run of a product's steps may pack one
+// operand again, and then they are long, unless thieves are near.
 static void run_own(Work *work, Part *part) {
     for (Steps old = part->left; old.front < old.back; old = part->left) {
         const long left = old.back - old.front, idle = old.offered ? idle_ranks() : 0;
         long count = max(work->least, left / 2);
-        if (idle || part->stolen > 0.05f) count = left / max(4, 2 * idle);
+        if (part->packed || idle || part->stolen > 0.05f) count = left / max(4, 2 * idle);
         count = min(max(count, 1), left);
         Steps rest = {old.front + count, old.back, old.offered};
         if (atomic_compare_exchange_strong(&part->left, &old, rest))
@@ -94,7 +96,8 @@ static void run_own(Work *work, Part *part) {
 // Runs one thief's share of what is left of a part. Returns whether there was any.
 static int steal(Work *work, Part *part, long thieves, int other_rank) {
     for (Steps old = part->left; old.front < old.back && old.offered >= other_rank;) {
-        const long count = min(ceil_div(old.back - old.front, thieves + 1), LONG_RUN);
+        const long shares = (thieves + 1) * (part->packed ? 3 : 1); // more thieves may come
+        const long count = min(ceil_div(old.back - old.front, shares), LONG_RUN);
         Steps rest = {old.front, old.back - count, old.offered};
         if (atomic_compare_exchange_strong(&part->left, &old, rest)) {
             run_steps(work, part, rest.back, count);

@@ -82,6 +82,7 @@ static void publish(Work *work, long threads, long elements, int offered, uint32
             part->size[i] = min(units[i] * (at + 1) / grid[i] * unit, size[i]) - part->start[i];
         }
         total += steps[index] = choose_steps(part, axes, max(1, elements / parts / STEP_ELEMENTS));
+        part->packed = axes[0] == 'M' && job->array[part->cut ? LEFT_PANELS : RIGHT_PANELS].at;
     }
     work->unfinished = total;
     work->parts = parts;

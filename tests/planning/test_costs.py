@@ -95,7 +95,7 @@ def memory_of(train, layout, kind):
 
 
 def test_only_the_groups_that_span_hosts_go_without_shared_memory():
-    spec = job_of(*llama(seq=256, **SHAPE), batch=5).spec
+    spec = job_of(*llama(seq=256, **SHAPE | {"layers": 8}), batch=5).spec
     mixed = layout_of([4, 7, 1, 1, 7], tp=4)
     hosts = range(len(mixed.ranks))
     sharing = [list(mixed.local_groups_on(host)) for host in hosts]

@@ -12,7 +12,9 @@ from tests.training.harness import job_of, llama
 
 
 @given(st.lists(st.tuples(st.integers(0, 5000), st.integers(0, 12), st.integers(0, 12))))
-@pytest.mark.parametrize("place", [allocate.reusing, allocate._from_both_ends])
+@pytest.mark.parametrize(
+    "place", [allocate.reusing, allocate._from_both_ends, allocate._largest_first]
+)
 def test_buffers_that_are_needed_at_once_never_overlap(place, drawn):
     lives = {Buffer(size, np.dtype("u1")): (min(ends), max(ends)) for size, *ends in drawn}
     offsets, top = place(lives)

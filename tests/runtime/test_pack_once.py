@@ -10,7 +10,7 @@ from samebits.arithmetic.precision import Format
 from samebits.calls.group import GroupRank
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
-from samebits.runtime.passes import ALL, pack_once, pipeline
+from samebits.runtime.passes import ALL, divide, pack_once, pipeline
 from tests.arithmetic.cases import Draw
 from tests.nn import harness
 
@@ -68,6 +68,7 @@ def test_panels_that_are_too_small_are_not_touched():
 def test_ranks_that_divide_the_packing_change_no_bit(precision, isa, monkeypatch):
     monkeypatch.setattr(pack_once, "_LEAST_VALUES", 0)
     monkeypatch.setattr(pack_once, "_BLOCK_LINES", 32)
+    monkeypatch.setattr(divide, "_WHOLE_ROWS", 100)  # which two ranks have, and three haven't
     graph = harness.trace(MODEL, TOKENS, precision=precision, max_tp=3)
     weights = harness.random_weights(graph)
     expected = harness.run(graph, weights, TOKENS, passes=replace(ALL, pack_once=False)).bits()

@@ -36,10 +36,15 @@ def touches(plan, memory):
     assert arrivals == waits
 
 
-def races(model, tp, recompute=False):
-    graph = harness.trace(model, harness.token_batch(8, LENGTH, VOCAB), precision="bf16", max_tp=4)
+def plans_of(model, tp, recompute=False, length=LENGTH, precision="bf16"):
+    batch = harness.token_batch(8, length, VOCAB)
+    graph = harness.trace(model, batch, precision=precision, max_tp=4)
     seats = (GroupRank(tp, member, True) for member in range(tp))
-    plans = [pipeline.schedule(program._for_training(graph, 8, seat, recompute)) for seat in seats]
+    return [pipeline.schedule(program._for_training(graph, 8, seat, recompute)) for seat in seats]
+
+
+def races(*arguments, **options):
+    plans = plans_of(*arguments, **options)
     memory = np.zeros(plans[0].shared_bytes, np.uint8)
     members = [list(touches(plan, memory)) for plan in plans]
     assert all(members)
@@ -67,6 +72,22 @@ def test_a_wait_lies_between_a_write_and_any_other_members_touch(seed, monkeypat
         monkeypatch.setattr(grid, "TILE_COLUMNS", 3)
         monkeypatch.setattr(grid, "_COLUMN_CUT_LINES", -(10**6))
     assert races(model_of(seed), 2 if seed % 3 else 4, recompute=seed % 4 > 1) == 0
+
+
+@pytest.mark.parametrize("kv_heads", [1, 4])
+@pytest.mark.parametrize("recompute", [False, True])
+def test_ranks_that_share_panels_have_no_race_either(kv_heads, recompute):
+    model = Llama(LlamaConfig(256, 1, 4, 512, VOCAB, kv_heads=kv_heads))
+    assert races(model, 4, recompute, length=64, precision="int8") == 0
+
+
+def test_a_layer_with_packed_products_has_ten_waits():
+    def waits(layers):
+        model = Llama(LlamaConfig(1024, layers, 8, 2048, VOCAB, kv_heads=4))
+        plan = plans_of(model, 4, length=256, precision="int8")[0]
+        return sum(call.function is barriers.wait for call in plan.calls)
+
+    assert waits(3) - waits(2) == 10
 
 
 def test_a_place_that_is_reused_one_wait_too_early_is_found(monkeypatch):

@@ -9,11 +9,14 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple, cast
 
+from samebits.arithmetic import kernels
 from samebits.calls.builder import Call, Run, call
 from samebits.calls.group import MOST_AHEAD, Sharing
 from samebits.calls.views import Buffer
 
 Lives = dict[Buffer, tuple[int, int]]  # the first and last moment at which each needs its place
+# Ranks may differ in their other calls, but all make these at the same places.
+_LONG = (kernels.matmul, kernels.attention, kernels.attention_backward, kernels.activation_backward)
 
 
 class Touch(NamedTuple):
@@ -48,6 +51,17 @@ def whole(each: Call) -> tuple[Call, list[Touch]]:
     return each, touches_of(each)
 
 
+def _last_nearby_write(parts: Sequence[tuple[Call, list[Touch]]], last: int, before: int) -> int:
+    """One arrival also serves the writes that follow call `last`, up to a rank's next long call."""
+    for at in range(last + 1, before):
+        each, touches = parts[at]
+        if any(touch.writes for touch in touches):
+            last = at
+        elif each.weight_gradient or each.function in _LONG:
+            break
+    return last
+
+
 def synchronized(run: Run, parts: Sequence[tuple[Call, list[Touch]]]) -> tuple[list[Call], Lives]:
     """Adds arrivals and waits. Lives count arrivals, which are the same on every rank."""
     arrivals: list[int] = []  # after which call each comes
@@ -56,6 +70,7 @@ def synchronized(run: Run, parts: Sequence[tuple[Call, list[Touch]]]) -> tuple[l
     for index, (_, touches) in enumerate(parts):
         clashes = (at for x in touches for at, earlier in seen[x.buffer] if x.clashes(earlier))
         if (last := max(clashes, default=-1)) > (arrivals[-1] if arrivals else -1):
+            last = _last_nearby_write(parts, last, index)
             arrivals.append(max(last, waits[-MOST_AHEAD] - 1) if len(waits) >= MOST_AHEAD else last)
             waits.append(index)
         for touch in touches:

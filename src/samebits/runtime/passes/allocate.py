@@ -15,6 +15,7 @@ from samebits.tensor_parallel.barriers import Lives
 # Buffers start on cache lines. The gap keeps equal-sized ones from sharing the same cache sets.
 _LINE = 64
 _GAP = 5 * _LINE
+_TIGHT = 1.015  # times the bytes of the fullest moment: no slower search is worth trying
 
 
 def arena_lives(calls: Sequence[Call]) -> Lives:
@@ -27,7 +28,25 @@ def side_by_side(lives: Lives) -> tuple[dict[Buffer, int], int]:
 
 def reusing(lives: Lives) -> tuple[dict[Buffer, int], int]:
     """Each buffer's offset, and the bytes of them all."""
-    return min(_first_fit(lives), _from_both_ends(lives), key=lambda placed: placed[1])
+    placed = _from_both_ends(lives)
+    if not lives or placed[1] <= _TIGHT * _needed(lives).max():
+        return placed
+    return min(placed, _largest_first(lives), key=lambda each: each[1])
+
+
+def _largest_first(lives: Lives) -> tuple[dict[Buffer, int], int]:
+    """Each buffer gets the lowest place that the larger ones leave free for all its life."""
+    buffers = sorted(lives, key=lambda x: -x.nbytes)
+    first, last = np.array([lives[x] for x in buffers]).reshape(-1, 2).T
+    rooms = np.array([_room(x) for x in buffers])
+    offsets = np.zeros_like(rooms)
+    for at, room in enumerate(rooms):
+        beside = np.flatnonzero((first[:at] <= last[at]) & (last[:at] >= first[at]))
+        beside = beside[offsets[beside].argsort()]
+        free = np.maximum.accumulate(np.append(0, offsets[beside] + rooms[beside]))
+        fits = np.append(offsets[beside] - free[:-1] >= room, True)
+        offsets[at] = free[fits.argmax()]
+    return dict(zip(buffers, offsets.tolist(), strict=True)), int((offsets + rooms).max(initial=0))
 
 
 def _from_both_ends(lives: Lives) -> tuple[dict[Buffer, int], int]:

@@ -16,13 +16,22 @@ def weight_gradients(calls: Sequence[Call]) -> list[Call]:
     }
     result: list[Call] = []
     deferred: list[Call] = []
+    sums: list[Call] = []  # over other ranks' rows, which a rank's next own product waits for too
     for call in calls:
         packs = call.function is kernels.pack and not call.divisible
+        adds = call.function is kernels.column_sums and call.divisible
+        if adds and call.args[0].buffer not in read_sooner:
+            sums.append(call)
+            continue
         if call.weight_gradient or (packs and call.args[0].buffer not in read_sooner):
             deferred.append(call)
             continue
-        if call.divisible and any(x.buffer.shared and not x.writes for x in call.views()):
-            result += deferred
-            deferred = []
+        waits = call.divisible and any(x.buffer.shared and not x.writes for x in call.views())
+        if waits:
+            result += sums + deferred
+            sums, deferred = [], []
         result.append(call)
-    return result + deferred
+        if call.function is kernels.matmul and not call.divisible:
+            result += sums
+            sums = []
+    return result + sums + deferred

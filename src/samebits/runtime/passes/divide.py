@@ -17,6 +17,10 @@ from samebits.tensor_parallel import barriers
 from samebits.tensor_parallel.barriers import Touch
 from samebits.tensor_parallel.grid import LEAST_ROWS, TILE_COLUMNS, Grid, grid
 
+# A rank with so many rows of a packed product takes all their columns. It then reads only the rows
+# that it packed, and writes those that it goes on with, and waits for nobody in between.
+_WHOLE_ROWS = 128
+
 
 def own_parts(b: Builder, calls: Sequence[Call]) -> list[tuple[Call, list[Touch]]]:
     """This rank's part of each call, and the shared memory that it touches."""
@@ -70,6 +74,9 @@ def _part(b: Builder, each: Call) -> tuple[Call, list[Touch]]:
     shape = _result(each).shape
     if each.function is not kernels.matmul:
         return _block(each, (b.tp_size, 1) if len(shape) > 1 else (1, b.tp_size), b.tp_rank)
+    packed = "left_panels" in each.options and "right_panels" in each.options
+    if packed and shape[0] >= _WHOLE_ROWS * b.tp_size:
+        return _block(each, (b.tp_size, 1), b.tp_rank)
     return _block(each, grid(b.tp_size, *shape), b.tp_rank)
 
 

@@ -3,7 +3,7 @@
 Otherwise every product packs its own operands, and every rank of a group all of a common one.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -37,7 +37,7 @@ class _Operand:
 
 def operands(b: Builder, calls: Sequence[Call]) -> list[Call]:
     """With a call of `kernels.pack` before the first reader of each operand for which that pays."""
-    packing: dict[int, list[Call]] = {}
+    packing: dict[int, list[Call]] = defaultdict(list)
     for index, x in _operands(b, calls):
         count, depths = x.lines[0].shape[0], [each.shape[1] for each in x.lines]
         if not panels.available(x.right, x.format):
@@ -55,10 +55,31 @@ def operands(b: Builder, calls: Sequence[Call]) -> list[Call]:
             packer = Call(kernels.pack, (out.written, *settings), {}, divisible=x.common)
         else:
             continue
-        packing.setdefault(index, []).append(packer)
+        if not packer.divisible:
+            packing[index].append(packer)
+        elif x.lines[0].buffer.outside is None:
+            packing[_earliest(calls, index, x.lines)].append(packer)
+        else:  # A weight needs no other rank, so it is packed before waiting for them.
+            packing[index].insert(0, packer)
         for product in x.products:
             product.options["right_panels" if x.right else "left_panels"] = out
-    return [each for index, last in enumerate(calls) for each in (*packing.get(index, ()), last)]
+    return [each for index, last in enumerate(calls) for each in (*packing[index], last)]
+
+
+def _earliest(calls: Sequence[Call], index: int, lines: Sequence[View]) -> int:
+    """Before which call the ranks pack `lines` for call `index`.
+
+    It follows their first own product since they last worked together. They have waited for each
+    other by then anyway, and none has to wait for a slower one's later calls.
+    """
+    buffers, found = {x.buffer for x in lines}, index
+    for at in reversed(range(index)):
+        each = calls[at]
+        if each.divisible or any(x.writes and x.buffer in buffers for x in each.views()):
+            break
+        if each.function is kernels.matmul:
+            found = at + 1
+    return found
 
 
 def _once(done: Array, packer: Call) -> None:
