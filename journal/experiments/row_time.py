@@ -26,8 +26,8 @@ from samebits.arithmetic.precision import Format
 from samebits.config import LayoutWishes
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
-from samebits.runtime.program import Program
 from samebits.results import digest
+from samebits.runtime.program import Program
 from samebits.training import local
 
 STEPS, ROUNDS = int(os.environ.get("STEPS", "3")), 1_000_000
