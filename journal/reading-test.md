@@ -35,7 +35,7 @@ the store, and check the digest together. Redone steps must give the digests tha
 | The account | The truth | Why the source misled |
 |---|---|---|
 | A delayed step reads the master weights of two steps before. | It reads them moved on by their last change. | No file on the step's path said so. `later` and `weights_read` are explained only in `optim/` and the canonical order. |
-| It left out Muon's trip to one host, and the TP collectives. | Both are in every such step. | Muon's is one call in a helper, and lowering puts the collectives in. Neither was changed. |
+| It left out Muon's trip to one host, and the TP collectives. | A step has them, given Muon or TP. | Muon's is one call in a helper, and lowering puts the collectives in. Neither was changed. |
 
 The rest agreed with the architecture page.
 
