@@ -140,8 +140,14 @@ def test_the_loaded_checkpoint_outlasts_the_next_save(tmp_path, monkeypatch):
 @pytest.mark.parametrize("diskless", [False, True])
 def test_only_a_host_without_a_disk_sets_memory_aside_for_its_shards(diskless):
     job, settings = jobs.load(ROOT / "benchmarks/target.toml", ["train.batch=30"])
-    peer = {"address": "", "ports": (1,) * 8, "cores": 8, "memory": 36 << 30, "diskless": diskless}
-    shapes = host_shapes([Peer(str(host), computer=str(host), **peer) for host in range(16)])
-    layout = choose_layout(job.spec, shapes, settings.layout)
-    room = holding._unused_memory(job.spec, layout, 0, shapes[0].memory)
+
+    def unused(memory, diskless):
+        peer = {"address": "", "ports": (1,) * 8, "cores": 8, "diskless": diskless}
+        peers = [Peer(str(host), computer=str(host), memory=memory, **peer) for host in range(16)]
+        layout = choose_layout(job.spec, host_shapes(peers), settings.layout)
+        return holding._unused_memory(job.spec, layout, 0, memory)
+
+    # Memory for moving rows comes in whole gradients. Hosts get just enough for the last one.
+    memory = (48 << 30) - unused(48 << 30, diskless=False)
+    room = unused(memory, diskless)
     assert (room >= checkpoint_bytes(job.spec) // 16) == diskless
