@@ -28,8 +28,8 @@ def step_with_a_flipped_bit(worker, number, *more):
         worker.weights()["blocks.0.mlp.up.weight"].view("uint8")[0, 0] ^= 1
     return step(worker, number, *more)
 
-def wrong_update(spec, info, decision, arrays, gradient, copy):
-    update(spec, info, decision, arrays, gradient * 2, copy)
+def wrong_update(spec, info, decision, arrays, gradient, *rest):
+    update(spec, info, decision, arrays, gradient * 2, *rest)
 
 {fault}
 main(sys.argv[1:])
