@@ -110,7 +110,7 @@ def _run_ranks(
     hosts = [host for host, count in enumerate(ranks_per_host) for _ in range(count)]
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
     secret = os.urandom(32)
-    spin = len(hosts) * threads <= machine.core_count()
+    load = len(hosts) * threads / machine.core_count()
     children: list[Child] = []
     results: dict[int, Result] = {}
 
@@ -118,7 +118,7 @@ def _run_ranks(
         def connect(loop: Loop, on_failure: Callable[[BaseException], None]) -> RankMesh:
             machine.pin([threads] * len(hosts), rank)
             return RankMesh(
-                loop, rank, listeners[rank], addresses, secret, spin=spin, on_failure=on_failure
+                loop, rank, listeners[rank], addresses, secret, load=load, on_failure=on_failure
             )
 
         def run(mesh: RankMesh) -> None:

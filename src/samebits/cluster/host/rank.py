@@ -117,13 +117,13 @@ class Rank:
             context.secret,
             generation=plan.generation,
             timeout=context.cluster.timeout + 1,
-            spin=self._take_cores(),
+            load=self._take_cores(),
             loopback=len({address.ip for address in addresses}) == 1,
             on_failure=on_failure,
         )
 
-    def _take_cores(self) -> bool:
-        """Whether this rank has cores of its own."""
+    def _take_cores(self) -> float:
+        """Returns how many threads there are for each core."""
         context = self._context
         threads = ranks_beside(context.plan.hosts, context.layout, context.host)
         wanted, cores = sum(threads.values()), context.plan.hosts[context.host].cores
@@ -131,7 +131,7 @@ class Rank:
         if wanted > CROWDED * cores:
             # Together they then weigh as much as one process a core.
             os.nice(round(math.log(wanted / cores, NICE_STEP)))
-        return wanted <= cores
+        return wanted / cores
 
     def _train(self, mesh: RankMesh) -> None:
         context, plan = self._context, self._context.plan

@@ -25,6 +25,9 @@ from samebits.training.totals import Totals, merge, named
 from samebits.transport.mesh import Mesh
 from samebits.zero.all_gather import WeightAllGather
 
+# With more threads for each core, one of them nearly always has work, and a thief only delays it.
+_MOST_STEALING_LOAD = 2
+
 
 class PassResult(NamedTuple):
     leaves: Span
@@ -49,8 +52,7 @@ class Replica:
         self._job, self._layout, self._memory, self._mesh = job, layout, memory, mesh
         self._all_gathers, self._checks, self._span = all_gathers, checks, mesh.timeline.span
         self.clock, self.group = Stopwatch(mesh.timeline), _group_of(layout, memory, mesh)
-        # Where ranks outnumber cores, the kernel's scheduler evens them out.
-        self._steals = mesh.spin and layout.ranks[memory.host] > 1
+        self._steals = mesh.load <= _MOST_STEALING_LOAD and layout.ranks[memory.host] > 1
         seen_by_all = memory.arenas[mesh.rank]
         self._arena = seen_by_all if self._steals else private_arena(len(seen_by_all))
         self._programs: dict[tuple[int, int], Program] = {}
