@@ -27,6 +27,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The int8 scheme](int8-scheme.md)
 - [The int8 product: quantizing while packing, and packing once](int8-products.md)
 - [int8 on AMX, I8MM and AVX-VNNI](other-processors.md)
+- [The target's row: an account of its time, and fewer waits](the-targets-row.md)
 - [The order of attention and of the softmax over the vocabulary](attention-and-softmax.md)
 - [Hidden keys that are not finite](hidden-keys-that-are-not-finite.md)
 - [The step digest and the gradient norm: two sums with no order](digest-and-norm.md)
