@@ -18,19 +18,19 @@ Copies in and out of sockets were only 2.5%, and switching between threads about
 
 ## Each change's own gain
 
-Milliseconds of CPU time in a rank's step, of which the model's compute is about 300. The five variants ran at the same time, three times, on a machine that was overloaded, so step times say nothing.
-Connections were paced to 12 MB/s, and all digests were equal. The last column is a **projection**: the median, plus 6 ns for each byte.
+Milliseconds of CPU time in a rank's step, in the three threads that move bytes, with the operating system's part. The variants took turns three times on an idle machine of 32 vCPUs,
+and all digests were equal. The last column is a **projection**: the median, plus 6 ns for each byte.
 
-| | Bytes a parameter | Frames | CPU time in the three rounds, sorted | With a tunnel |
+| | Bytes a parameter | Frames | CPU time in each round | With a tunnel |
 |---|--:|--:|---|--:|
-| 0.2.0, never packing | 2.34 | 1,630 | 917, 969, 1,017 | 1,870 |
-| 0.2.0, always packing | 1.78 | 1,570 | 1,199, 1,251, 1,288 | 1,930 |
-| the new coder | 1.72 | 1,460 | 1,084, 1,129, 1,179 | 1,790 |
-| and a low-water mark (removed) | 1.72 | 1,460 | 1,102, 1,134, 1,167 | 1,790 |
-| **and larger buckets** | 1.72 | 960 | 1,003, 1,019, 1,046 | 1,680 |
+| 0.2.0, never packing | 2.33 | 1,330 | 710, 698, 674 | 1,590 |
+| 0.2.0, always packing | 1.77 | 1,230 | 1,055, 976, 952 | 1,660 |
+| the new coder | 1.71 | 1,220 | 838, 830, 798 | 1,490 |
+| the new coder and a low-water mark (removed) | 1.71 | 1,220 | 842, 812, 801 | 1,470 |
+| **the new coder and larger buckets** | 1.71 | 760 | 738, 680, 702 | 1,360 |
 
-So a core saves about a tenth, and the link a quarter of its bytes. Release 0.2.0 was between its two rows, since it packed only while buckets waited.
-Where a byte costs nothing, always packing is a loss, which the larger buckets don't quite pay for. Weights are coded on the same terms, so we took the one rule for both.
+So the link carries a quarter less for the CPU time that plain frames took, and with a tunnel a core would save 15 to 18% of its work on traffic. Release 0.2.0 was between its two rows, since it
+packed only while buckets waited. Steps took 1.8 to 2.05 s in every row, since these links were no limit. Where a byte costs nothing, always packing is a small loss. Weights are coded on the same terms, so we took one rule for both.
 
 ## The coder
 
@@ -80,3 +80,10 @@ We didn't build one frame for each pair of hosts. It would make frames eight tim
 | and no second thread for a lone bucket | | 19.3 |
 
 The window stays on one machine, since it also bounds the sockets' memory, and so the fault tests still go through it. A lone bucket is finished only when backward ends, so its thread hid nothing.
+
+On an idle machine of 32 vCPUs, 1,024 ranks as 64 x 16 alternated with release 0.1.0, with equal digests. This has all the changes since, and not only these two.
+
+| | Median step, s | CPU time in a rank's step, ms |
+|---|---|---|
+| release 0.1.0 | 0.80, 0.77, 0.73 | 23.1, 21.8, 21.1 |
+| now | 0.74, 0.70, 0.68 | 21.8, 20.9, 20.0 |
