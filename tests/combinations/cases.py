@@ -12,7 +12,7 @@ from tests import needs
 from tests.models import folders
 
 STEPS = 8
-INTEGER = {"train.gradients": "integer"}
+INTEGER = {"train.gradients": "integer", "cluster.spot_checks": 1}
 DELAY = INTEGER | {"train.delay": 1, "optimizer.kind": "muon"}
 END = 1  # the token that ends a document
 _SMALL = {"hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 4, "vocab_size": 409}
@@ -140,7 +140,10 @@ class Case:
     def _data(self):
         self.seq, masked = self.pick(5, 9, 17, 31), self.rng.random() < 0.3
         keys = {"data.seq": self.seq, "data.held_out": self.pick(1, 3, 7)}
-        keys |= self.some({"data.documents": END}, 0 if self.kind == "imported" else 0.4)
+        masked = masked and self.kind != "module"  # whose loss reads no mask, and no documents
+        keys |= self.some(
+            {"data.documents": END}, 0 if self.kind in ("imported", "module") else 0.4
+        )
         if self.rng.random() < 0.5:
             weights = {"a": 0.7, "b": [[1, 0.2], [4, 0], [7, 2]], "c": [[3, 0.5]]}
             for rows, (name, weight) in zip((11, 40, 23), weights.items(), strict=True):

@@ -1,8 +1,9 @@
 """Takes seeded jobs through a run's whole life on real processes, against the plain interpreter.
 
 Run as `python -m tests.combinations.sweep FOLDER SEED... [--pytorch] [--crash]`. It keeps what
-failed. With `--crash`, a rank dies in the last step after the rewind. With `--integer` every job
-has integer sums, and with `--delay` a delay too.
+failed. With `--crash`, a rank dies in the last step after the rewind: don't add `--pytorch`, whose
+threads keep ranks from being forks. With `--integer` every job has integer sums and many spot
+checks, and with `--delay` a delay too.
 """
 
 import os
