@@ -17,7 +17,7 @@ The list of layers in `pyproject.toml` is now exhaustive and has no such pairs, 
 
 ## Looking for what to remove
 
-We guessed that 2,500 lines were dead or written twice. That was wrong by an order of magnitude. `vulture` found no function that could go: what it lists is public, or is called
+We guessed that 2,500 lines were dead or written twice. That was wrong by an order of magnitude. `vulture` found one function that could go, `elementary.erf`. The rest of its list is public, or is called
 by a library, a test or a benchmark. A search for optional arguments that no caller passes, outside `nn/`, `models/`, `data/` and `cli/`, found eight functions, and repeated runs of four lines were nearly all signatures.
 Coverage was not measured. What was really there twice:
 

@@ -11,7 +11,7 @@ from tests import needs
 
 F32 = np.float32
 RNG = np.random.default_rng(0)
-erf, erfc = np.vectorize(math.erf), np.vectorize(math.erfc)
+erfc = np.vectorize(math.erfc)
 
 
 def spread(low, high):
@@ -34,7 +34,6 @@ def ulps(got, true):
         (elementary.sin, np.sin, spread(-1e6, 1e6), 3),
         (elementary.cos, np.cos, spread(-1e6, 1e6), 3),
         (elementary.tanh, np.tanh, spread(-25, 25), 5),
-        (elementary.erf, erf, spread(-7, 7), 32),
     ],
 )
 def test_float64_functions(ours, true, x, limit):
@@ -55,7 +54,6 @@ def test_float64_functions_at_their_edges():
     np.testing.assert_equal(elementary.log([-1, 0, 1, inf, nan]), [nan, -inf, 0, inf, nan])
     np.testing.assert_equal(elementary.cos(x), [nan, nan, 1, nan, nan, nan])
     np.testing.assert_equal(elementary.tanh(x), [-1, -1, 0, 1, 1, nan])
-    np.testing.assert_allclose(elementary.erf(x), [-1, -1, 0, 1, 1, nan], rtol=4e-15)
 
 
 def sigmoid(x):

@@ -91,19 +91,6 @@ def tanh(x: ArrayLike) -> Any:
 
 
 @np.errstate(all="ignore")
-def erf(x: ArrayLike) -> Any:
-    """The series 2 / sqrt(pi) * exp(-x^2) * (x + 2x^3 / 3 + 4x^5 / 15 + ...): no term cancels."""
-    x = np.clip(np.asarray(x, np.float64), -6.0, 6.0)
-    z = x * x
-    total = np.ones_like(z)
-    for k in range(201, 1, -2):
-        total *= z
-        total *= 2 / k
-        total += 1.0
-    return np.clip(total * x * exp(-z) * (2.0 / np.sqrt(PI)), -1.0, 1.0)
-
-
-@np.errstate(all="ignore")
 def power(base: ArrayLike, exponent: ArrayLike) -> Any:
     """exp(exponent * log(base)), and 1 where the exponent is 0."""
     exponent = np.asarray(exponent, np.float64)
