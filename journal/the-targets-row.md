@@ -67,6 +67,7 @@ times as long, so it runs only when the quick placement wastes over 1.5%. Withou
 | writing no output at all, which bounds what any epilogue could gain | 1 to 4% of a product |
 | steps of 32 rows for thieves | none |
 | prefetching the panel that a block is quantized into | 6% of packing from memory, so 0.3% of a row, and up to 10% slower on short leaves |
+| rotating bfloat16 columns straight from the operand, with no copy in between | 22% of that packing from the cache, and nothing from memory |
 | packing a weight inside its product | the same as packing it first |
 | in attention, broadcasts inside the narrow tile's instruction, with an unrolled exp | 18% slower |
 | pinning two ranks to each core | 9% slower without stealing; with it the same, but faster beside many other processes |
