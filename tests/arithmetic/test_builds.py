@@ -92,12 +92,17 @@ def sanitized(folder, sanitizers, library, optimization):
     return folder / "_native.abi3.so", runtime
 
 
-def test_the_sanitizers_find_nothing(tmp_path):
+@pytest.mark.parametrize(
+    "files",
+    [KERNEL_TESTS[:1], KERNEL_TESTS[1:] + POOL_TESTS, CODER_TESTS],
+    ids=["kernels", "edge cases and threads", "coders"],
+)
+def test_the_sanitizers_find_nothing(tmp_path, files):
     module, runtime = sanitized(tmp_path / "build", "address,undefined", "libasan.so", 0)
     run_tests_on(
         module,
         tmp_path,
-        KERNEL_TESTS + POOL_TESTS + CODER_TESTS,
+        files,
         "not flushes and not large and not random_models and not overflowing",
         LD_PRELOAD=runtime,
         ASAN_OPTIONS="detect_leaks=0:allocator_may_return_null=1:max_allocation_size_mb=2048",
