@@ -1,5 +1,7 @@
 """An amended run has the bits of a fork with the same change, and every command follows it."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from click.testing import CliRunner
@@ -204,3 +206,15 @@ def test_late_integer_sums_are_amended_as_they_are_forked():
     samebits.amend("late", change)
     samebits.train(None, "late", ranks=2, hosts=2)
     assert bits("late", 4) == bits("child")
+
+
+@pytest.mark.parametrize("first", [samebits.train_reference, partial(samebits.train, ranks=2)])
+def test_a_host_without_a_config_has_the_settings_that_the_job_last_had(first):
+    """Else it would change what is measured, and have the hosts with the config refused."""
+    given, run = {"eval.every": 3, "layout.tp": 2, "cluster.timeout": 20.0}, "new"
+    first("job.toml", run, until=1, overrides=given)
+    samebits.join(None, run, ranks=2, address="127.0.0.1", until=4)
+    assert RunLog.open(run).state.current.settings == given
+    samebits.train(None, run, ranks=1, overrides={"eval.batches": 1})
+    measured = [each.step for each in samebits.committed_steps(run) if each.eval_loss]
+    assert measured == [3, 6, 8]

@@ -16,7 +16,7 @@ MECHANISMS = ("held", "muon", "helping")
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 SCREEN = {
-    "Step": r"step (?P<step>\d+)/\d+  (?:skipped by train.skip, at )?"
+    "Step": r"step (?P<step>\d+)/\d+  (?:skipped by train.skip, (?:at|with) )?"
     r"(?P<loss>loss \S+|no targets) .* digest (?P<digest>\w+)  saved (?P<saved>\d+)",
     "Started": r"Generation (?P<generation>\d+) from step (?P<step>\d+)\b.*",
     "Outcome": r"\w+ at step (?P<step>\d+)\. (?:Step (?P<saved>\d+)|Nothing) is saved.*",

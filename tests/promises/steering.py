@@ -31,19 +31,23 @@ class Steering(Storm):
         moments = [each for each in MOMENTS if "eval" in self._job or each != "an evaluation"]
         self.moments = self.random.sample(moments, len(moments))
         self.ways = self.random.sample(WAYS, len(WAYS))
-        self._changes, self._forks = [], 0
+        self._changes, self._forks, self._logged = [], 0, None
 
     def _prefix(self, machine):
         return super()._prefix(machine) + self._trapped
 
     def _host(self, role="host", field=None, settings=(), **options):
-        """It has any config that the run has had, or none."""
+        """It has any config that the run has had. Or it has none, and so the logged layout."""
         if role == "host" and self._changes:
             had = [{}, *(keys for _, keys in self._in_force())]
             settings = {k: v for k, v in self._choice(had).items() if "checkpoint" not in k}
-            if self._choice([True, False, False]):
+            if self._layout is self._logged and self._choice([True, False, False]):
                 settings, options["alone"] = {}, True
         return super()._host(role, field, settings, **options)
+
+    def _calm(self, least=3):
+        super()._calm(least)
+        self._logged = self._layout
 
     # The reference
 

@@ -123,7 +123,7 @@ class Storm(Recorder):
         pick, url, machine = self._choice, url or self.url, options.pop("machine", None)
         config = [] if options.pop("alone", False) else [self.config]
         shapes = {"ranks": [1, 2, 3], "threads": [1], "tp": [None, 1, 2, 4]} | self._shapes
-        if not self.running(*MEMBERS):
+        if config and not self.running(*MEMBERS):
             wishes = pick([{}, {"layout.micro_batch": 3}, {"layout.recompute": True}])
             self._layout = {n: options.get(n, pick(shapes[n])) for n in ("threads", "tp")}, wishes
         options = {"ranks": pick(shapes["ranks"])} | self._layout[0] | options

@@ -6,12 +6,14 @@ import time
 from functools import partial
 from os import PathLike
 
+from msgspec.structs import replace
+
 from samebits import store
 from samebits.api.training import OnEvent, OnStep, job_for, listener, resolve_for
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
 from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome, require_counts
-from samebits.cluster.protocol.terms import with_given
+from samebits.cluster.protocol.terms import not_default, with_given
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
@@ -154,11 +156,8 @@ class _Generation:
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
         retention = store.retention_for(self._log.state, self._settings.checkpoint, last)
-        self._append(
-            store.Generation(
-                self._number, host.name, (host,), self._checkpoint, cause=cause, retention=retention
-            )
-        )
+        entry = store.Generation(self._number, host.name, (host,), self._checkpoint, cause=cause)
+        self._append(replace(entry, retention=retention, settings=not_default(self._settings)))
         if damage:
             self._append(store.Retired(tuple(self._damaged), damage))
         tell(events.Started(self._number, self.reference.steps, last, "one process", cause))

@@ -42,6 +42,8 @@ _RECAPTURED = (
     "If you edited the module, fork the run."
 )
 
+_OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
+
 
 @fatal_by_default()
 def train(
@@ -102,7 +104,7 @@ def join(
     """
     require_counts(ranks=ranks, min_hosts=min_hosts, until=until)
     named = _named_keys(job, overrides)
-    job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
+    job, settings = _prepare(job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
         named |= {"cluster.min_hosts"}
@@ -131,11 +133,14 @@ def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Even
 
 
 def resolve_for(
-    run: str | PathLike[str], job: Job | str | PathLike[str] | None, overrides: Overrides
+    run: str | PathLike[str],
+    job: Job | str | PathLike[str] | None,
+    overrides: Overrides,
+    joining: bool = False,
 ) -> tuple[Job, Settings]:
     """A job and its settings, with whatever the run has fixed since it began."""
     if job is None:
-        return _from_the_run(run, overrides)
+        return _from_the_run(run, overrides, joining)
 
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run)
@@ -145,9 +150,18 @@ def resolve_for(
     return resolve(job, overrides, partial(recorded_sources, run), stored)
 
 
-def _from_the_run(run: str | PathLike[str], overrides: Overrides) -> tuple[Job, Settings]:
-    """Only settings can be set, and where the data is now."""
-    log, tables = RunLog.open(run), config.override({}, overrides)
+def _from_the_run(
+    run: str | PathLike[str], overrides: Overrides, joining: bool
+) -> tuple[Job, Settings]:
+    """Only settings can be set, and where the data is now. The others are the last generation's.
+
+    Its layout and its least number of hosts hold only for a host that is `joining` it.
+    """
+    log = RunLog.open(run)
+    last = log.state.current.settings if log.state.current else {}
+    if not joining:
+        last = {key: last[key] for key in last if not key.startswith(_OF_THE_CLUSTER)}
+    tables = config.override(config.override({}, last), overrides)
     moved = config.dotted({"data": tables.pop("data", {})})
     if fixed := tables.keys() & {"model", "train", "optimizer", "schedule", "lora"}:
         raise Refused(f"Without a config, {min(fixed)} can't be set here. Use samebits amend.")
@@ -190,9 +204,10 @@ def _prepare(
     run: str | PathLike[str],
     overrides: Overrides,
     on_event: OnEvent | None,
+    joining: bool = False,
     **layout_keys: int | None,
 ) -> tuple[Job, Settings]:
-    job, settings = resolve_for(run, job, overrides)
+    job, settings = resolve_for(run, job, overrides, joining)
     layout = settings.layout.with_options(**layout_keys)
     if layout.tp is not None:
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.

@@ -102,6 +102,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     """An election and a fence: from here on, no earlier generation can commit anything.
 
     `streaks` has the steps that were trained between the latest failures, and since the last.
+    `settings` has those that are not at their defaults, by dotted key.
     """
 
     number: Number
@@ -114,6 +115,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     retention: Retention | None = None
     quarantined: tuple[Quarantined, ...] = ()
     streaks: tuple[Number, ...] = ()
+    settings: dict[str, Any] = {}
 
     @property
     def hostnames(self) -> dict[str, None]:

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Setup
+from samebits.cluster.protocol.terms import not_default
 from samebits.errors import Refused
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
 from samebits.store.retention import in_force, retention_for, streaks_after
@@ -74,4 +75,5 @@ def next_generation(
         retention,
         quarantined,
         streaks_after(state),
+        not_default(settings),
     )

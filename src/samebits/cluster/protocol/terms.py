@@ -38,6 +38,11 @@ def flatten(settings: Settings) -> dict[str, Any]:
     return config.dotted(msgspec.to_builtins(settings))
 
 
+def not_default(settings: Settings) -> dict[str, Any]:
+    defaults = flatten(Settings())
+    return {key: value for key, value in flatten(settings).items() if value != defaults[key]}
+
+
 def with_given(settings: Settings, given: Mapping[str, Any]) -> Settings:
     return config.convert(config.override(msgspec.to_builtins(settings), given), Settings)
 
