@@ -43,6 +43,16 @@ processes throughout, so wall times moved by a third between runs, and single fi
 | Those, and one arrival for neighbouring writes | 0.92 |
 | Stealing with two ranks for each core, at TP 16 on 8 cores | 0.95 to 0.97 of the wall time; 0.78 and 0.84 with several other processes on each core |
 
+All but the fused rounding together, with `experiments/row_time.py`: milliseconds of a pass, in three alternated runs of the two commits, on 8 cores.
+
+| | Before | After | Waits and Python, before | after |
+|---|--:|--:|--:|--:|
+| idle Zen 3, one layer, TP 8 | 1,297 (1,274-1,420) | 1,154 (1,093-1,188) | 68 | 28 |
+| the same at TP 16 | 1,570 (1,539-1,717) | 1,309 (1,109-1,372) | 434 | 90 |
+| very busy Zen 5, two layers, TP 8 | 1,069 (1,001-1,127) | 997 (880-1,070) | 158 | 88 |
+
+That is 1.12, 1.20 and 1.07 times. The cores' peak also read 4 to 24% higher in the later commit's runs, so some of it may be luck. No idle Zen 5 was to be had, and the whole model was not timed.
+
 **Whole rows.** The ranks had cut a pooled product into blocks of 1,024 x 640, which have the fewest lines to pack. But once both operands are packed,
 that saves nothing, and it costs two barriers: a rank reads rows that others packed, and the norm after it reads columns that others wrote. We expected to pay
 for removing them, since each rank then reads all of the weight. Instead the products got faster, from 677 to 719 GOP/s. Our guess is that a rank's own 256 rows
