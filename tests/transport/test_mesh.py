@@ -171,8 +171,9 @@ def test_a_frame_of_the_wrong_size_is_not_delivered(network):
     a, b = network.start(0), network.start(1)
     a.send(1, 1, "x", [b"12345"])
     assert talk(a, b)
-    with pytest.raises(ValueError, match="rank 0 sent 5 bytes, and rank 1 expected 4"):
-        b.receive(0, 1, "x", [bytearray(4)])
+    with pytest.raises(PeerLost, match=r"rank 0: it sent x .* 5 bytes in place of 4"):
+        b.receive(0, 1, "x", [room := bytearray(4)]).wait()
+    assert room == bytes(4)
 
 
 def test_a_lost_peer_is_named_in_every_transfer(network):

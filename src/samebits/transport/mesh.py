@@ -272,9 +272,10 @@ class Mesh:
         if parts is None:
             transfer.data = data
         elif (wanted := sum(map(len, parts))) != len(data):
-            raise ValueError(
-                f"rank {peer} sent {len(data)} bytes, and rank {self.rank} expected {wanted}"
-            )
+            what = transfer.label[1].rstrip("0123456789 ")  # without a bucket's number
+            sizes = f"{len(data)} bytes in place of {wanted}"
+            self.fail(PeerLost(peer, f"it sent {what} that don't fit: {sizes}"))
+            return
         else:
             rest = memoryview(data)
             for part in parts:
