@@ -610,6 +610,94 @@ After that fix all six storms ran again, at 605d077, with 0 broken promises.
 The wait of 65.8 s is unexplained, since a record that passes isn't kept. A request that MinIO never answered would fit, as the client waits
 60 s. The seed was run again to get a record, and didn't stall. No storm prunes, so only the simulator and `test_live_commands.py` cover that.
 
+## Integer sums, the delay and amendments
+
+A language model made this check and wrote this section. It had written none of the code under test, and then made the two fixes below.
+
+| Promise | Source | Check |
+|---|---|---|
+| The five promises hold with integer sums and with a delay | README, step | two new jobs, `claimed` and `late`, in each kind of storm |
+| An amended run has the bits of a fork | amend | The reference is never amended. It forks at each amendment's step, from a config with that change. |
+| An amendment is written once or not at all, begins where it was asked to, and alters no committed step | amend, formats | each call against the entries |
+| With no fault it loses no step, and its checkpoint is kept for good | amend | nothing is redone in those rounds; retention |
+| A host may have any config that the run has had, or none | amend | new hosts draw one |
+| Each row is computed once, whoever claims it | formats | the hosts' rows add up to the batch in force |
+| Held-out losses use the true weights | step | they must now equal the reference's, and not only each other |
+| A void sets aside what the user kept | silent-faults | each void, and the files at the end |
+
+Random faults seldom meet a short moment. So `--steering` holds up the first rank that reaches one, and kills or pauses it or its host there: in step 1's first quanta, in a
+pass that has claimed a leaf, in an update while the next step is under way, in an evaluation, and in a save. Amendments land in calms, among overlapping
+faults, just before a host is lost in a save, and while no host is up.
+
+These ran once each, one or two at a time, on 32 vCPUs that other work overloaded. The last five ran after both fixes.
+
+| Storm | Job | Store | Seed | Faults | Generations | Steps | Broken promises |
+|---|---|---|--:|--:|--:|--:|---|
+| `--steering` | late | directory | 1 | 33 | 26 | 839 | 1, the check's own error |
+| `--steering` | claimed | MinIO | 2 | 43 | 31 | 1,689 | 0 |
+| `--wrong` | late | directory | 3 | 42 | 56 | 571 | 0 |
+| `--steering` | late | MinIO | 11 | 89 | 54 | 1,826 | 262: the second finding, and 1 of the check's own |
+| `--steering` | late | MinIO | 11 | 67 | 43 | 1,094 | 0 |
+| `--steering` | claimed | directory | 12 | 81 | 61 | 1,719 | 0 |
+| `--wrong` | late | directory | 13 | 50 | 58 | 480 | 0 |
+| `--troubles` | late | MinIO | 14 | 20 | 14 | 1,836 | 0 |
+| plain | tied Llama | directory | 15 | 72 | 49 | 4,222 | 0 |
+| all | | | | 497 | 392 | 14,276 | |
+
+Faults count the storm's own stops, rewinds and amendments too. 38 amendments took effect, and 35 strikes were aimed. No wrong bit outlasted a void, and no step or save was lost.
+
+### What broke
+
+| Finding | Cause | Now |
+|---|---|---|
+| With a very slow host that computes wrongly, a run ended with code 0 and 1,396 of 1,500 steps wrong, in one of two tries | Such a host claims a row now and then. After eight rounds without one, its turns at the spot checks counted as passed. | [Those turns are owed](spot-checks.md#what-a-sweep-proves). Six shorter tries ended equal to the reference. |
+| After all hosts were lost, one with no config came back first. Held-out losses changed, and two hosts with the run's own config ended with code 2 | The job took that host's default settings | Each generation records its settings, and such a host takes the last ones |
+
+The check was wrong twice. It took the next step's forward pass in a late step's trace for that step's own, and it didn't know the line of a skipped step with no targets.
+The planted bad core followed one thread, and so missed passes that have a thread of their own.
+
+### Single scenes
+
+| Scene, with integer sums and a delay | Result |
+|---|---|
+| A core errs only in the product that rounds into the sums, or only in Muon's products, or from just before an amendment | It was named, and the run ended equal to the reference. |
+| A core errs in `add` and `scatter_add` outside the passes | No step differed and nothing was found. Hosts add integer sums in NumPy and in the coder, which no spot check covers. |
+| Releases 0.1.0 and 0.2.0 try `train`, `join`, `reference`, `rewind` and `prune` on a late run, and on an amended one | All 20 are refused, and no file changes. |
+| Rewinds across amendments, a damaged checkpoint at one, and a withdrawal from step 0 | The same bits, or those of the new config. `prune` refuses an amendment's checkpoint. |
+| Amendments to too many hosts, to data that is then moved away, and to a rate that diverges | The job waits or ends with the cause, and trains on once that is mended. |
+| One request is never answered: a delete, a listing, a head, the lease, a manifest's write or read, or an amended spec's read | With a time-out of 4 s, steps paused for at most 4.3 s, and none was redone. |
+| The same for `amend`'s own write | The job didn't pause, but the command took 61 s. |
+| Nobody reads one host's output for 30 s | Steps went on. |
+
+Ten runs of releases 0.1.0 and 0.2.0 were killed near step 68 of 200. They had three models, every precision that each release has, three optimizers, LoRA, a ramp and a mixture among them.
+Each resumed with its config and without one, in other layouts, to the bits of its own release's reference. Each then replayed, and took an amendment.
+
+### The soak
+
+`python -m benchmarks.long_soak` took a tiny late job through 100,000 steps on 16 hosts of one rank, in a directory. It ran commit `7d38043`, from before both fixes, on the same overloaded machine.
+
+| | |
+|---|--:|
+| preemptions: hosts killed, leaders killed, hosts sent SIGTERM, leaders sent SIGTERM | 56, 37, 28, 19 |
+| amendments, of which five came with a preemption | 10 |
+| generations, and log entries | 271, and 14,758 |
+| time, and the share of it that was kept | 43 min, 93.3% |
+| steps equal to the reference's line of forks | all 100,000, and all 3,382 redone |
+| replayed, eight stretches at a time | all 100,000, in 6.5 min |
+| `status`, `log --last 20` and `log` afterwards, from a local disk, twice each | 0.5 to 0.7 s, 0.5 to 0.7 s, 4.1 to 4.3 s |
+
+### Tests that changed with this work
+
+| Change | Verdict |
+|---|---|
+| A void's kept checkpoints stay, in `test_voids.py` and in this check | The test is as strict. The check believed the log's list of what was set aside, and now works it out. |
+| An upload that outlasts a time-out may be sent twice | Weaker, as the new deadlines are meant to be. It is bounded at two, and four new cases pin the requests. |
+| The spy on a bucket's reads | As strict. |
+| Amendments in the simulator | Runs with none are judged as before. Three planted bugs were found: a spec one step early, one step late, and the old length. A fourth, a plan with no end at the amendment, was not found: it changed no bit and lost no step. 1,000 new seeds pass. |
+| Frozen tests, without editions | No frozen file changed, and release 0.2.0 gives all 213 hashes of the new one. Two specs were no longer compared with anything, and now have that release's hashes. |
+| Balancing by whole rows, in place of pipelines | As strict. What went tested only the handing over of layers. |
+| A plan with one slow host within 1.5 times the even one, not 1.1 | Looser than needed. Its compute must now be exactly 4/3, and its step less. |
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
@@ -650,7 +738,7 @@ each failed the test meant for it.
 | Manifests | Their content is left to `verify`. No mixed set of shards is planted. |
 | Refusals | Another release, or other held-out data. A refusal is seen on each host, not on each rank. |
 | Faults | MinIO's own loss of power, a forgotten log entry, too little memory for a save's copies, cuts together with MinIO, a slow store, several bad hosts at once, that a quarantine doubles, a damaged log entry, and exit codes 1, 3 and 5 of a host |
-| Wrong results | Rare faults, two bad machines at once, a wrong result while layers are handed over, and TensorBoard's curves after a void |
+| Wrong results | Rare faults, two bad machines at once, and TensorBoard's curves after a void |
 | Timing | "At once", and when saves are due. Only progress within 120 s is required, and not that a slow host gets less work. |
 | Commands | `generate`, `prune`, `diff`, the report's page, `rewind --skip-damaged`, and the secret. Of `export` and `eval`, only the exit code is judged. |
 | Retention | That retired files go before the job's end, and a leader that dies after the last save |
