@@ -68,8 +68,8 @@ def main(
     layout = choose_layout(job.spec, [shape] * hosts, settings.layout)
     budget = settings.cluster.spot_checks
 
-    def work(host, rank, memory, mesh):
-        worker = Worker(job, layout, rank, memory, mesh, budget)
+    def work(host, rank, memory, process):
+        worker = Worker(job, layout, memory, process, budget)
         schedule = worker._checks._schedule = InTurns(budget, block)
         worker.initialize()
         marks = []
@@ -77,7 +77,7 @@ def main(
             worker.step(step)
             if step >= WARM_UP and (step - WARM_UP) % block == 0:
                 background = time.process_time() - time.thread_time()
-                marks.append((time.perf_counter(), background, mesh.sent_bytes))
+                marks.append((time.perf_counter(), background, worker.mesh.sent_bytes))
         worker.close()
         blocks = [Block(*(b - a for a, b in zip(*each, strict=True))) for each in pairwise(marks)]
         return blocks, schedule

@@ -14,7 +14,7 @@ from samebits.training.spawn import run_ranks
 def test_a_barrier_shows_every_write_made_before_it(spin):
     ranks, rounds = 4, 300
 
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         values, barrier = memory
         stale = 0
         for turn in range(1, rounds + 1):
@@ -31,7 +31,7 @@ def test_a_barrier_shows_every_write_made_before_it(spin):
 
 
 def test_no_wake_up_is_lost():
-    def work(host, rank, counters, mesh):
+    def work(host, rank, counters, process):
         for turn in range(1, 5001):
             counters.wait(1 - rank, turn - 1 + rank)
             counters.set(rank, turn)
@@ -46,7 +46,7 @@ def test_counters_wait_across_the_wrap():
         counters.set(0, 2**32 - 2)
         return counters
 
-    def work(host, rank, counters, mesh):
+    def work(host, rank, counters, process):
         if rank:
             time.sleep(0.1)
             counters.add(0, 5)
@@ -59,7 +59,7 @@ def test_counters_wait_across_the_wrap():
 def test_a_region_grows_after_the_fork_and_keeps_its_bytes():
     sizes = [0, 100, 5 << 20, 4096]
 
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         region, barrier = memory
         seen = []
         for turn, size in enumerate(sizes):
@@ -153,7 +153,7 @@ def test_a_containers_limits_count(tmp_path, monkeypatch, membership, files):
 
 
 def test_pinned_ranks_share_out_every_cpu():
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         return sorted(os.sched_getaffinity(0))
 
     cpus = sorted(os.sched_getaffinity(0))

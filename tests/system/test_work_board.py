@@ -33,7 +33,7 @@ def beside_waiting_ranks(function, threads=1, on_thief=lambda: None, waits=for_t
             x[...] = np.random.default_rng(seed).standard_normal(x.shape)
         return board, arrays, shared.Counters(2)
 
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         board, arrays, counters = memory
         board.join(rank)
         if rank:

@@ -21,14 +21,14 @@ SHAPES = [(1, 5), (3, 7, 9), (11,), (301, 130), (2, 65, 257)]
 
 
 def on_ranks(size, function):
-    def work(host, rank, memory, mesh):
-        return function(MeshGroup(mesh, range(size)))
+    def work(host, rank, memory, process):
+        return function(MeshGroup(process.mesh, range(size)))
 
     return run_ranks([1] * size, lambda host: None, work)
 
 
 def on_sharing_ranks(size, function):
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         return function(SharedGroup(memory, rank))
 
     return run_ranks([size], lambda host: GroupMemory(size), work)

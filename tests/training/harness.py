@@ -59,8 +59,8 @@ def on_workers(job, layout, function, checkpoint=None, small_buckets=True, spot_
         ):
             return HostMemory(job.spec, layout, host)
 
-    def work(host, rank, memory, mesh):
-        worker = Worker(job, layout, rank, memory, mesh, spot_checks)
+    def work(host, rank, memory, process):
+        worker = Worker(job, layout, memory, process, spot_checks)
         if checkpoint:
             store = open_store(checkpoint[0])
             worker.load(store, read_manifest(store, checkpoint[1]))

@@ -46,8 +46,8 @@ def test_the_weights_pages_are_kept_as_zeros_if_they_were_used_and_will_be():
 def test_what_the_last_generation_left_changes_no_bit():
     job, layout = job_of(*llama(seq=16), batch=4), layout_of([2], tp=2, micro_batch=2)
 
-    def work(host, rank, memory, mesh):
-        worker = Worker(job, layout, rank, memory, mesh)
+    def work(host, rank, memory, process):
+        worker = Worker(job, layout, memory, process)
         worker.initialize()
         part = worker.step(1).partial_digest
         worker.close()

@@ -12,8 +12,9 @@ from tests.processes import alive, descendants, wait_for
 
 
 def test_ranks_are_numbered_host_by_host_and_their_messages_stream():
-    def work(host, rank, memory, mesh):
-        mesh.tell(rank)
+    def work(host, rank, memory, process):
+        mesh = process.mesh
+        process.tell(rank)
         mesh.send((rank + 1) % 3, 1, "ring", [bytes([rank])])
         return host, memory, mesh.receive((rank - 1) % 3, 1, "ring").wait()[0]
 
@@ -45,8 +46,9 @@ def damage():
     ],
 )
 def test_one_ranks_failure_ends_the_ranks_that_wait_for_it(fault, kind, text):
-    def work(host, rank, memory, mesh):
-        mesh.tell(os.getpid())
+    def work(host, rank, memory, process):
+        mesh = process.mesh
+        process.tell(os.getpid())
         if rank == 1:
             for peer in (0, 2):
                 mesh.receive(peer, 1, "here").wait()

@@ -166,9 +166,9 @@ def test_a_sum_in_rank_order_is_caught():
     """The comparison can fail: the same gradients, added from left to right, give other bytes."""
     job, layout = job_of(*llama(), batch=8), layout_of([4])
 
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         reduce_scatter._merges = lambda shipment: oracle.left_to_right(len(shipment.parts))
-        worker = Worker(job, layout, rank, memory, mesh)
+        worker = Worker(job, layout, memory, process)
         worker.initialize()
         return take_steps(worker, range(1, 4))
 
@@ -224,9 +224,9 @@ def test_run_steps_gives_the_reference_digests():
 def test_a_rank_with_another_spec_is_refused_on_every_rank():
     jobs, layout = [job_of(*llama(), seed=seed) for seed in (0, 1)], layout_of([2, 2])
 
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         with pytest.raises(Refused) as refusal:
-            Worker(jobs[host], layout, rank, memory, mesh).initialize()
+            Worker(jobs[host], layout, memory, process).initialize()
         return str(refusal.value)
 
     (message,) = set(

@@ -136,9 +136,9 @@ def test_weights_never_pile_up_behind_a_decoder_that_gets_no_core():
 def test_weights_travel_whole_where_no_frame_leaves_the_machine():
     job, layout = wide_job(), layout_of([2, 2], 2)
 
-    def work(host, rank, memory, mesh):
-        mesh.loopback = True
-        worker = Worker(job, layout, rank, memory, mesh)
+    def work(host, rank, memory, process):
+        process.mesh.loopback = True
+        worker = Worker(job, layout, memory, process)
         worker._all_gathers[0]._encoder = None  # so that coding anything fails
         worker.initialize()
         result = take_steps(worker, [1, 2, 3])

@@ -18,7 +18,7 @@ from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import machine, processes, shared
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
 from samebits.trained_model.model import WeightReader
-from samebits.training.spawn import RankMesh, run_ranks
+from samebits.training.spawn import RankProcess, run_ranks
 
 Result = TypeVar("Result")
 _Weights = dict[str, NDArray[Any]]
@@ -108,14 +108,14 @@ def run_on_ranks(
         return load_weights(graph, source, count * layout.threads), groups
 
     def be_rank(
-        host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], mesh: RankMesh
+        host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], process: RankProcess
     ) -> Result:
         weights, groups = memory
         kernels.configure(threads=layout.threads)
         selftest.check()
         replica, index = divmod(rank, layout.tp)
-        group = SharedGroup(groups[replica], index, mesh.spin) if layout.tp > 1 else Alone()
-        tell = mesh.tell if index == 0 else lambda _: None
+        group = SharedGroup(groups[replica], index, process.spin) if layout.tp > 1 else Alone()
+        tell = process.tell if index == 0 else lambda _: None
         return work(RankState(replica, group, weights, tell, Programs()))
 
     results = run_ranks([count], prepare, be_rank, threads=layout.threads, on_message=on_message)

@@ -1,7 +1,7 @@
 """Workers on this machine with no log and no protocol, as a replay runs them."""
 
 from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -16,7 +16,6 @@ from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart, take_steps
 from samebits.training.worker import Worker
-from samebits.transport.mesh import Mesh
 
 Result = TypeVar("Result")
 # A store's address and a checkpoint in it. None stands for the initial weights.
@@ -38,8 +37,8 @@ def with_worker(
     def prepare(host: int) -> HostMemory:
         return HostMemory(spec, layout, host)
 
-    def work(host: int, rank: int, memory: HostMemory, mesh: Mesh) -> Result:
-        worker = Worker(job, layout, rank, memory, mesh)
+    def work(host: int, rank: int, memory: HostMemory, process: spawn.RankProcess) -> Result:
+        worker = Worker(job, layout, memory, process)
         if start is None:
             worker.initialize()
         else:
@@ -71,7 +70,7 @@ def run_steps(
     wants_state = on_block is not None  # so that the ranks aren't handed the callback
 
     def train(worker: Worker) -> None:
-        tell = cast(spawn.RankMesh, worker.mesh).tell
+        tell = worker.process.tell
         for part in take_steps(job, steps, worker.step, worker.evaluate):
             tell(part)
         if wants_state:

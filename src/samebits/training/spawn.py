@@ -27,10 +27,17 @@ Result = TypeVar("Result")
 CAUSE_SECONDS = 1.0  # a lost peer is an effect, so its cause gets this long to arrive
 
 
-class RankMesh(Mesh):
-    """A rank's links to its peers. `tell` sends a message to the process that forked it."""
+class RankProcess(NamedTuple):
+    """What a forked rank has: links to its peers, a way to its parent, and some of the cores."""
 
+    mesh: Mesh
     tell: Tell
+    load: float  # the threads that compute on this machine, for each of its cores
+
+    @property
+    def spin(self) -> bool:
+        """Whether a wait in shared memory may keep its core for a moment."""
+        return self.load <= 1
 
 
 class Stack(NamedTuple):
@@ -49,12 +56,14 @@ class _Raised(NamedTuple):
 
 def fork_rank(
     rank: int,
-    connect: Callable[..., RankMesh],
-    work: Callable[[RankMesh], None],
+    take_cores: Callable[[], float],
+    connect: Callable[..., Mesh],
+    work: Callable[[RankProcess], None],
     report_of: Callable[[BaseException], object],
 ) -> Child:
-    """A process that runs `work(connect(loop, on_failure=...))`, and reports any error.
+    """A process that runs `work`, and reports any error.
 
+    `take_cores()` pins it and returns its load, and `connect(loop, on_failure=...)` makes its mesh.
     It lives until it is killed: its peers may still be reading what it sent, and after an error
     they would take its exit for a second failure.
     """
@@ -70,11 +79,11 @@ def fork_rank(
         def fail(error: BaseException) -> None:
             tell(report_of(error))
 
+        load = take_cores()  # before any thread starts, so that all of them are pinned
         mesh = connect(loop, on_failure=fail)
-        mesh.tell = tell
         processes.in_background(loop.run, fail)
         try:
-            work(mesh)
+            work(RankProcess(mesh, tell, load))
         except BaseException as error:
             fail(error)
         threading.Event().wait()
@@ -85,15 +94,15 @@ def fork_rank(
 def run_ranks(
     ranks_per_host: Sequence[int],
     prepare: Callable[[int], Memory],
-    work: Callable[[int, int, Memory, RankMesh], Result],
+    work: Callable[[int, int, Memory, RankProcess], Result],
     *,
     threads: int = 1,
     on_message: Tell = lambda _: None,
 ) -> list[Result]:
-    """What `work(host, rank, prepare(host), mesh)` returns on each rank, numbered host by host.
+    """What `work(host, rank, prepare(host), process)` returns on each rank, host by host.
 
     `prepare` runs once for each host, before the ranks fork. The first failure ends them all.
-    `mesh.tell(message)` calls `on_message(message)` in the caller.
+    `process.tell(message)` calls `on_message(message)` in the caller.
     """
     run = partial(_run_ranks, ranks_per_host, prepare, work, threads)
     return run_clean(run, on_message)
@@ -102,7 +111,7 @@ def run_ranks(
 def _run_ranks(
     ranks_per_host: Sequence[int],
     prepare: Callable[[int], Memory],
-    work: Callable[[int, int, Memory, RankMesh], Result],
+    work: Callable[[int, int, Memory, RankProcess], Result],
     threads: int,
     tell: Tell,
 ) -> list[Result]:
@@ -115,18 +124,20 @@ def _run_ranks(
     results: dict[int, Result] = {}
 
     def start(rank: int) -> Child:
-        def connect(loop: Loop, on_failure: Callable[[BaseException], None]) -> RankMesh:
+        def take_cores() -> float:
             machine.pin([threads] * len(hosts), rank)
-            return RankMesh(
-                loop, rank, listeners[rank], addresses, secret, load=load, on_failure=on_failure
-            )
+            return load
 
-        def run(mesh: RankMesh) -> None:
-            mesh.tell(_Returned(work(hosts[rank], rank, memories[hosts[rank]], mesh)))
+        def connect(loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
+            return Mesh(loop, rank, listeners[rank], addresses, secret, on_failure=on_failure)
 
-        return fork_rank(
-            rank, connect, run, lambda error: _Raised(processes.portable(error, f"Rank {rank}"))
-        )
+        def run(process: RankProcess) -> None:
+            process.tell(_Returned(work(hosts[rank], rank, memories[hosts[rank]], process)))
+
+        def report_of(error: BaseException) -> _Raised:
+            return _Raised(processes.portable(error, f"Rank {rank}"))
+
+        return fork_rank(rank, take_cores, connect, run, report_of)
 
     def receive(rank: int, message: object) -> None:
         match message:

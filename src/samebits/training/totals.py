@@ -181,12 +181,12 @@ class TotalsMemory:
 class TotalsAllReduce:
     """A host's first rank merges its ranks' parts, and rank 0 merges the hosts' and answers."""
 
-    def __init__(self, layout: Layout, rank: int, memory: TotalsMemory, mesh: Mesh) -> None:
-        self._rank, self._memory, self._mesh = rank, memory, mesh
+    def __init__(self, layout: Layout, memory: TotalsMemory, mesh: Mesh, spin: bool) -> None:
+        self._memory, self._mesh, self._spin = memory, mesh, spin
         self.root = Span(0, memory.leaves)
-        self._slot = rank - memory.ranks.start
+        self._slot = mesh.rank - memory.ranks.start
         self._heads: list[int] = []  # for rank 0, the first rank of every other host
-        if rank == 0:
+        if mesh.rank == 0:
             self._heads = [
                 layout.ranks_on(host)[0] for host in layout.hosts_after(layout.host_of(0))
             ]
@@ -197,7 +197,7 @@ class TotalsAllReduce:
 
         Between hosts, rank 0 passes it through `answer` first.
         """
-        memory, spin = self._memory, self._mesh.spin
+        memory, spin = self._memory, self._spin
         self._rounds += 1
         memory.write(self._slot, part)
         memory.parts_in.arrive()
@@ -216,7 +216,7 @@ class TotalsAllReduce:
 
     def _between_hosts(self, ours: Totals, answer: Answer) -> Totals:
         mesh, number = self._mesh, self._rounds
-        if self._rank:
+        if mesh.rank:
             mesh.send(0, number, "totals", [msgspec.msgpack.encode(ours)])
             return _received(0, mesh.receive(0, number, "result"))
         if not self._heads:

@@ -33,10 +33,10 @@ from samebits.training.compute.claimed import ClaimedCompute
 from samebits.training.compute.replica import Replica
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart
+from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.spot_checks.tally import Tally
 from samebits.training.totals import Totals, TotalsAllReduce, named
-from samebits.transport.mesh import Mesh
 from samebits.zero.all_gather import WeightAllGather
 from samebits.zero.sharded_optimizer import Reader, ShardedOptimizer
 from samebits.zero.snapshot import Snapshot
@@ -57,16 +57,17 @@ class Worker:
         self,
         job: Job,
         layout: Layout,
-        rank: int,
         memory: HostMemory,
-        mesh: Mesh,
+        process: RankProcess,
         spot_checks: float = 0.0,
         turns: Turns | None = None,
     ) -> None:
         kernels.configure(layout.isa, layout.threads[memory.host])
         selftest.check()
-        self._checks = SpotChecks(layout, mesh, spot_checks, turns)
-        self.job, self.layout, self.rank, self.mesh = job, layout, rank, mesh
+        self.job, self.layout, self.process = job, layout, process
+        self.mesh = mesh = process.mesh
+        self.rank = rank = mesh.rank
+        self._checks = SpotChecks(layout, mesh, process.spin, spot_checks, turns)
         self._spec = spec = job.spec
         self._memory, self._delay, self._span = memory, spec.train.delay, mesh.timeline.span
         ranks = layout.ranks_on(memory.host)
@@ -75,13 +76,14 @@ class Worker:
         self._touching = ThreadPoolExecutor(1, "first touch")
         self._touching.submit(shared.will_use, used, rank - ranks.start, len(ranks))
         self._all_gathers = [
-            WeightAllGather(layout, rank, memory, mesh, turn) for turn in range(len(memory.copies))
+            WeightAllGather(layout, memory, mesh, process.spin, turn)
+            for turn in range(len(memory.copies))
         ]
         shards = [each.own for each in self._all_gathers]
         self.optimizer = ShardedOptimizer(spec, rank, memory, memory.summed_gradients(rank), shards)
-        self._matrices = WholeMatrices(layout, rank, memory, memory.matrices, mesh)
-        self._totals = TotalsAllReduce(layout, rank, memory.totals, mesh)
-        self._replica = Replica(job, layout, memory, mesh, self._all_gathers, self._checks)
+        self._matrices = WholeMatrices(layout, memory, memory.matrices, mesh, process.spin)
+        self._totals = TotalsAllReduce(layout, memory.totals, mesh, process.spin)
+        self._replica = Replica(job, layout, memory, process, self._all_gathers, self._checks)
         side = ClaimedCompute if spec.graph.integer_sums else AssignedCompute
         self.compute: ComputeSide = side(
             spec, layout, memory, mesh, self._replica, self.optimizer, self._totals

@@ -1,6 +1,5 @@
 """Tagged, asynchronous sends and receives between the ranks of one generation."""
 
-import math
 import os
 import socket
 import threading
@@ -82,7 +81,6 @@ class Mesh:
     The first failure ends every transfer: the generation is over.
 
     `loopback` says that no frame leaves this machine. All ranks must agree on it.
-    `load` is the threads that compute on this machine, for each of its cores.
     """
 
     limit = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
@@ -97,12 +95,10 @@ class Mesh:
         *,
         generation: int = 0,
         timeout: float = 60.0,
-        load: float = math.inf,
         loopback: bool = False,
         on_failure: Callable[[BaseException], None] | None = None,
     ) -> None:
-        self.rank, self.load, self.loopback = rank, load, loopback
-        self.spin = load <= 1
+        self.rank, self.loopback = rank, loopback
         self.timeline = Timeline()
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret

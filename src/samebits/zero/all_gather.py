@@ -129,7 +129,7 @@ class Message:
     __slots__ = ("buckets", "latest", "plain", "size", "words")
 
     def __init__(
-        self, needed: dict[int, list[Piece]], shards: Mapping[int, WeightShard], coded: bool = True
+        self, needed: dict[int, list[Piece]], shards: Mapping[int, WeightShard], coded: bool
     ) -> None:
         self.buckets = tuple(needed)
         places = [(shards[at], piece.info.name) for at in needed for piece in needed[at]]
@@ -219,14 +219,14 @@ class WeightAllGather:
     """One rank's part in keeping a working copy current: as an owner, and as a relay."""
 
     def __init__(
-        self, layout: Layout, rank: int, memory: ZeroMemory, mesh: Mesh, turn: int = 0
+        self, layout: Layout, memory: ZeroMemory, mesh: Mesh, spin: bool, turn: int
     ) -> None:
-        self._memory, self._mesh, self._turn = memory, mesh, turn
+        self._memory, self._mesh, self._spin, self._turn = memory, mesh, spin, turn
         self._copy = memory.copies[turn]
         self._rounds = self._uses = 0
         self._awaited: set[int] = set()
         self._encoder, self._decoding = Encoder(), _Decoding(self._copy, mesh)
-        partition = memory.partition
+        partition, rank = memory.partition, mesh.rank
         shard_of = partial(WeightShard, memory=memory, turn=turn)
         self.own = [shard_of(list(runs.get(rank, {}).values())) for runs in partition.runs]
         # Each message is listed under the last bucket of its run.
@@ -313,13 +313,13 @@ class WeightAllGather:
             self._wait(bucket)
 
     def _wait(self, bucket: int) -> None:
-        self._copy.arrived.wait(bucket, self._rounds, self._mesh.spin)
+        self._copy.arrived.wait(bucket, self._rounds, self._spin)
         self._awaited.discard(bucket)
 
     def check_received(self) -> None:
         """After each step that read the copy, check the rows that came from other hosts."""
         self._uses += 1
         if self._received:
-            self._copy.used.wait(0, self._uses, self._mesh.spin)
+            self._copy.used.wait(0, self._uses, self._spin)
         for checksum in self._received:
             checksum.check()

@@ -115,9 +115,10 @@ class WholeMatrices:
     """One rank's part: as an owner, as a relay, and as one of its host's workers on tiles."""
 
     def __init__(
-        self, layout: Layout, rank: int, zero: ZeroMemory, memory: MatrixMemory, mesh: Mesh
+        self, layout: Layout, zero: ZeroMemory, memory: MatrixMemory, mesh: Mesh, spin: bool
     ) -> None:
-        self._memory, self._mesh, self._rounds = memory, mesh, 0
+        self._memory, self._mesh, self._spin = memory, mesh, spin
+        self._rounds = 0
         self._ranks = layout.ranks_on(zero.host)
         self._turns: list[_Turn] = []
         self._totals: list[int] = []  # each queue's tiles in a step
@@ -128,7 +129,7 @@ class WholeMatrices:
         self._starts = list(accumulate((len(turn.phase.tiles) for turn in self._turns), initial=0))
 
         order = list(dict.fromkeys(turn.name for turn in self._turns))
-        piece = zero.partition.piece
+        piece, rank = zero.partition.piece, mesh.rank
         self._relayed = {
             name: found
             for name in order
@@ -185,7 +186,7 @@ class WholeMatrices:
             while unsent and memory.finished.reached(*self._end_of(unsent[0])):
                 self._send_back(unsent.popleft(), step)
         for name in unsent:
-            memory.finished.wait(*self._end_of(name), mesh.spin)
+            memory.finished.wait(*self._end_of(name), self._spin)
             self._send_back(name, step)
 
     def orthogonalized(self, name: str) -> Array:
@@ -193,13 +194,13 @@ class WholeMatrices:
         if name in self._returning:
             self._returning.pop(name).wait()
         elif name in self._ends:
-            self._memory.finished.wait(*self._end_of(name), self._mesh.spin)
+            self._memory.finished.wait(*self._end_of(name), self._spin)
         return self._rows[name]
 
     def _compute_a_tile(self) -> bool:
         """Tiles are taken in an order in which each needs only earlier ones, so no wait is for
         ever. Every rank ends a step with one claim too many."""
-        memory, spin, count = self._memory, self._mesh.spin, self._starts[-1]
+        memory, spin, count = self._memory, self._spin, self._starts[-1]
         earlier = (self._rounds - 1) * (count + len(self._ranks))
         if (number := (memory.claimed.add(0) - 1 - earlier) % 2**32) >= count:
             return False

@@ -60,9 +60,9 @@ class Recovery:
             held = Holding(slots, job.spec, plan, layout, host)
             return HostMemory(job.spec, layout, host), held
 
-        def work(host, rank, prepared, mesh):
+        def work(host, rank, prepared, process):
             (memory, held), store = prepared, open_store(folder)
-            worker = Worker(job, layout, rank, memory, mesh)
+            worker = Worker(job, layout, memory, process)
             exchange = ShardExchange(worker, memory.relayed[rank], held, 0)
             worker.load(store, read_manifest(store, checkpoint), exchange.read)
             result = take_steps(worker, [2])

@@ -31,10 +31,10 @@ def rounds_with(layout, faults, optimizer=None, errs=lambda step: True):
     """The rounds up to the first difference. `faults` has some ranks' phase and kernels."""
     job = job_of(*llama(), optimizer)
 
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         for phase, names in faults.get(rank, ()):
             bad_core.plant(phase, errs, names)
-        worker, rounds = Worker(job, layout, rank, memory, mesh, ALWAYS), []
+        worker, rounds = Worker(job, layout, memory, process, ALWAYS), []
         worker.initialize()
         for step in range(1, 2 * STEPS):
             if checked := worker.step(step).spot_checks:
@@ -96,10 +96,10 @@ def rounds_with_rare_rows(errs, steps):
     """The last of three hosts has rows only in every 25th step, as a very slow one may."""
     job, layout = job_of(*llama(), batch=4), test_balancing.layout_of([1, 1, 1])
 
-    def work(host, rank, memory, mesh):
+    def work(host, rank, memory, process):
         if rank == 2:
             bad_core.plant("backward", errs, ["attention_backward"])
-        worker, rounds = Worker(job, layout, rank, memory, mesh, ALWAYS), []
+        worker, rounds = Worker(job, layout, memory, process, ALWAYS), []
         worker.initialize()
         worker.compute._rebalancing.balancer = None
         for step in range(1, steps + 1):

@@ -35,10 +35,10 @@ from samebits.system.processes import Child
 from samebits.system.shared import Counters
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart, take_steps
-from samebits.training.spawn import RankMesh, fork_rank
+from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.worker import Worker, WrongDigest
 from samebits.transport.addresses import Address
-from samebits.transport.mesh import PeerLost
+from samebits.transport.mesh import Mesh, PeerLost
 from samebits.zero.snapshot import Snapshot
 
 SAVE, STOP = 1, 2  # the flags that are all-reduced with a step's totals
@@ -99,9 +99,9 @@ class Rank:
         self._writer: threading.Thread | None = None
 
     def fork(self) -> Child:
-        return fork_rank(self._rank, self._connect, self._train, self._trouble)
+        return fork_rank(self._rank, self._take_cores, self._connect, self._train, self._trouble)
 
-    def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> RankMesh:
+    def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
         context, plan = self._context, self._context.plan
         self._fail = on_failure
         addresses = [
@@ -109,7 +109,7 @@ class Rank:
             for peer, used in zip(plan.hosts, plan.ranks, strict=True)
             for port in peer.ports[:used]
         ]
-        return RankMesh(
+        return Mesh(
             loop,
             self._rank,
             socket.socket(fileno=self._listener),
@@ -117,7 +117,6 @@ class Rank:
             context.secret,
             generation=plan.generation,
             timeout=context.cluster.timeout + 1,
-            load=self._take_cores(),
             loopback=len({address.ip for address in addresses}) == 1,
             on_failure=on_failure,
         )
@@ -133,15 +132,15 @@ class Rank:
             os.nice(round(math.log(wanted / cores, NICE_STEP)))
         return wanted / cores
 
-    def _train(self, mesh: RankMesh) -> None:
+    def _train(self, process: RankProcess) -> None:
         context, plan = self._context, self._context.plan
-        self._report = mesh.tell
-        self._span = span = mesh.timeline.span
-        tracer = Tracer(mesh.timeline, context.store, plan, context.host, self._rank, self._fail)
-        mesh.timeline.since("fork", context.began)
+        self._report, timeline = process.tell, process.mesh.timeline
+        self._span = span = timeline.span
+        tracer = Tracer(timeline, context.store, plan, context.host, self._rank, self._fail)
+        timeline.since("fork", context.began)
         with span("set up"):
             checks = context.cluster.spot_checks, plan.turns
-            worker = Worker(context.job, context.layout, self._rank, context.memory, mesh, *checks)
+            worker = Worker(context.job, context.layout, context.memory, process, *checks)
         loading = None
         if plan.checkpoint:
             try:

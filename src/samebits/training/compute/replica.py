@@ -20,9 +20,9 @@ from samebits.system.stopwatch import Stopwatch
 from samebits.tensor_parallel.shared_memory import SharedGroup
 from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.host_memory import HostMemory
+from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.totals import Totals, merge, named
-from samebits.transport.mesh import Mesh
 from samebits.zero.all_gather import WeightAllGather
 
 # With more threads for each core, one of them nearly always has work, and a thief only delays it.
@@ -45,14 +45,15 @@ class Replica:
         job: Job,
         layout: Layout,
         memory: HostMemory,
-        mesh: Mesh,
+        process: RankProcess,
         all_gathers: Sequence[WeightAllGather],
         checks: SpotChecks,
     ) -> None:
-        self._job, self._layout, self._memory, self._mesh = job, layout, memory, mesh
+        mesh = process.mesh
+        self._job, self._layout, self._memory, self._rank = job, layout, memory, mesh.rank
         self._all_gathers, self._checks, self._span = all_gathers, checks, mesh.timeline.span
-        self.clock, self.group = Stopwatch(mesh.timeline), _group_of(layout, memory, mesh)
-        self._steals = mesh.load <= _MOST_STEALING_LOAD and layout.ranks[memory.host] > 1
+        self.clock, self.group = Stopwatch(mesh.timeline), _group_of(layout, memory, process)
+        self._steals = process.load <= _MOST_STEALING_LOAD and layout.ranks[memory.host] > 1
         seen_by_all = memory.arenas[mesh.rank]
         self._arena = seen_by_all if self._steals else private_arena(len(seen_by_all))
         self._programs: dict[tuple[int, int], Program] = {}
@@ -62,7 +63,7 @@ class Replica:
         """From now on this thread and the host's other ranks help each other while they wait."""
         if self._steals:
             first = self._layout.ranks_on(self._memory.host).start
-            self._memory.board.join(self._mesh.rank - first)
+            self._memory.board.join(self._rank - first)
 
     def program(self, step: int, leaves: int) -> Program:
         """For passes of so many leaves, on the working copy that `step` reads."""
@@ -105,10 +106,10 @@ class Replica:
         memory.copies[memory.turn_of(step)].used.arrive()
         compute = {memory.host: self.clock.seconds()} if results else {}
         if self.group.index or not results:  # every rank of a replica has the same losses
-            return Totals(f"step {step}", self._mesh.rank, compute=compute)
+            return Totals(f"step {step}", self._rank, compute=compute)
         part = Totals(
             f"step {step}",
-            self._mesh.rank,
+            self._rank,
             tuple((each.leaves, float(each.loss)) for each in results),
             sum(each.targets for each in results),
             compute=compute,
@@ -120,7 +121,7 @@ class Replica:
 
     def score(self, dataset: Dataset, batches: int, step: int) -> Totals:
         """This rank's part of a held-out set's totals, with the working copy that `step` read."""
-        graph, rank = self._job.spec.graph, self._mesh.rank
+        graph, rank = self._job.spec.graph, self._rank
         parts: list[tuple[str, metrics.Total]] = []
         end = held_out.rows_used(graph, dataset, batches)
         own = self._memory.even_assignment.micro_batches(rank // self._layout.tp)
@@ -151,8 +152,9 @@ class Replica:
         return wait_for
 
 
-def _group_of(layout: Layout, memory: HostMemory, mesh: Mesh) -> Group:
+def _group_of(layout: Layout, memory: HostMemory, process: RankProcess) -> Group:
+    mesh = process.mesh
     ranks = layout.group_of(mesh.rank)
     if on_this_host := memory.groups.get(ranks[0]):
-        return SharedGroup(on_this_host, mesh.rank % layout.tp, mesh.spin, mesh.timeline)
+        return SharedGroup(on_this_host, mesh.rank % layout.tp, process.spin, mesh.timeline)
     return Alone() if layout.tp == 1 else MeshGroup(mesh, ranks)

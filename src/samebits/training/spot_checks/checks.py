@@ -33,7 +33,7 @@ class SpotChecks:
     """`budget` is the part of the steps' time to spend. Make this before any kernel is bound."""
 
     def __init__(
-        self, layout: Layout, mesh: Mesh, budget: float, earlier: Turns | None = None
+        self, layout: Layout, mesh: Mesh, spin: bool, budget: float, earlier: Turns | None
     ) -> None:
         self._layout, self._mesh, self._budget = layout, mesh, budget
         self._host = layout.host_of(mesh.rank)
@@ -41,7 +41,7 @@ class SpotChecks:
         self._coverage, self._cleared = Coverage(earlier), 0
         kernels.watch(self._sampler.watched if budget else None)
         # Where ranks outnumber cores, a step's wall time is mostly that of other ranks.
-        self._clock = time.perf_counter if mesh.spin else time.process_time
+        self._clock = time.perf_counter if spin else time.process_time
         self._steps = 0
         self._began = self._seconds = self._cost = 0.0
         self._kinds: dict[int, list[Kind]] = {}  # of each open step's round
