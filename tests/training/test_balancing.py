@@ -7,7 +7,8 @@ import pytest
 
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import BatchAssignment
-from samebits.training.host_memory import HostMemory, RememberedSpeeds
+from samebits.training.host_memory import HostMemory
+from samebits.training.kept_memory import KeptMemory
 from tests.training import harness
 from tests.training.harness import gather, job_of, llama, on_workers, reference, sharded, take_steps
 
@@ -108,9 +109,9 @@ def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
 
 def test_speeds_from_an_earlier_generation_decide_the_first_step(monkeypatch):
     def remembering(spec, layout, host):
-        speeds = RememberedSpeeds()
-        speeds.values[0] = [10, 40, 0][host]  # the last host is new
-        return HostMemory(spec, layout, host, speeds)
+        kept = KeptMemory()
+        kept.speeds[0] = [10, 40, 0][host]  # the last host is new
+        return HostMemory(spec, layout, host, kept)
 
     monkeypatch.setattr(harness, "HostMemory", remembering)
     job = job_of(*llama(layers=3), batch=6)

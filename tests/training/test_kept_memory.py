@@ -14,7 +14,7 @@ def everything(memory):
 
 def dirtied(spec, layout):
     kept = KeptMemory()
-    memory = HostMemory(spec, layout, 0, None, kept)
+    memory = HostMemory(spec, layout, 0, kept)
     for array in [*everything(memory), memory.weight_bytes]:
         array[...] = 0xFF
     return kept
@@ -25,7 +25,7 @@ def test_a_resize_keeps_only_the_pages_that_the_host_needs_again():
 
     def kept_after(layout, host=0):
         kept = dirtied(spec, layout_of([2, 2], tp=2, micro_batch=4))
-        return [(x == 0xFF).mean() for x in everything(HostMemory(spec, layout, host, None, kept))]
+        return [(x == 0xFF).mean() for x in everything(HostMemory(spec, layout, host, kept))]
 
     assert kept_after(layout_of([2], tp=2, micro_batch=4)) == [1] * 3
     assert all(0.5 <= x < 0.6 for x in kept_after(layout_of([2] * 4, tp=2, micro_batch=4)))
@@ -54,7 +54,7 @@ def test_what_the_last_generation_left_changes_no_bit():
         return part
 
     def step(kept):
-        parts = spawn.run_ranks([2], lambda _: HostMemory(job.spec, layout, 0, None, kept()), work)
+        parts = spawn.run_ranks([2], lambda _: HostMemory(job.spec, layout, 0, kept()), work)
         return digest.finish(digest.add_encoded(parts))
 
     assert step(lambda: dirtied(job.spec, layout)) == step(KeptMemory)

@@ -1,7 +1,5 @@
 """All that the ranks of one host share: ZeRO's memory, and room for the other collectives."""
 
-import numpy as np
-
 from samebits.layout.assignment import BatchAssignment
 from samebits.layout.layout import Layout
 from samebits.runtime.program import PassBytes, activation_bytes
@@ -19,29 +17,17 @@ from samebits.zero.whole_matrices import MatrixMemory
 from samebits.zero.working_copy import bytes_of_copies
 
 
-class RememberedSpeeds:
-    """This host's speed and its link's. Whoever forks ranks keeps them between generations."""
-
-    def __init__(self) -> None:
-        self.values = shared.array(2, np.float64)  # a leaf's seconds for one rank, and a byte's
-
-
 class HostMemory(ZeroMemory):
     """Made once for each host, before its ranks are forked. Pages cost nothing until touched."""
 
     def __init__(
-        self,
-        spec: Spec,
-        layout: Layout,
-        host: int,
-        speeds: RememberedSpeeds | None = None,
-        kept: KeptMemory | None = None,
+        self, spec: Spec, layout: Layout, host: int, kept: KeptMemory | None = None
     ) -> None:
         graph, ranks = spec.graph, layout.ranks_on(host)
         self._graph = graph
         self.even_assignment = BatchAssignment.even(layout, graph.leaves)
         kept = kept or KeptMemory()
-        self.speeds = (speeds or RememberedSpeeds()).values
+        self.speeds = kept.speeds
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
             nbytes = bytes_of_copies(graph, spec.train.delay)

@@ -1,8 +1,10 @@
-"""A host's memory for activations and for its copy of the weights, which outlives generations.
+"""The shared memory that outlives a host's generations: activations, weights and its own speed.
 
 A virtual machine may hand freed pages back to its host, and then take 2 s for each GiB that it
 touches again. Activations are half of a host's memory, and no pass reads what it hasn't written.
 """
+
+import numpy as np
 
 from samebits.arithmetic.floats import Array
 from samebits.runtime.program import PassBytes
@@ -16,6 +18,7 @@ class KeptMemory:
     """
 
     def __init__(self) -> None:
+        self.speeds = shared.array(2, np.float64)  # a leaf's seconds for one rank, and a byte's
         self.arenas: list[Array] = []
         self.regions: list[shared.Region] = []
         self._shape: tuple[int, int, PassBytes] | None = None

@@ -42,7 +42,7 @@ from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
 from samebits.system.stacks import SILENT
-from samebits.training.host_memory import HostMemory, RememberedSpeeds
+from samebits.training.host_memory import HostMemory
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.spawn import Stack
 from samebits.transport.pipes import Pipe
@@ -105,7 +105,6 @@ class ForkServer:
         self._reports: dict[tuple[type, int], dict[int, Report]] = defaultdict(dict)
         self._step = self._generation = self._stalls = 0
         self._stacks: dict[int, str] = {}
-        self._speeds = RememberedSpeeds()
         self._kept = KeptMemory()
         self._rotation = CpuRotation(loop, [])
 
@@ -141,7 +140,7 @@ class ForkServer:
         self._orders = SharedOrders()
         self._orders.post(start.orders)
         layout = msgspec.convert(plan.layout, Layout)
-        memory = HostMemory(job.spec, layout, start.host, self._speeds, self._kept)
+        memory = HostMemory(job.spec, layout, start.host, self._kept)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         context = RankContext(
             job,
