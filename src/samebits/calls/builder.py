@@ -197,7 +197,8 @@ class Builder:
     @contextmanager
     def aside(self) -> Iterator[list[Call]]:
         """Collects calls for another call to make. Each rank does all of their work."""
-        before, self.calls, self.shares = (self.calls, self.shares), [], False
+        before = self.calls, self.shares
+        self.calls, self.shares = [], False
         yield self.calls
         self.calls, self.shares = before
 

@@ -134,14 +134,12 @@ class Graph(Data, frozen=True, dict=True):
     @cached_property
     def decoded_nodes(self) -> tuple[Node, ...]:
         """The nodes without the inputs that decoding does not read."""
-        return tuple(
-            replace(
-                node, inputs=ops.OPS[node.op].decoded(node, [self.types[i] for i in node.inputs])
-            )
-            if node.op in ops.OPS
-            else node
-            for node in self.nodes
-        )
+        nodes = list(self.nodes)
+        for index, node in enumerate(nodes):
+            if op := ops.OPS.get(node.op):
+                inputs = op.decoded(node, [self.types[i] for i in node.inputs])
+                nodes[index] = replace(node, inputs=inputs)
+        return tuple(nodes)
 
     @cached_property
     def degrees(self) -> tuple[int, ...]:
@@ -161,10 +159,8 @@ class Graph(Data, frozen=True, dict=True):
     @cached_property
     def flops(self) -> int:
         """The operations in matrix products for one row of data, forward and backward."""
-        return (
-            sum(op.flops(node, types, kind) for op, node, types, kind in self._operations())
-            // self.batch
-        )
+        total = sum(op.flops(node, types, kind) for op, node, types, kind in self._operations())
+        return total // self.batch
 
     @property
     def cached(self) -> int:

@@ -74,7 +74,7 @@ class Decoder:
             slots=np.arange(len(tokens)),
             positions=np.minimum(self.lengths, self._capacity - 1),
         )
-        self.lengths = [n + bool(len(new)) for n, new in zip(self.lengths, tokens, strict=True)]
+        self.lengths = [n + min(len(new), 1) for n, new in zip(self.lengths, tokens, strict=True)]
         return logits.reshape(len(tokens), -1)
 
     def _fill(self, ids: Array, slots: Array) -> None:
@@ -175,10 +175,9 @@ def _path(graph: Graph) -> list[int]:
         "from one array of tokens of shape [batch, length], and nothing else.",
     )
     readers = [i for i in needed if sources[0] in nodes[i].inputs]
-    if [(nodes[i].op, nodes[i].ints[:2], nodes[i].ints[3:]) for i in readers] == [
-        ("slice", (1, 0), (1,))
-    ]:
-        sources += readers  # the model drops the last token itself
+    match [(nodes[i].op, nodes[i].ints) for i in readers]:
+        case [("slice", (1, 0, _, 1))]:  # The model drops the last token itself.
+            sources += readers
     path = [i for i in needed if i not in sources]
     for index in path:
         require(

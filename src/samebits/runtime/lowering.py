@@ -112,9 +112,8 @@ class Lowering:
                 value = self._operation(index, [self._values[i] for i in node.inputs])
             else:  # the same in every leaf, and no gradient needs a copy for each
                 with b.one_leaf():
-                    value = self._operation(
-                        index, [self._values[i].cut(0, 0, 1) for i in node.inputs]
-                    )
+                    inputs = [self._values[i].cut(0, 0, 1) for i in node.inputs]
+                    value = self._operation(index, inputs)
                 value = b.repeated(value.at(0, 0))
             self._values[index] = value
 
@@ -187,15 +186,15 @@ class Lowering:
         shape = b.shape(self.graph.types[index])
         total = None
         if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
-            total = split_product(b, label, columns, self.graph.linear_format(index)).reshape(
-                *shape
-            )
+            format = self.graph.linear_format(index)
+            total = split_product(b, label, columns, format).reshape(*shape)
         in_place = False
         for each in gradients:
             if isinstance(each, SliceTerm):
                 if total is None or not in_place:
-                    before, total, in_place = total, b.new(shape), True
-                    b.call(np.add, 0.0 if before is None else before, 0.0, total.written)
+                    before = 0.0 if total is None else total
+                    total, in_place = b.new(shape), True
+                    b.call(np.add, before, 0.0, total.written)
                 # The rest would only get +0, which changes nothing that has had +0 added.
                 b.call(_add_to, total.cut(each.axis, *each.where).written, each.dy)
             elif isinstance(each, View | ProductTerm):

@@ -210,8 +210,8 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             return f"{self.passed:,} passed"
         words = [f"{a} to {b}" if a < b else str(a) for a, b in spans]
         total = sum(b - a + 1 for a, b in spans)
-        more = f" ({total:,} in all, which `report` lists)" * (len(spans) > MOST_NAMED)
-        named = f"step{'s' * (total > 1)} {first_few(words, MOST_NAMED)}{more}"
+        more = f" ({total:,} in all, which `report` lists)" if len(spans) > MOST_NAMED else ""
+        named = f"{'steps' if total > 1 else 'step'} {first_few(words, MOST_NAMED)}{more}"
         return f"{self.passed:,} passed; no full sweep has followed {named}"
 
     def discarded(self, step: int, generation: int) -> bool:

@@ -54,9 +54,8 @@ class Region:
 
     def array(self, nbytes: int, index: int = 0, count: int = 1) -> NDArray[np.uint8]:
         """Its first `nbytes`, all of which will be used. For the rest, see `will_use`."""
-        memory = (self.expected if nbytes <= len(self.expected) else _map(nbytes, self._file))[
-            :nbytes
-        ]
+        fits = nbytes <= len(self.expected)
+        memory = self.expected[:nbytes] if fits else _map(nbytes, self._file)
         will_use(memory, index, count)
         return memory
 

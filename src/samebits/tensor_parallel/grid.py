@@ -13,6 +13,6 @@ def grid(parts: int, rows: int, columns: int) -> Grid:
     """The blocks of a product that have the fewest rows and columns to pack."""
     over = min(
         (n for n in range(1, min(parts, max(1, columns // TILE_COLUMNS)) + 1) if parts % n == 0),
-        key=lambda n: rows * n / parts + columns / n + _COLUMN_CUT_LINES * (n > 1),
+        key=lambda n: rows * n / parts + columns / n + (_COLUMN_CUT_LINES if n > 1 else 0),
     )
     return parts // over, over

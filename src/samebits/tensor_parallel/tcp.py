@@ -68,9 +68,8 @@ class MeshGroup:
             received = [transfer.wait() for transfer in receives]
             for transfer in sends:
                 transfer.wait()
-        received.insert(
-            self.index, bytearray().join([label, *(a.data for a in outgoing[self.index])])
-        )
+        own = bytearray().join([label, *(array.data for array in outgoing[self.index])])
+        received.insert(self.index, own)
         check_labels([bytes(data[:LABEL_BYTES]) for data in received])
         return [np.frombuffer(data, np.uint8)[LABEL_BYTES:] for data in received]
 

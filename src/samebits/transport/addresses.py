@@ -113,10 +113,8 @@ def _interfaces() -> dict[str, str]:
         for _, name in socket.if_nameindex():
             request = struct.pack("40s", name.encode())
             with suppress(OSError):  # it has no address
-                if (
-                    struct.unpack_from("H", fcntl.ioctl(probe, _GET_FLAGS, request), 16)[0]
-                    & _RUNNING
-                ):
+                (flags,) = struct.unpack_from("H", fcntl.ioctl(probe, _GET_FLAGS, request), 16)
+                if flags & _RUNNING:
                     found[name] = socket.inet_ntoa(fcntl.ioctl(probe, _GET_ADDRESS, request)[20:24])
     return found
 

@@ -187,7 +187,8 @@ class FailurePolicy:
     def _confirms(self, case: _Case, plan: m.GenerationPlan, names: list[str], rule: Rule) -> bool:
         """Hosts that have yet to make a checkpoint can't outvote those that have made one."""
         new = [name not in case.witnesses for name in names]
-        case.groups += any(new) if rule.first_hand else all(new)
+        if any(new) if rule.first_hand else all(new):
+            case.groups += 1
         case.witnesses.update(names)
         hosts = self._membership.members.keys() | plan.workers  # One just lost has yet to agree.
         proven = self._proven & hosts

@@ -98,7 +98,8 @@ class Follower:
     def on_ranks(self, event: m.Ready | m.Stepped | m.Written | m.Trouble | m.Stacks) -> None:
         if self._finding and self._finding.generation == event.generation:
             return  # Nothing that follows a wrong result may be committed.
-        checks, plan = event.spot_checks if isinstance(event, m.Stepped) else None, self._plan
+        checks = event.spot_checks if isinstance(event, m.Stepped) else None
+        plan = self._plan
         if checks and checks.difference and plan and plan.generation == event.generation:
             self._finding = finding_of(plan, checks.difference)
             self._answer()

@@ -105,9 +105,8 @@ class Leader:
             return
         self._admission.review(self._log.state.settings)
         pongs = (member.pong for member in membership.members.values())
-        if not (self._log.busy or self.result) and (
-            finding := wrong_hosts.unrecorded(pongs, self._log.state)
-        ):
+        may_write = not (self._log.busy or self.result)
+        if may_write and (finding := wrong_hosts.unrecorded(pongs, self._log.state)):
             self._void(partial(wrong_hosts.void_for_finding, finding))
             return
         membership.beat(*(monitor.heartbeat if monitor else m.HALT))
@@ -358,15 +357,11 @@ class Leader:
 
     def _release_hosts(self) -> bool:
         """Dismiss the hosts that are done or want to leave. Returns whether this one is."""
-        going = {
-            name: outcome
-            for name, member in self.membership.members.items()
-            if (
-                outcome := self._setup.release(
-                    self._log.state, member.pong.until, member.pong.leaving
-                )
-            )
-        }
+        going = {}
+        for name, member in self.membership.members.items():
+            pong = member.pong
+            if outcome := self._setup.release(self._log.state, pong.until, pong.leaving):
+                going[name] = outcome
         mine = going.get(self._context.name)
         if mine and mine.reason != "stopped" and self._waits_for_collection():
             return True

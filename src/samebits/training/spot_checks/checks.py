@@ -89,7 +89,9 @@ class SpotChecks:
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
         nbytes = max(_size(self._given), _size([piece for _, piece in received]))
         turns = self._coverage.turns(new.union(self._schedule.taken))
-        moving = FRAME_SECONDS * (self._layout.size > 1) + nbytes * self._byte_seconds()
+        moving = nbytes * self._byte_seconds()
+        if self._layout.size > 1:
+            moving += FRAME_SECONDS
         cost = self._cost + time.thread_time() - began + moving
         return replace(tally, cost=cost, agreed=agreed, turns=turns, difference=difference)
 
@@ -113,7 +115,8 @@ class SpotChecks:
         if sample and kinds:
             for kind in self._held:
                 self._coverage.add(self._drawn[kind], [kind])
-            began, self._given = time.thread_time(), list(filter(None, self._held.values()))
+            began = time.thread_time()
+            self._given = list(filter(None, self._held.values()))
             self._held = {}
             if (checker := self._checker(self._mesh.rank, step)) != self._mesh.rank:
                 self._mesh.send(checker, step, "pieces", pieces.encode(self._given), bulk=True)
@@ -132,7 +135,8 @@ class SpotChecks:
         lately = self._last_pass > sample.step - STEPS_REMEMBERED
         for kind in sample.kinds:
             if sample.sat_out(kind) and lately and self._last_pass > self._drawn.get(kind, 0):
-                self._owed += [kind] * (kind not in self._owed)
+                if kind not in self._owed:
+                    self._owed.append(kind)
             elif not sample.missed(kind) and (updated or kind.phase != "update"):
                 self._owed = [each for each in self._owed if each != kind]
                 self._drawn[kind] = sample.step

@@ -158,13 +158,11 @@ class ReduceScatter:
 
         if shipment.node != sums.root or any(each.after is not None for each in targets):
             return as_a_subtree
-        calls = [
-            kernels.add.bind(out.reshape(-1), parts, merges, self._space.sums)
-            for target, parts in terms
-            if not np.may_share_memory(
-                out := sums.gradients.dense[target.piece.info.name], parts[0]
-            )
-        ]
+        calls = []
+        for target, parts in terms:
+            out = sums.gradients.dense[target.piece.info.name]
+            if not np.may_share_memory(out, parts[0]):  # or backward has summed it in place
+                calls.append(kernels.add.bind(out.reshape(-1), parts, merges, self._space.sums))
 
         def as_the_whole_sum() -> None:
             for call in calls:
@@ -231,9 +229,9 @@ class ReduceScatter:
         row, dtype = self._sums.targets[bucket][0].piece.shape[1:], self._space.dtype
         count = len(data) // (4 + math.prod(row) * dtype.itemsize)
         rows, values = data[: 4 * count].view(np.int32), data[4 * count :].view(dtype)
-        return rows, (values if dtype == np.float32 else kernels.widened(values)).reshape(
-            count, *row
-        )
+        if dtype != np.float32:
+            values = kernels.widened(values)
+        return rows, values.reshape(count, *row)
 
 
 def _merges(shipment: Shipment) -> tuple[int, ...]:

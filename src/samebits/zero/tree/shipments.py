@@ -86,6 +86,7 @@ class ShipmentQueue:
 
 def _is_last(arrivals: Counters, index: int, parties: int) -> bool:
     """Arrive. The last to do so leaves the counter ready for the next step."""
-    if last := arrivals.add(index) == parties:
+    last = arrivals.add(index) == parties
+    if last:
         arrivals.set(index, 0)
     return last
