@@ -296,6 +296,11 @@ class RunState(Struct, frozen=True):
         return self.checkpoints[-1] if self.checkpoints else None
 
     @property
+    def saved(self) -> int:
+        """The step of `latest`, or 0."""
+        return self.latest.step if self.latest else 0
+
+    @property
     def origin(self) -> Checkpoint | None:
         return self.start.origin if self.start else None
 

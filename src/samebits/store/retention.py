@@ -63,10 +63,10 @@ def streaks_after(state: RunState) -> tuple[int, ...]:
     """
     if (last := state.current) is None:
         return ()
-    began, saved = (each.step if each else 0 for each in (last.checkpoint, state.latest))
+    began = last.checkpoint.step if last.checkpoint else 0
     *closed, going = last.streaks or (0,)
     streaks = [*closed, going + max(0, state.position - began)]
-    if state.position > saved:
+    if state.position > state.saved:
         streaks.append(0)
     return tuple(streaks[-STREAKS_KEPT:])
 

@@ -42,13 +42,10 @@ def wait(run: Run) -> None:
     cast(Sharing, run.group).wait()
 
 
-def touches_of(each: Call, part: object = None) -> list[Touch]:
-    return [Touch(x.buffer.root, x.writes, part) for x in each.views() if x.buffer.root.shared]
-
-
 def whole(each: Call) -> tuple[Call, list[Touch]]:
     """A call that isn't divided, as `synchronized` takes it."""
-    return each, touches_of(each)
+    roots = ((x.buffer.root, x.writes) for x in each.views())
+    return each, [Touch(root, writes, None) for root, writes in roots if root.shared]
 
 
 def _last_nearby_write(parts: Sequence[tuple[Call, list[Touch]]], last: int, before: int) -> int:

@@ -145,10 +145,7 @@ class Election:
         """A host with nothing to do leaves before it has written anything."""
         context, (state, other_spec) = self._context, answer
         self._log_read_for, self._look_at = self._lease.number, context.now
-        self._follower.step, self._follower.saved = (
-            state.step,
-            state.latest.step if state.latest else 0,
-        )
+        self._follower.step, self._follower.saved = state.step, state.saved
         outcome = context.setup.release(state, context.setup.last_step)
         if result := context.failure_in(state, other_spec) or outcome:
             context.finish(result)

@@ -340,7 +340,7 @@ class Leader:
         self._cause = fault.cause
         self._log.collect_later()
         advice = f" {fault.advice}" if fault.hosts and not fault.stops else ""
-        notice = m.Voided(fault.text + advice, fault.kept, state.latest.step if state.latest else 0)
+        notice = m.Voided(fault.text + advice, fault.kept, state.saved)
         self._context.actions.append(m.Show(notice))  # This host may be about to stand aside.
         membership.tell_all(notice)
         if ending := state.ending:
