@@ -45,6 +45,13 @@ tokens costs the target model seconds of arithmetic, so the check is lost in it.
 Published weights use the same code, which is why we read safetensors ourselves: its package gives
 no offsets to check against, and has no bfloat16 without PyTorch.
 
+## Knowing a file in a fork
+
+A fingerprint changes with `seq`, so it can't tell a fork that its "new" data is the parent's, cut again. Paths could, until the file moved.
+Comparing samples of both files at the fork needed the original on a disk. So a new run now records hashes of each file's two ends, and forks inherit them.
+Either end is enough, which finds a file that has grown or been edited. A sample of one repeated token is left out, since padded sets all end alike.
+Samples are read only when a run starts or its data changes, never at a restart.
+
 ## What went wrong
 
 - I expected hashing to scale with threads. With 64 KiB chunks, eight threads were slower than one:

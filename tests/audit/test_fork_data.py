@@ -120,3 +120,74 @@ def test_a_copy_under_another_name_is_the_same_data(line, data, seq, cause):
     with pytest.raises(Refused, match=cause):
         line.step(data, seq)
     assert not set(first) & set(line.step('files = "copy.npy"\nheld_out = 4'))
+
+
+def appended(tokens):
+    return np.append(tokens, np.arange(100, 0, -1, dtype=tokens.dtype))
+
+
+@pytest.mark.parametrize(
+    ("change", "data", "seq", "cause"),
+    [
+        (np.copy, 'files = "moved.npy"', 8, "rows would repeat"),
+        (np.copy, 'files = ["b.npy", "moved.npy"]', 4, "rows would repeat"),
+        (np.copy, 'files = "moved.npy"\nheld_out = 5', 4, "Hold out at most 4"),
+        (np.copy, f'{B}\nheld_out = "moved.npy"', 8, "Hold out other data"),
+        (appended, 'files = "moved.npy"', 4, "rows would repeat"),
+        (lambda a: np.where(a == 80, 0, a), 'files = "moved.npy"', 4, "rows would repeat"),
+        (lambda a: a[9:], 'files = "moved.npy"', 4, "rows would repeat"),
+        (lambda a: a[:120], 'files = "moved.npy"\nheld_out = 4', 4, "Hold out at most 0"),
+    ],
+)
+@pytest.mark.parametrize("forks_between", [0, 1])
+def test_a_file_is_known_after_it_has_moved(line, change, data, seq, cause, forks_between):
+    line.step(f"{A}\nheld_out = 4")
+    np.save(line.folder / "moved.npy", change(np.load(line.folder / "a.npy")))
+    (line.folder / "a.npy").unlink()
+    for _ in range(forks_between):
+        line.step('kind = "zipf"')
+    with pytest.raises(Refused, match=cause):
+        line.step(data, seq)
+
+
+def test_data_that_has_only_moved_goes_on_and_other_data_is_new(line):
+    rows = line.step(f"{A}\nheld_out = 4")
+    (line.folder / "a.npy").rename(line.folder / "moved.npy")
+    rows += line.step('files = "moved.npy"\nheld_out = 4') + line.step(B)
+    assert len(set(rows)) == 30
+
+
+def test_files_that_end_in_the_same_padding_are_other_data(line):
+    for name in "a.npy", "b.npy":
+        np.save(
+            line.folder / name, np.pad(np.load(line.folder / name), (0, 500), constant_values=7)
+        )
+    line.step(A)
+    line.step(B)
+
+
+def test_an_amendment_knows_a_moved_file_that_an_earlier_one_brought(line):
+    config, run = line.config(A), line.folder / "run"
+    samebits.train_reference(config, run, until=1, overrides={"train.steps": 3})
+    samebits.amend(run, {"data.files": str(line.folder / "b.npy")})
+    samebits.train_reference(None, run, until=2)
+    moved = (line.folder / "b.npy").rename(line.folder / "moved.npy")
+    with pytest.raises(Refused, match="Hold out at most 0"):
+        samebits.amend(run, {"data.files": str(moved), "data.held_out": 2})
+
+
+def test_moved_text_is_known(line):
+    (line.folder / "a.txt").write_text(" ".join(map(str, range(200))))
+    line.step('kind = "text"\nfiles = "a.txt"')
+    (line.folder / "a.txt").rename(line.folder / "moved.txt")
+    with pytest.raises(Refused, match="rows would repeat"):
+        line.step('kind = "text"\nfiles = "moved.txt"', 8)
+
+
+def test_a_run_that_recorded_no_samples_is_compared_with_its_files(line, monkeypatch):
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr("samebits.api.training.with_samples", lambda job: job.sources)
+        line.step(A)
+    shutil.copy(line.folder / "a.npy", line.folder / "copy.npy")
+    with pytest.raises(Refused, match="rows would repeat"):
+        line.step('files = "copy.npy"', 8)

@@ -264,3 +264,17 @@ def test_patterns_match_in_a_bucket_as_on_a_disk(upload, tmp_path):
         here = [str(path.relative_to(tmp_path)) for path in find_anywhere(pattern, tmp_path)]
         there = [str(path).removeprefix(f"{url}/") for path in find_anywhere(f"{url}/{pattern}")]
         assert there == here, pattern
+
+
+@pytest.mark.parametrize("first", ["disk", "bucket"])
+def test_a_fork_knows_a_copy_in_or_from_a_bucket(tmp_path, upload, first):
+    def job(folder, seq):
+        model = Llama(LlamaConfig(vocab=256, dim=16, ffn=32, layers=1, heads=2))
+        return Job(model, Tokens(f"{folder}/t.npy", seq=seq, vocab=256), Train(2, 2))
+
+    np.save(tmp_path / "t.npy", TOKENS)
+    old, new = (tmp_path, upload()) if first == "disk" else (upload(), tmp_path)
+    samebits.train(job(old, 4), tmp_path / "run", ranks=1, until=1)
+    with pytest.raises(Refused, match="rows would repeat"):
+        samebits.fork(tmp_path / "run", job(new, 8), tmp_path / "fork")
+    assert samebits.fork(tmp_path / "run", job(new, 4), tmp_path / "fork")[1] == []

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits.audit.inputs import stored_job
+from samebits.audit.overlap import with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.config import Overrides, Settings
@@ -103,11 +104,13 @@ def join(
     `address` is the HOST or HOST:PORT that other hosts dial. The rest is as in `train`.
     """
     require_counts(ranks=ranks, min_hosts=min_hosts, until=until)
-    named = _named_keys(job, overrides)
+    overrides = list(overrides) if isinstance(overrides, Iterator) else overrides
+    options = {"layout.tp": tp, "layout.threads": threads, "cluster.min_hosts": min_hosts}
+    named = _named_keys(job, overrides) | {key for key in options if options[key] is not None}
+    inherits = job is None
     job, settings = _prepare(job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
-        named |= {"cluster.min_hosts"}
     return run_hosts(
         job,
         settings,
@@ -118,6 +121,7 @@ def join(
         secret_file=None if secret_file is None else Path(secret_file),
         joining=True,
         named=named,
+        inherits=inherits,
         on_event=listener(on_step, on_event),
     )
 
@@ -226,7 +230,9 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         if job.unchecked.model:
             check = partial(require_as_in_pytorch, job)
             check_once(store, f"cluster/imports/{job.spec.hash}", settings.cluster.timeout, check)
-        return _with_kept_weights(store, job)
+        job = _with_kept_weights(store, job)
+        job.sources = with_samples(job)
+        return job
     had = log.spec_after(())
     resumed = job.resuming(had, log.sources)
     if resumed.seal().hash == had.hash:

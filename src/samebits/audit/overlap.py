@@ -6,45 +6,43 @@ rows, are shuffled anew, and no order can then leave out just what was seen.
 """
 
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
-from pathlib import Path
+from os.path import isfile
 
 import msgspec
-from blake3 import blake3
 from msgspec.structs import replace
 
 from samebits.config import Table
-from samebits.data.corpus import Corpus
+from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.spec import Spec
 
 _KEY = "trained_before"  # in a fork's sources
-_SAMPLE = 1 << 14  # bytes at a file's start, middle and end, by which its copies are known
+
+
+def with_samples(job: Job) -> Table:
+    """The sources to record, by which `job`'s files are known wherever they are later."""
+    files = [file for corpus in _corpora(job.spec, job.sources) for file in corpus.files]
+    return job.sources | {"samples": samples_of(files)}
 
 
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
     """The sources to record for `job`, which takes over after `step` from a run with `sources`."""
-    used, new = old.rows_used(step), job.spec
-    trained = msgspec.convert(sources.get(_KEY, ()), list[Corpus])
-    trained += [each for each in _corpora(old, sources) if each.data in used]
-    trained = list(dict.fromkeys(trained))
-    recorded = job.sources | {_KEY: msgspec.to_builtins(trained)}
-    corpora, held_out = list(_corpora(new, job.sources)), _held_out_files(job.sources)
-    names = _first_names([*(file for each in trained + corpora for file in each.files), *held_out])
-
-    def renamed(corpus: Corpus) -> Corpus:
-        return replace(corpus, files=tuple(names[file] for file in corpus.files))
-
-    trained = list(map(renamed, trained))
-    seen = {names[file] for file in held_out} & {file for each in trained for file in each.files}
+    used, recorded = old.rows_used(step), with_samples(job)
+    in_use = [each for each in _sampled(old, sources) if each.data in used]
+    trained = list(dict.fromkeys(msgspec.convert(sources.get(_KEY, ()), list[Corpus]) + in_use))
+    held_out = _held_out_files(job.sources)
+    samples = samples_of(held_out).values()
+    seen = {file for each in trained for file in _shared(each, held_out, samples)}
     if (_held_out_fingerprints(job.sources) - _held_out_fingerprints(sources)) & used.keys():
         seen = seen or {"the new held-out rows"}
     if seen:
         raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
-    for corpus in map(renamed, corpora):
+    for corpus in _sampled(job.spec, recorded):
+        if any(corpus.data == each.data for each in in_use):  # It only goes on.
+            continue
         for earlier in trained:
-            if not (shared := set(corpus.files) & set(earlier.files)):
+            if not (shared := _shared(earlier, corpus.files, corpus.samples)):
                 continue
             if corpus.held_out > (most := _most_held_out(corpus, earlier)):
                 raise Refused(
@@ -58,21 +56,21 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
                     "as one source of a mixture. To accept repeats, as another data.seq must, "
                     "pass --reshuffle."
                 )
-    return recorded
+    return recorded | {_KEY: msgspec.to_builtins(trained)}
 
 
-def _first_names(files: Iterable[str]) -> dict[str, str]:
-    """For each file, the first that it is a copy of. Only those on a disk can be compared."""
-    firsts: dict[object, str] = {}
-    names = {file: file for file in files}
-    for name in names:
-        with suppress(OSError), Path(name).open("rb") as file:
-            size, hasher = Path(name).stat().st_size, blake3()
-            for offset in 0, size // 2, max(size - _SAMPLE, 0):
-                file.seek(offset)
-                hasher.update(file.read(_SAMPLE))
-            names[name] = firsts.setdefault((size, hasher.digest()), name)
-    return names
+def _shared(corpus: Corpus, files: Iterable[str], samples: Iterable[Samples]) -> list[str]:
+    """The files of `corpus` that have a name or a sample in common with these."""
+    known = set(files).union(*samples)
+    own = dict(zip(corpus.files, corpus.samples, strict=False))
+    return [file for file in corpus.files if known & {file, *own.get(file, ())}]
+
+
+def _sampled(spec: Spec, sources: Table) -> Iterator[Corpus]:
+    """An earlier release recorded no samples, but its files may still be on the disk."""
+    for corpus in _corpora(spec, sources):
+        found = sources.get("samples") or samples_of(list(filter(isfile, corpus.files)))
+        yield replace(corpus, samples=tuple(tuple(found.get(file, ())) for file in corpus.files))
 
 
 def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
@@ -90,7 +88,11 @@ def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
 
 def _most_held_out(corpus: Corpus, earlier: Corpus) -> int:
     """How many of the last rows of `corpus` are surely none that `earlier` could train on."""
-    if corpus.files != earlier.files:
+    if all(corpus.samples) and all(earlier.samples):
+        same_files = corpus.samples == earlier.samples
+    else:
+        same_files = corpus.files == earlier.files
+    if not same_files:
         return 0
     if corpus.seq == earlier.seq:
         return earlier.held_out

@@ -109,3 +109,18 @@ def test_the_greeting_and_the_refusal_stay_readable_by_every_release():
     sent = msgspec.to_builtins(m.Envelope(**header, body=m.Dismiss.of(m.Failure("no", 2))))
     assert header.items() <= sent.items() and sent["body"]["type"] == "Dismiss"
     assert {"text": "no", "exit_code": 2}.items() <= sent["body"]["failure"].items()
+
+
+@pytest.mark.parametrize(("flags", "tp"), [(["--tp=1"], 1), ([], None)])
+def test_a_host_without_a_config_follows_a_new_line(run, flags, tp):
+    run.join(2, "--tp=2", "--until=2").ends_with(0)
+    common = ["--min-hosts=2", "--until=4"]
+    line = ["join", "--run", run.url, "--ranks=2", "--address=127.0.0.1", *common]
+    alone = run.adopt([sys.executable, "-m", "samebits", *line])
+    run.wait(lambda: "Waiting for more hosts" in alone.output, "the first host to lead")
+    other = run.join(2, *common, *flags)
+    run.wait(lambda: run.state.generation > 1 or "differ" in alone.output, "the hosts to meet")
+    assert run.state.current.settings.get("layout.tp") == tp
+    for host in alone, other:
+        host.ends_with(0)
+    run.check()

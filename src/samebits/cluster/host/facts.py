@@ -13,8 +13,11 @@ from samebits.layout.layout import Layout
 from samebits.zero import buckets, partition
 
 
-def terms_of(job: Job, settings: Settings, named: Collection[str]) -> Terms:
-    """A setting was given if the user `named` its key, or if it isn't at its default."""
+def terms_of(job: Job, settings: Settings, named: Collection[str], inherits: bool = False) -> Terms:
+    """A setting was given if the user `named` its key, or if it isn't at its default.
+
+    A host that `inherits` has such values from the log, and was given only those that are named.
+    """
     values, defaults = flatten(settings), flatten(Settings())
     facts = {
         "samebits release": samebits.__version__,
@@ -31,7 +34,8 @@ def terms_of(job: Job, settings: Settings, named: Collection[str]) -> Terms:
         for key, value in values.items()
         if value is not None and (key in named or value != defaults[key])
     }
-    return Terms(PROTOCOL, facts, given)
+    inherited = {key: given.pop(key) for key in list(given) if inherits and key not in named}
+    return Terms(PROTOCOL, facts, given, inherited)
 
 
 def _ownership(graph: Graph) -> dict[str, str]:

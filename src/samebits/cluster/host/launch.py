@@ -71,6 +71,7 @@ def run_hosts(
     secret_file: Path | None = None,
     joining: bool = False,
     named: frozenset[str] = frozenset(),
+    inherits: bool = False,
     on_event: Callable[[Event], None] = lambda _: None,
 ) -> Outcome:
     """Run an agent for each entry of `ranks_per_host`, until all have ended.
@@ -93,6 +94,7 @@ def run_hosts(
         machine.available_memory(),
         joining,
         named,
+        inherits,
     )
     end = run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
     if isinstance(end, Interrupted):

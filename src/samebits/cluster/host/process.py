@@ -58,6 +58,7 @@ class Launch(msgspec.Struct, frozen=True):
     memory: int
     joining: bool
     named: frozenset[str] = frozenset()  # the keys of the settings that the user gave
+    inherits: bool = False  # whether the other settings are the last generation's
 
 
 class Broken(msgspec.Struct, frozen=True):
@@ -155,7 +156,7 @@ class Host:
             settings=launch.settings,
             expected=len(launch.ranks_per_host),
             joining=launch.joining,
-            terms=terms_of(job, launch.settings, launch.named),
+            terms=terms_of(job, launch.settings, launch.named, launch.inherits),
             store=launch.store.url,
             place=self._place,
             differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),

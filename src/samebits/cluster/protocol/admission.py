@@ -102,11 +102,15 @@ class Admission:
                     self._membership.dismiss(name, failure)
 
     def given(self) -> dict[str, Any]:
-        """The job's settings: an incumbent's, or at the start those that any member gave."""
+        """The job's settings: an incumbent's, or at the start those that any member gave.
+
+        The last generation's hold too, if no member has a config.
+        """
         if incumbent := self._incumbent():
             return self._terms_of(incumbent).given
         terms = [self._terms[name] for name in sorted(self._membership.members)]
-        return {key: value for each in terms for key, value in each.given.items()}
+        inherited = terms[0].inherited if terms and all(each.inherited for each in terms) else {}
+        return inherited | {key: value for each in terms for key, value in each.given.items()}
 
     def spec_mismatch(self, pongs: list[m.Pong]) -> m.Failure:
         setup = self._context.setup

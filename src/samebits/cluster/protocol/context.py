@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.requests import Reply, Request
-from samebits.cluster.protocol.terms import PROTOCOL, with_given
+from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.store.entries import Amended, RunState
@@ -98,7 +98,7 @@ class Context:
     def __init__(self, setup: Setup) -> None:
         self.setup = self._own_setup = setup
         self.terms = setup.terms  # with the job's settings, once this host has been in it
-        self._adopted = setup.terms.given
+        self._adopted = setup.terms.inherited | setup.terms.given
         self.amendments: tuple[Amended, ...] = ()  # for which the leader is choosing a layout
         self.entries = 0  # how long the log is known to have been
         self.name = setup.me.name
@@ -130,7 +130,9 @@ class Context:
         """Work with the settings that the job's hosts or its amendments gave."""
         if given != self._adopted:
             self._adopted = given
-            self.setup = replace(self.setup, settings=with_given(self._own_setup.settings, given))
+            defaults = flatten(Settings())
+            values = {key: defaults[key] for key in self.terms.inherited} | given
+            self.setup = replace(self.setup, settings=with_given(self._own_setup.settings, values))
 
     def finish(self, result: m.Result) -> None:
         """End the agent. The first result stands."""

@@ -189,12 +189,14 @@ class Terms(Struct, frozen=True):
     """What a host must have in common with the others, besides the spec.
 
     `facts` must be equal on every host. `given` has the settings that its user gave, by dotted key.
+    A host with no config has `inherited` others from the log, which bind no other host.
     The first release sent no terms, so the defaults stand for it.
     """
 
     protocol: str = "1"
     facts: dict[str, str | None] = {}
     given: dict[str, Any] = {}
+    inherited: dict[str, Any] = {}
 
 
 class Hello(Struct, frozen=True, tag=True):
