@@ -10,7 +10,7 @@ import samebits
 from samebits import Job, Mixture, Refused, Train
 from samebits.cli import main
 from samebits.cluster.events import Notice
-from samebits.store import RunLog
+from samebits.store import RunLog, Store
 from tests.audit.test_fork_rows import MASK, Model
 
 CONFIG = """
@@ -141,6 +141,7 @@ def test_a_spike_is_redone_after_a_rewind_and_every_command_shows_it():
         ("--set train.steps=3", "ends at step 3"),
         ("--set train.skip=[2]", "Rewind"),
         ("--set train.precision=bf16", "Fork"),
+        ("--set train.gradients=integer", "Start a new run"),
         ("--set model.dim=32", "Fork"),
         ("--set data.seq=8", "Fork"),
         ("--set data.held_out=9", "has trained on"),
@@ -218,3 +219,31 @@ def test_a_host_without_a_config_has_the_settings_that_the_job_last_had(first):
     samebits.train(None, run, ranks=1, overrides={"eval.batches": 1})
     measured = [each.step for each in samebits.committed_steps(run) if each.eval_loss]
     assert measured == [3, 6, 8]
+
+
+def test_the_delay_is_for_a_new_run_to_change():
+    muon = {"optimizer.kind": "muon", "train.gradients": "integer"}
+    samebits.train_reference("job.toml", "muon", until=1, overrides=muon)
+    assert "Start a new run" in command("amend muon --set train.delay=1", 2)
+
+
+def test_a_run_that_met_infinity_goes_on_as_its_message_says():
+    samebits.amend("run", {"optimizer.lr": 1e30})
+    with pytest.raises(samebits.NonFinite, match=r"rewind.*`samebits amend`"):
+        samebits.train_reference("job.toml", "run")
+    samebits.rewind("run", 3)
+    samebits.amend("run", {"optimizer.lr": 0.002})
+    assert samebits.train_reference("job.toml", "run").reason == "finished"
+
+
+def test_an_amendment_waits_for_the_store_as_long_as_the_hosts_do(monkeypatch):
+    samebits.train_reference("job.toml", "run", until=4, overrides={"cluster.timeout": 7})
+    timeouts, claim = set(), Store.claim
+
+    def noted(store, name, data):
+        timeouts.add(store.timeout)
+        return claim(store, name, data)
+
+    monkeypatch.setattr(Store, "claim", noted)
+    samebits.amend("run", {"optimizer.lr": 0.01})
+    assert timeouts == {7}

@@ -34,6 +34,7 @@ _RECIPE: dict[str, type[config.Section]] = {
 }
 # The other keys of [train] decide the graph, or what a checkpoint holds.
 _TRAIN_KEYS = ("steps", "batch", "ramp", "skip", "seed", "non_finite")
+_OF_THE_STATE = ("delay", "gradients")  # which no fork can change either
 
 
 def amend(
@@ -113,7 +114,10 @@ def _draft(
 
 def _checked_settings(tables: Table, spec: Spec) -> Table:
     if fixed := tables.keys() & {"model", "lora", "held_out"}:
-        raise Refused(f"An amendment can't change [{min(fixed)}]. Fork the run.")
+        raise Refused(
+            f"An amendment can't change [{min(fixed)}]. Fork the run, or if its parameters "
+            "would change, start a new run from its weights."
+        )
     settings = config.convert(tables, Settings)
     keys = [f"{section}.{key}" for section, table in tables.items() for key in table]
     if TIMEOUT in keys:
@@ -134,7 +138,8 @@ def _with_recipe(old: Spec, recipe: Table, after: int) -> Spec:
     train = new.train
     for key in recipe.get("train", {}):
         if key not in _TRAIN_KEYS and getattr(train, key) != getattr(old.train, key):
-            raise Refused(f"An amendment can't change train.{key}. Fork the run.")
+            way = "Start a new run from its weights" if key in _OF_THE_STATE else "Fork the run"
+            raise Refused(f"An amendment can't change train.{key}. {way}.")
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The run's state doesn't fit the new spec: {misfit}.")
     if after > old.train.steps or after >= train.steps:

@@ -182,7 +182,11 @@ def fork(
     with _remains(target.store):
         commit_checkpoint(target, manifest, start)
     if supersede:
-        _end_at(source.store, manifest.step, f"superseded by the fork {target.store.url}")
+        _end_at(
+            open_store(source.store.url),
+            manifest.step,
+            f"superseded by the fork {target.store.url}",
+        )
     if jump := next(rate_jumps(old, new, manifest.step), None):
         warnings.warn(jump, stacklevel=2)
     return parentage, differences(old, replace(new, start=old.start))

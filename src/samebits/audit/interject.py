@@ -6,7 +6,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from samebits.cluster.protocol.terms import PROTOCOL
+from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT
+from samebits.config import Cluster
 from samebits.errors import Unavailable
 from samebits.store import Entry, Rewound, RunLog, RunState, Store
 from samebits.store.lease import Lease, read_lease, write_lease
@@ -18,17 +19,20 @@ _ATTEMPTS = 100
 
 
 def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[RunState, Written]:
-    """Returns the state after the entry, and the entry.
+    """Returns the state after the entry, and the entry. `store`, unused so far, takes the time-out
+    of the job's hosts.
 
     A leader near the store takes every next slot before a writer far from it can. So such a writer
     borrows the lease. The job trains on, and its leader leaves the log alone until the lease is
     handed back or lapses. After a rewind it is released instead, since that leader is fenced.
     """
+    current = RunLog.open(store.url).state.current
+    store.timeout = (current.settings if current else {}).get(TIMEOUT, Cluster().timeout)
     holder = f"command-{os.urandom(4).hex()}"
     lender, fenced = Lease(0, released=True), False
     try:
         for attempt in range(_ATTEMPTS):
-            log = RunLog.open(store.url)
+            log = RunLog(store)
             if log.append(entry := entry_for(log)):
                 fenced = isinstance(entry, Rewound)
                 return log.state, entry

@@ -22,8 +22,8 @@ Floats = NDArray[np.float32]
 RULES: Mapping[str, Rule] = {"adamw": AdamW(), "sgd": SGD(), "muon": AdamW()}
 _FIRST_STEP = "Nothing has been learned yet, so check the model, its initial weights and the data."
 _LATER_STEP = (
-    'Set a lower optimizer.lr, or train.non_finite = "skip", in a new run, or in a fork if '
-    "`samebits status` lists a checkpoint."
+    'To go on, set train.non_finite = "skip" with `samebits amend`. Or rewind to before the loss '
+    "rose, and set a lower optimizer.lr with `samebits amend`."
 )
 
 
