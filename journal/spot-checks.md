@@ -75,6 +75,13 @@ from step 50, step 66 was cleared. Waiting until a turn happens to meet a row wo
 rare pass would need memory for all of them. So such a turn is **owed**: the rank draws it from its next pass, and gives it in the next round. A debt lapses
 after 1,000 steps without rows, as that of a host that has left does.
 
+## Integer sums between hosts are not covered
+
+An owner decodes and adds a host's frame in one C call, which is no kernel: its input is a coded stream, which can't be cut into a piece. With one bit flipped
+in each such call, three hosts finished 200 steps, passed 4,558 pieces and cleared 188 steps. `replay` differed at step 4.
+A wrapping sum of each frame's values would catch that, but costs another pass over every gradient, and can't say whether the sender or the owner erred,
+so it needs its own way to blame a host. It was not built, and the guide states the limit.
+
 ## No false alarms
 
 Instruction sets differ in a NaN's bits, and in how far one spreads in attention. So a difference counts only if all inputs are below 2^32
