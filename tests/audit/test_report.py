@@ -106,6 +106,12 @@ def test_a_report_replaces_an_earlier_one_but_no_other_file_unasked(run, tmp_pat
     assert json.loads((tmp_path / "chats.json").read_text())["written"] == again.written
 
 
+def test_a_report_that_reads_the_checkpoints_says_so(run, tmp_path):
+    assert samebits.report(run, tmp_path / "report.html", checkpoints=True).verification.ok
+    text = Page(tmp_path / "report.html").text
+    assert "Verified" in text and "every byte of 3 checkpoints" in text
+
+
 def test_a_curve_needs_no_checkpoint(run, tmp_path):
     shutil.rmtree(run / "checkpoints")
     facts = samebits.report(run, tmp_path / "report.html")

@@ -12,6 +12,7 @@ from tests.cluster.real import CONFIG, agent_of, kill, ranks_of
 from samebits.layout import balancing  # isort: skip
 from samebits.layout.assignment import BatchAssignment, by_pace  # isort: skip
 from samebits.layout.balancing import LoadBalancer  # isort: skip
+from samebits.store import RunLog  # isort: skip
 from samebits.zero import buckets  # isort: skip
 from samebits.zero.tree.reduce_scatter import ReduceScatter  # isort: skip
 
@@ -43,6 +44,8 @@ def test_a_fault_after_rows_have_moved_costs_no_bit_and_speeds_outlive_it(run, f
     run.adopt([*map(str, command), "--hosts=3", "--ranks=6", "--tp=2"])
     hosts = [agent_of(host.name) for host in run.goes_on(3).current.hosts]
     assert (run._traps / "moved").exists()
+    slow, *others = RunLog.open(run.url).steps()[-1].rows
+    assert slow < min(others)
     run.arm("gradients")
     caught, generation = run.caught("gradients"), run.state.generation
     if fault == "host":
