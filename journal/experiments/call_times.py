@@ -21,7 +21,7 @@ from samebits.arithmetic.precision import Format
 from samebits.config import LayoutWishes
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
-from samebits.state import digest
+from samebits.results import digest
 from samebits.training import local
 
 STEPS, ROWS = 3, 14
