@@ -27,6 +27,7 @@ from samebits.training.local import run_steps
 
 TARGET = Path(__file__).parents[1] / "target.toml"
 SOLO_LAYERS, SOLO_STEPS = (1, 8), 5
+NEWS_SECONDS = 2  # for every host to hear of the last step before the leader goes
 
 
 def sent_by(interface: str) -> int:
@@ -144,9 +145,15 @@ class Observer:
             if kind in ("StepRecord", "Saved"):
                 self._print("So far", generation.summary())
             spare = len(generation.started.hosts) > (self._dies_above or math.inf)
-            if (kind == "Saved" and spare) or (kind == "StepRecord" and event.step >= self._last):
-                self._print("Killed", {})
-                os.kill(os.getpid(), signal.SIGKILL)  # and each process dies with its parent
+            if kind == "Saved" and spare:
+                self._die()
+            if kind == "StepRecord" and event.step >= self._last:
+                time.sleep(NEWS_SECONDS)
+                self._die()
+
+    def _die(self) -> None:
+        self._print("Killed", {})
+        os.kill(os.getpid(), signal.SIGKILL)  # and each process dies with its parent
 
     def _print(self, kind: str, facts: dict[str, object]) -> None:
         at = round(time.time() - self._began, 1)
