@@ -70,6 +70,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Work finer than a row: handing over layers](handing-over-layers.md)
 - [What a step loses besides its slowest host](beyond-the-slowest-host.md)
 - [Cheaper bytes, with no bit changed](cheap-bytes.md)
+- [Integer sums, and rows that are claimed during the step](integer-sums.md)
+- [One step late](one-step-late.md)
 - [The cost model in `plan`](cost-model.md)
 - [Replicas take turns on the cores](taking-turns.md)
 - [What a host loses outside the passes](outside-the-passes.md)
