@@ -49,9 +49,9 @@ def at_half_speed(fleets: Sequence[Fleet], slow: int, done: Callable[[Fleet], bo
 
 
 def solo_rates(oracle: Oracle, cores: Sequence[int], slow: int) -> list[float]:
-    """Rows a second."""
+    """Rows a second. With a delay, the update would run beside the passes and slow them."""
     with ExitStack() as stack:
-        settings = [f"train.batch={SOLO_ROWS}", "checkpoint.seconds=1e6"]
+        settings = [f"train.batch={SOLO_ROWS}", "train.delay=0", "checkpoint.seconds=1e6"]
         fleets = [stack.enter_context(Fleet(oracle, settings)) for _ in cores]
         for fleet, core in zip(fleets, cores, strict=True):
             join_on(fleet, core)
