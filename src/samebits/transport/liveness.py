@@ -18,7 +18,7 @@ from samebits.transport.addresses import Address
 _TCP_RTO_MAX_MS, _USUAL_RTO_MAX_MS = 44, 120_000  # since Linux 6.15
 _INFO = struct.Struct("B51xII")  # the state, and the milliseconds since data and since an ack came
 _ESTABLISHED, _SYN_SENT, _CLOSE_WAIT = 1, 2, 8
-_FOR_EVER = 2**31 - 1
+_FOR_EVER = 10**9  # milliseconds. Linux subtracts from it in 32 signed bits, so it needs room.
 
 
 def keepalive_seconds(timeout: float) -> int:
