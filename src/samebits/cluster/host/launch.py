@@ -57,7 +57,8 @@ def spread(ranks: int, hosts: int) -> list[int]:
     """Each host's ranks, as evenly as they go."""
     if ranks < hosts:
         raise Refused(f"{hosts} hosts need at least {hosts} ranks in all, not {ranks}.")
-    return [ranks // hosts + (host < ranks % hosts) for host in range(hosts)]
+    each, extra = divmod(ranks, hosts)
+    return [each + 1] * extra + [each] * (hosts - extra)
 
 
 def run_hosts(

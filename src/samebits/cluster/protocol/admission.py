@@ -1,5 +1,6 @@
 """Who may join: who has proved that it uses this store, and whose terms fit the job's."""
 
+from collections import Counter
 from collections.abc import Collection
 from typing import Any
 
@@ -33,7 +34,7 @@ class Admission:
         self._terms: dict[str, m.Terms] = {}
         self._proved = {context.name}
         self._challenges: dict[str, str] = {}  # the file that each caller is to write
-        self._misses: dict[str, int] = {}
+        self._misses: Counter[str] = Counter()
         self._answers: dict[str, str] = {}  # the addresses of those that say they have
         self._checking = False
         self._unreviewed: set[str] = set()
@@ -213,13 +214,14 @@ class Admission:
 
     def _on_proof(self, name: str, address: str, found: bool) -> None:
         context = self._context
-        self._misses[name] = self._misses.get(name, 0) + (not found)
         if found:
             self._proved.add(name)
             self._doubted.discard(name)
             del self._misses[name]
             self._admit(name, address)
-        elif self._misses[name] < CHALLENGES:
+            return
+        self._misses[name] += 1
+        if self._misses[name] < CHALLENGES:
             self._challenge(name, address)
         else:
             context.send(name, address, m.OtherStore(context.setup.store))

@@ -65,8 +65,8 @@ class Setup(Struct, frozen=True):
 
     def release(self, state: RunState, until: int, leaving: bool = False) -> m.Outcome | None:
         """The outcome for a host that is to train up to `until`, unless it should carry on."""
-        saved = state.latest.step if state.latest else 0
-        if saved >= min(until, steps := self.steps_in(state)):
+        saved, steps = state.saved, self.steps_in(state)
+        if saved >= min(until, steps):
             return m.Outcome(state.step, saved, "finished" if saved >= steps else "until")
         return m.Outcome(state.step, saved, "stopped") if leaving else None
 
