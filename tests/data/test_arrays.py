@@ -38,8 +38,8 @@ def test_arrays_take_the_types_that_models_use(tmp_path, mapped):
 def test_the_fingerprint_covers_values_names_and_shapes():
     x = np.arange(12.0).reshape(2, 6)
     others = [{"x": x}, {"x": x + (x == 7)}, {"y": x}, {"x": x.reshape(2, 2, 3)}]
-    assert len({as_dataset(arrays).fingerprint for arrays in others}) == 4
-    assert Arrays(a=x, b=x + 1).fingerprint == Arrays(b=x + 1, a=np.asfortranarray(x)).fingerprint
+    assert len({as_dataset(arrays).seal() for arrays in others}) == 4
+    assert Arrays(a=x, b=x + 1).seal() == Arrays(b=x + 1, a=np.asfortranarray(x)).seal()
 
 
 def test_later_changes_do_not_reach_training(tmp_path):
@@ -75,8 +75,8 @@ def test_what_can_not_be_trained_on_is_refused(source, cause):
 def test_a_users_class_is_fingerprinted_and_checked():
     squares = Squares()
     data = as_dataset(squares)
-    assert data.fingerprint == as_dataset(Squares()).fingerprint
-    assert data.fingerprint != as_dataset(Squares(1)).fingerprint
+    assert data.seal() == as_dataset(Squares()).seal()
+    assert data.seal() != as_dataset(Squares(1)).seal()
     assert data.read(np.array([3, 5]))["y"].tolist() == [9, 25]
     squares.shift = 1
     with pytest.raises(Refused, match=r"Squares\[3\] has changed"):
@@ -86,7 +86,7 @@ def test_a_users_class_is_fingerprinted_and_checked():
 def test_a_class_that_states_its_fingerprint_is_not_read_through():
     first, second = Squares(), Squares()
     first.fingerprint, second.fingerprint = "v1", "v2"
-    assert as_dataset(first).fingerprint != as_dataset(second).fingerprint
+    assert as_dataset(first).seal() != as_dataset(second).seal()
     assert first.reads == 1
 
 

@@ -55,6 +55,6 @@ def test_held_out_rows_are_never_trained_on():
     train, held_out = hold_out({"x": np.arange(10)}, 3)
     assert set(train.read(sample_order(len(train), 0, Span(0, 50)))["x"]) == set(range(7))
     assert everything(held_out)["x"].tolist() == [7, 8, 9]
-    assert train.fingerprint != hold_out({"x": np.arange(10)}, 4)[0].fingerprint
+    assert train.seal() != hold_out({"x": np.arange(10)}, 4)[0].seal()
     with pytest.raises(Refused, match="hold out 10 rows of 10"):
         hold_out({"x": np.arange(10)}, 10)

@@ -33,7 +33,7 @@ def test_every_format_gives_its_tokens(tmp_path, write, dtype):
 def test_the_fingerprint_is_of_the_tokens_and_not_their_format_or_path(tmp_path):
     tokens = some_tokens(500)
     paths = [write(tmp_path, tokens, write.__name__) for write in (npy, bare, llmc, megatron)]
-    assert len({Tokens(p, seq=8, vocab=1000, dtype="uint16").fingerprint for p in paths}) == 1
+    assert len({Tokens(p, seq=8, vocab=1000, dtype="uint16").seal() for p in paths}) == 1
 
 
 @pytest.mark.parametrize("name", ["tokens", "tokens.bin", "tokens.idx", "tok*"])

@@ -33,7 +33,7 @@ def test_a_mask_says_which_tokens_are_targets(tmp_path, shape):
     assert rows["targets"].ravel().tolist() == tokens[..., 1:].ravel().tolist()
     assert rows["mask"].tolist() == (rows["targets"] % 3 == 0).tolist()
     other = Tokens(npy(tmp_path, tokens), seq=4, vocab=1000, mask=npy(tmp_path, ~mask, "mask"))
-    assert other.fingerprint != data.fingerprint
+    assert other.seal() != data.seal()
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,6 @@ from samebits.data.arrays import Source as Source
 from samebits.data.arrays import as_dataset as as_dataset
 from samebits.data.arrays import hold_out as hold_out
 from samebits.data.chunks import Memo as Memo
-from samebits.data.dataset import Batch as Batch
 from samebits.data.dataset import Dataset as Dataset
 from samebits.data.dataset import sample_order as sample_order
 from samebits.data.mixture import Mixture as Mixture

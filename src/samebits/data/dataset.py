@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -56,10 +56,6 @@ class Dataset(ABC):
     def shares(self) -> "tuple[Share, ...]":
         """A mixture's sources and their weights. They have fingerprints once it is sealed."""
         return ()
-
-    @cached_property
-    def fingerprint(self) -> str:
-        return self.seal()
 
 
 class Rows(Dataset):

@@ -245,7 +245,3 @@ class FromArrays:
 
     def seal(self, memo: Memo | None = None) -> str:
         return blake3(self.index.encode()).hexdigest()
-
-    @property
-    def fingerprint(self) -> str:
-        return self.seal()

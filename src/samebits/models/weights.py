@@ -17,9 +17,6 @@ class Weights(Protocol):
 
     origin: Table  # the [model] table that finds them again
 
-    @property
-    def fingerprint(self) -> str: ...
-
     def seal(self, memo: Memo | None = None) -> str:
         """Fixes the content and returns its fingerprint, as for a dataset."""
 

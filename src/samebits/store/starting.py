@@ -105,11 +105,12 @@ def keep_weights(store: Store, weights: Weights | None) -> Weights | None:
     """Copies weights that no file holds to the run. The index goes last, which commits them."""
     if not isinstance(weights, FromArrays | StoredWeights):
         return weights
-    if store.size(f"weights/{weights.fingerprint}") is None:
+    fingerprint = weights.seal()
+    if store.size(f"weights/{fingerprint}") is None:
         there = set(store.files("weights"))
         pieces: Iterator[tuple[str, Buffer]] = weights.pieces()
         while some := dict(islice(pieces, THREADS)):
             new = [(f"weights/{hash}", [data]) for hash, data in some.items() if hash not in there]
             in_threads(lambda file: store.create(*file), new)
-        store.claim(f"weights/{weights.fingerprint}", weights.index.encode())
-    return StoredWeights(store, weights.fingerprint)
+        store.claim(f"weights/{fingerprint}", weights.index.encode())
+    return StoredWeights(store, fingerprint)

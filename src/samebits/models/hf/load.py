@@ -4,7 +4,7 @@ import copy
 import math
 import os
 from collections.abc import Collection, Mapping, Sequence
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -171,10 +171,6 @@ class PublishedWeights:
 
     def seal(self, memo: Memo | None = None) -> str:
         return fingerprint_of("safetensors", self._files.seal(memo), *self._fresh)
-
-    @cached_property
-    def fingerprint(self) -> str:
-        return self.seal()
 
     def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
         place = self._places[name]
