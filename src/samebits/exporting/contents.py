@@ -11,7 +11,7 @@ from samebits.config import Table
 from samebits.errors import Refused
 from samebits.exporting.adapter import for_peft
 from samebits.models import LanguageModel
-from samebits.models.arrays import SourceRows
+from samebits.models.arrays import SourceRows, published_places
 from samebits.models.hf import tensors
 from samebits.trained_model import naming
 from samebits.trained_model.combining import combined
@@ -49,7 +49,7 @@ def contents_of(checkpoints: Sequence[Trained], adapter: bool, notes: list[str])
     """The export of one checkpoint or of the mean of several. `notes` get what it lacks."""
     trained = checkpoints[-1] if adapter else combined(checkpoints)
     found = trained.architecture()
-    places = naming.built_in_places(found) if found else {}
+    places = published_places(*found) if found else {}
     if found and (rest := [name for name in trained.base_parameters if name not in places]):
         notes.append(f"Left out, since the logits don't depend on them: {', '.join(rest)}.")
     if found and trained.graph.output is None:

@@ -13,7 +13,7 @@ from samebits.arithmetic import selftest
 from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.tokenizer import Tokenizer
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
 from samebits.inference.opening import open_model
@@ -57,8 +57,13 @@ class Runner:
 
     @cached_property
     def known_tokenizer(self) -> Tokenizer | None:
-        """For work that can do without one."""
-        return self.tokenizer if self._chosen else self.trained.known_tokenizer()
+        """For work that can do without one. The model's own may be unknown, or out of reach."""
+        try:
+            return self.tokenizer
+        except SamebitsError:
+            if self._chosen:
+                raise
+            return None
 
     def graph_for(self, fields: Mapping[str, Field]) -> Graph:
         if (key := tuple(fields.items())) not in self._graphs:

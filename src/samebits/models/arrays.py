@@ -90,12 +90,13 @@ def as_array(value: Any) -> NDArray[Any]:
     return np.array(array, np.float32 if array.dtype.kind == "f" else None, order="C")
 
 
-def published_places(model: Llama | GPT2) -> dict[str, SourceRows]:
-    """Where a built-in model's parameters lie under transformers' names."""
+def published_places(prefix: str, model: Llama | GPT2) -> dict[str, SourceRows]:
+    """Where transformers has the parameters of a built-in model, whose names have a `prefix`."""
     places = {}
     for name, parameter in model.named_parameters():
         place = (gpt2 if isinstance(model, GPT2) else llama).place(name)
-        places[name] = SourceRows(place.tensor, place.transposed, place.part * parameter.shape[0])
+        start = place.part * parameter.shape[0]
+        places[prefix + name] = SourceRows(place.tensor, place.transposed, start)
     return places
 
 
@@ -103,9 +104,8 @@ def source_places(model: nn.Module) -> dict[str, SourceRows]:
     """Where PyTorch or transformers has the parameters of a model, or of the Llama in it."""
     if isinstance(model, Placed):
         return model.places
-    if (found := built_in_part(model)) is None:
-        return {}
-    return {found[0] + name: part for name, part in published_places(found[1]).items()}
+    found = built_in_part(model)
+    return published_places(*found) if found else {}
 
 
 def _places(model: nn.Module, given: Collection[str]) -> dict[str, SourceRows]:

@@ -65,14 +65,12 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Wei
     if keys.get("kind", table["kind"]) != table["kind"]:
         raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")
     model = _build(table | keys).keep_names()
-    return model, folder.weights(model, origin)
+    return model, load.PublishedWeights(folder.download(), model, origin)
 
 
 def to_table(model: nn.Module) -> Table | None:
     """The table that builds `model` again, or None if it is not exactly a built-in model."""
-    if not isinstance(model, LanguageModel) or type(model) not in (Llama, GPT2):
-        return None
-    return table_of(model)
+    return table_of(model) if type(model) is Llama or type(model) is GPT2 else None
 
 
 def resolve(table: Table, base: Path) -> Table:

@@ -15,7 +15,7 @@ from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
 from samebits.data import Memo, tokenizer_of
 from samebits.data.tokenizer import Tokenizer, TokenizerName, load_tokenizer
-from samebits.errors import Refused, SamebitsError
+from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field, ParameterInfo
 from samebits.models.architecture import has_logits_of
@@ -189,13 +189,6 @@ class Trained:
                 "with a Hugging Face name or folder, or bytes."
             )
         return load_tokenizer(*self.tokenizer)
-
-    def known_tokenizer(self) -> Tokenizer | None:
-        """Its tokenizer, if that is known and within reach."""
-        try:
-            return self.load_tokenizer()
-        except SamebitsError:
-            return None
 
 
 @dataclass(frozen=True)

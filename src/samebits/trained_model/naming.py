@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from samebits.config import Table
 from samebits.errors import Refused
 from samebits.graph.nodes import Shape
-from samebits.models import LanguageModel
 from samebits.models.arrays import FromArrays, SourceRows, published_places
 from samebits.models.files import read_arrays
 from samebits.models.hf.folder import ADAPTER_CONFIG
@@ -50,19 +49,13 @@ def tensors_at(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, 
     return found
 
 
-def built_in_places(architecture: tuple[str, LanguageModel]) -> dict[str, SourceRows]:
-    """Where transformers has the parameters of a Llama or GPT-2 whose names have a prefix."""
-    prefix, model = architecture
-    return {prefix + name: part for name, part in published_places(model).items()}
-
-
 def source_places(trained: Trained) -> dict[str, SourceRows]:
     """Where its source had each parameter. By default, a linear layer is [outputs, inputs]."""
     own = {name: SourceRows(name, name in trained.by_inputs) for name in trained.base_parameters}
     if trained.starting:
         return {name: trained.starting.index.places.get(name, own[name]) for name in own}
     found = trained.architecture() if "pretrained" in trained.sources.get("model", {}) else None
-    return own | built_in_places(found) if found else own
+    return own | published_places(*found) if found else own
 
 
 def source_tensors(trained: Trained) -> dict[str, LazyTensor]:

@@ -60,22 +60,19 @@ class Folder:
         wanted += hub.TOKENIZER_FILES
         return hub.fetch(self._source, wanted, self._revision)
 
-    def weights(self, model: Llama | GPT2, origin: Table) -> "PublishedWeights":
-        return PublishedWeights(weight_files(self.download()), model, origin)
-
 
 class PublishedWeights:
     """A model's weights in safetensors files. Only the rows that are asked for are read."""
 
-    def __init__(self, paths: Sequence[Path], model: Llama | GPT2, origin: Table) -> None:
+    def __init__(self, folder: Path, model: Llama | GPT2, origin: Table) -> None:
         self.origin, self.ambiguity = origin, None
-        if (paths[0].parent / ADAPTER_CONFIG).exists():
+        if (folder / ADAPTER_CONFIG).exists():
             self.ambiguity = (
                 f"{origin['pretrained']} holds an adapter beside the model. To start from both, "
-                f'set model.weights = "{paths[0].parent}" too. Otherwise merge it, or move it away.'
+                f'set model.weights = "{folder}" too. Otherwise merge it, or move it away.'
             )
         family = gpt2 if isinstance(model, GPT2) else llama
-        headers = [read_header(path) for path in paths]
+        headers = [read_header(path) for path in weight_files(folder)]
         self._files = CheckedFiles([extent for extent, _ in headers])
         self._tensors: dict[str, tuple[int, HeaderEntry]] = {}
         for index, (_, entries) in enumerate(headers):
@@ -89,9 +86,7 @@ class PublishedWeights:
         self._vocabularies = {_EMBEDDING, "head.weight"} & self._shapes.keys()
         self._means: dict[str, NDArray[np.float32]] = {}
         self._by_inputs = _stored_by_inputs(model)
-        self._check(
-            paths[0].parent, llama.zero_biases(model.config) if isinstance(model, Llama) else ()
-        )
+        self._check(folder, llama.zero_biases(model.config) if isinstance(model, Llama) else ())
         self._last: tuple[str, NDArray[Any]] | None = None
 
     def __getstate__(self) -> dict[str, Any]:
