@@ -44,13 +44,13 @@ def std(
 
 def norm(x: "Tensor", *, dim: Axes = None, keepdim: bool = False) -> "Tensor":
     """The Euclidean length. Its gradient at 0 is 0."""
-    squares = _floats(x).square().sum(dim, keepdim)
+    squares = x.float().square().sum(dim, keepdim)
     zero = squares == 0
     return squares.masked_fill(squares == 0, 1.0).sqrt().masked_fill(zero, 0.0)
 
 
 def logsumexp(x: "Tensor", dim: Axes = -1, keepdim: bool = False) -> "Tensor":
-    x = _floats(x)
+    x = x.float()
     top = x.detach().amax(dim, keepdim=True)
     top = top.masked_fill(top.abs() == np.inf, 0.0)
     total = (x - top).exp().sum(dim, keepdim=True).log() + top
@@ -68,7 +68,3 @@ def shifted_logits(x: "Tensor", dim: int) -> tuple["Tensor", "Tensor"]:
     shift = top.masked_fill(top.abs() <= _SMALL_LOGIT, 0.0)
     total = (x - top).exp().sum(dim, keepdim=True).log() + (top - shift)
     return x - shift, total
-
-
-def _floats(x: "Tensor") -> "Tensor":
-    return x if x.dtype == "float32" else x.float()

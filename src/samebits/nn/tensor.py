@@ -190,7 +190,7 @@ class Tensor(Shaped):
         return self.reshape(*(size for axis, size in enumerate(self.shape) if axis not in axes))
 
     def _reduce(self, op: str, dim: Axes, keepdim: Flag) -> "Tensor":
-        x = self.float() if self.dtype == "float32" else self._counted()
+        x = self._counted()
         axes = self._axes(dim)
         for axis in axes:
             x = record(op, x, ints=(axis,))

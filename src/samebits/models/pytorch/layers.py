@@ -14,12 +14,12 @@ from samebits.graph.ops.base import require
 from samebits.models.pytorch import losses
 from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, resized
 from samebits.models.pytorch.losses import BatchTotal
-from samebits.models.pytorch.patterns import RMS_NORM_EPS
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.values import Value
 from samebits.nn.tensor import record
 
 _LOWEST = float(np.finfo(np.float32).min)
+_RMS_NORM_EPS = 2.0**-23  # PyTorch's default: the epsilon of float32
 
 
 def _dense(s: Scope, c: Call) -> Value:
@@ -155,7 +155,8 @@ def _norm(s: Scope, c: Call) -> Value:
     axes = [x.axis(dim) for dim in range(-len(c["normalized_shape"] or [0]), 0)]
     order = x.ending(*axes)
     tensor = x.laid(order, *(x.shape[axis] for axis in order[: -len(axes)]), -1)
-    weight, eps = _vector(s, c["weight"]), RMS_NORM_EPS if c["eps"] is None else c["eps"]
+    weight = _vector(s, c["weight"])
+    eps = _RMS_NORM_EPS if c["eps"] is None else c["eps"]
     if "rms" in (c["kind"] or c.op):
         return Value.of(nn.rms_norm(tensor, weight, eps), order, c, x.outer)
     return Value.of(nn.layer_norm(tensor, weight, _vector(s, c["bias"]), eps), order, c, x.outer)

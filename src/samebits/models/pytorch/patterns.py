@@ -7,7 +7,6 @@ from itertools import product
 
 from samebits.models.pytorch.calls import Call, either_way, in_order, is_op, number
 
-RMS_NORM_EPS = 2.0**-23  # PyTorch's default: the epsilon of float32
 PARTS = ("nll_loss", "nll_loss_nd", "erf")  # what only a pattern can take
 
 
@@ -55,11 +54,9 @@ def _power_of(call: object, exponent: float) -> Call | None:
 
 def _rms_norm(call: Call) -> None:
     if call.op in ("layer_norm", "rms_norm") and len(call["normalized_shape"]) == 1:
-        eps = RMS_NORM_EPS if call["eps"] is None else call["eps"]
         kind = call.op.removesuffix("_norm")
-        call.become(
-            "norm_", x=call[0], weight=call["weight"], bias=call["bias"], eps=eps, kind=kind
-        )
+        settings = {name: call[name] for name in ("weight", "bias", "eps")}
+        call.become("norm_", x=call[0], **settings, kind=kind)
         return
     forms = [(x, _power_of(factor, -0.5)) for x, factor in either_way(call, "mul")]
     if call.op == "div":
