@@ -73,11 +73,11 @@ def _first_kept(
     kept = set.intersection(*({c.step for c in log.state.checkpoints} for log in logs))
     for step in sorted(step for step in kept if step >= first):
         try:
-            sides = [
-                (CheckpointReader(log.store, spec, log.checkpoint(step)), spec)
+            a, b = (
+                CheckpointReader(log.store, spec, log.checkpoint(step))
                 for log, spec in zip(logs, specs, strict=True)
-            ]
-            return step, _tensors(*sides)
+            )
+            return step, _tensors(a, b, specs)
         except Damaged:
             if not any(was_retired(log.store, log.checkpoint(step)) for log in logs):
                 raise
@@ -88,16 +88,14 @@ def _bits(record: StepRecord) -> tuple[object, ...]:
     return record.digest, record.loss, record.grad_norm, record.tokens
 
 
-def _tensors(
-    a: tuple[CheckpointReader, Spec], b: tuple[CheckpointReader, Spec]
-) -> list[TensorDifference]:
-    left, right = ({info.name: info for info in spec.graph.parameters} for _, spec in (a, b))
+def _tensors(a: CheckpointReader, b: CheckpointReader, specs: list[Spec]) -> list[TensorDifference]:
+    left, right = ({info.name: info for info in spec.graph.parameters} for spec in specs)
     found = []
     for name in left | right:
         if name not in left or name not in right:
             side = "first" if name in left else "second"
             found.append(TensorDifference(name, problem=f"only in the {side} run"))
-        elif difference := _compare(name, _read(a[0], left[name]), _read(b[0], right[name])):
+        elif difference := _compare(name, _read(a, left[name]), _read(b, right[name])):
             found.append(difference)
     return found
 

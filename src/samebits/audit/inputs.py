@@ -10,29 +10,41 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits import config, models
 from samebits import data as datasets
-from samebits.errors import Refused
+from samebits.errors import Diverged, Refused
 from samebits.job import Job, vocab_of
 from samebits.job.amended import later_specs
 from samebits.spec import Place, Spec, differences
 from samebits.store import Amended, RunLog
 from samebits.store.starting import stored_weights
+from samebits.text import printable
 
 Kind = Literal["data", "model code", "spec", "state"]
 Input = TypeVar("Input", datasets.Dataset, models.Weights)
 
 
+class Difference(Struct, frozen=True):
+    """What differs, and the first step that shows it, unless it was found before any step."""
+
+    kind: Kind
+    step: int | None
+    detail: str
+
+    def error(self) -> Diverged:
+        where = "" if self.step is None else f" at step {self.step}"
+        return Diverged(printable(f"The {self.kind} differs{where}. {self.detail}"))
+
+
 class Mismatch(Exception):
-    """Something is not what the run recorded. `step` is the first step that shows it, if any."""
+    """Something is not what the run recorded."""
 
     def __init__(self, kind: Kind, detail: str, step: int | None = None) -> None:
         super().__init__(detail)
-        self.kind: Kind = kind
-        self.detail = detail
-        self.step = step
+        self.difference = Difference(kind, step, detail)
 
 
 @dataclass(frozen=True)
@@ -148,8 +160,8 @@ def stored_job(
     try:
         job = inputs.job(log, spec, from_start=True, ancestor=False)
     except Mismatch as found:
-        what = "data is" if found.kind == "data" else "weights are"
-        raise Refused(f"The {what} not the run's. {found.detail}") from None
+        what = "data is" if found.difference.kind == "data" else "weights are"
+        raise Refused(f"The {what} not the run's. {found}") from None
     job.sources = log.sources()
     if held_out is not None:
         job.held_out = datasets.as_dataset(held_out)

@@ -21,7 +21,6 @@ from samebits.audit import replay
 from samebits.audit.computers import Computers
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
-from samebits.audit.receipts import Difference
 from samebits.audit.rows import Row, own_step, rows_of, tokenizer_for
 from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
@@ -250,7 +249,7 @@ def inspect(
             replay.compare_steps(record, ours)
             seen.logged = True
     except Mismatch as error:
-        raise Difference(error.kind, error.step, error.detail).error() from None
+        raise error.difference.error() from None
     return seen
 
 

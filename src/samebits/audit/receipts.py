@@ -7,8 +7,8 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from samebits.audit.inputs import Kind
-from samebits.errors import Diverged, Refused
+from samebits.audit.inputs import Difference
+from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import Record
 from samebits.store.entries import Hash, Number
@@ -17,18 +17,6 @@ from samebits.text import printable
 from samebits.userfiles import expanded, read_text
 
 MOST_MIB = 16
-
-
-class Difference(Struct, frozen=True):
-    """What differs, and the first step that shows it, unless it was found before any step."""
-
-    kind: Kind
-    step: int | None
-    detail: str
-
-    def error(self) -> Diverged:
-        where = "" if self.step is None else f" at step {self.step}"
-        return Diverged(printable(f"The {self.kind} differs{where}. {self.detail}"))
 
 
 class StepRange(Struct, frozen=True):

@@ -11,7 +11,7 @@ from samebits import data as datasets
 from samebits import job as jobs
 from samebits.audit.computers import Computers
 from samebits.audit.inputs import Inputs, Mismatch, compare_specs
-from samebits.audit.receipts import Difference, Replay, spans
+from samebits.audit.receipts import Replay, spans
 from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
 from samebits.audit.stretches import (
@@ -111,7 +111,7 @@ def replay(
                 )
             recompute(stretch, inputs, stretch.log is not log, computers.compute, matched)
     except Mismatch as found:
-        difference = Difference(found.kind, found.step, found.detail)
+        difference = found.difference
     return Replay(
         run=log.store.url,
         head=log.head,

@@ -16,7 +16,6 @@ from samebits import job as jobs
 from samebits.arithmetic.floats import Array
 from samebits.audit.history import step_record
 from samebits.audit.inputs import Mismatch
-from samebits.audit.receipts import Difference
 from samebits.audit.replay import brought_inputs
 from samebits.audit.status import Run
 from samebits.data import tokenizer_of
@@ -67,7 +66,7 @@ def rows(
         inputs = replace(inputs, memo=StoreMemo(log.store, read_only=True))
         stored = inputs.job(log, log.spec_after(amendments), False, False, amendments)
     except Mismatch as error:
-        raise Difference(error.kind, error.step, error.detail).error() from None
+        raise error.difference.error() from None
     record = step_record(log, step)
     worst = {row: math.nan if x is None else x for row, x in (record.worst if record else ())}
     return rows_of(stored, step, tokenizer_for(log, tokenizer), worst)

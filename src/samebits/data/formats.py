@@ -203,14 +203,6 @@ def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
         return (npy.read_array_header_1_0 if first_version else npy.read_array_header_2_0)(header)
 
 
-def _read_at(file: BinaryIO, offset: int, size: int) -> bytes:
-    before = file.tell()
-    file.seek(offset)
-    data = file.read(size)
-    file.seek(before)
-    return data
-
-
 def _llmc(path: File, head: bytes, size: int) -> ArrayFile:
     magic, version, count = struct.unpack("<III", head[:12].ljust(12, b"\0"))
     known, dtype = _LLMC[magic]
@@ -236,8 +228,10 @@ def _megatron(index: File, path: File) -> ArrayFile:
         dtype, end = np.dtype(_MEGATRON_TYPES[code]), 0
         if sequences:
             # Sequences lie end to end, so the last one says how long the .bin must be.
-            (length,) = struct.unpack("<I", _read_at(file, offsets - 4, 4))
-            (start,) = struct.unpack("<Q", _read_at(file, offsets + 8 * sequences - 8, 8))
+            file.seek(offsets - 4)
+            (length,) = struct.unpack("<I", file.read(4))
+            file.seek(offsets + 8 * sequences - 8)
+            (start,) = struct.unpack("<Q", file.read(8))
             end = start // dtype.itemsize + length
     with opened(path) as file:
         return _array(path, 0, size_of(file), dtype, (end,))
