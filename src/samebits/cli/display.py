@@ -14,6 +14,7 @@ from samebits.cluster.host.launch import Interrupted, Outcome
 from samebits.errors import SamebitsError, Unavailable
 from samebits.results.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import RunLog
+from samebits.system.signals import last_job
 from samebits.text import first_few, printable
 
 if TYPE_CHECKING:
@@ -22,8 +23,9 @@ if TYPE_CHECKING:
 _REDRAW_SECONDS = 0.1
 
 
+@last_job()
 def show(start: Callable[..., Outcome], tensorboard: Path | None = None, run: str = "") -> None:
-    """Call `start` with the callbacks that show it, and say how it ended.
+    """Call `start`, the last job of this process, show its events, and say how it ended.
 
     A `run` that finishes also says what its spot checks have left unchecked.
     """

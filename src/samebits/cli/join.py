@@ -7,7 +7,6 @@ import click
 from samebits.api.training import join
 from samebits.cli import options
 from samebits.cli.display import show
-from samebits.system.signals import last_job
 
 
 @click.command("join")
@@ -28,5 +27,4 @@ from samebits.system.signals import last_job
 @options.tensorboard
 def command(config: Path | None, tensorboard: Path | None, **arguments: Any) -> None:
     """Add this host to a job. Run the same line on every host. An existing run needs no CONFIG."""
-    with last_job():
-        show(partial(join, config, **arguments), tensorboard, arguments["run"])
+    show(partial(join, config, **arguments), tensorboard, arguments["run"])

@@ -7,7 +7,6 @@ import click
 from samebits.api.reference import train_reference
 from samebits.cli import options
 from samebits.cli.display import show
-from samebits.system.signals import last_job
 
 
 @click.command("reference")
@@ -19,5 +18,4 @@ from samebits.system.signals import last_job
 @options.overrides
 def command(config: Path | None, **arguments: Any) -> None:
     """Train in one process, with no sharding code."""
-    with last_job():
-        show(partial(train_reference, config, **arguments))
+    show(partial(train_reference, config, **arguments))

@@ -7,7 +7,6 @@ import click
 from samebits.api.training import train
 from samebits.cli import options
 from samebits.cli.display import show
-from samebits.system.signals import last_job
 
 
 @click.command("train")
@@ -22,5 +21,4 @@ from samebits.system.signals import last_job
 @options.tensorboard
 def command(config: Path | None, tensorboard: Path | None, **arguments: Any) -> None:
     """Train on this machine. The same command resumes the run, and so does one without CONFIG."""
-    with last_job():
-        show(partial(train, config, **arguments), tensorboard, arguments["run"])
+    show(partial(train, config, **arguments), tensorboard, arguments["run"])

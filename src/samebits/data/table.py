@@ -22,16 +22,6 @@ MAX_TEXT = 64 << 20
 TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]
 Patterns = str | tuple[str, ...]
 _PATH_KEYS = ("files", "mask", "held_out", "held_out_mask")
-_INHERITED = (
-    "seq",
-    "dtype",
-    "documents",
-    "tokenizer",
-    "tokenizer_revision",
-    "tokenizer_rules",
-    "tokenizer_built",
-    "commits",
-)
 
 
 class _Tokenized(Section, frozen=True, kw_only=True):
@@ -96,6 +86,7 @@ class MixtureTable(_Tokenized, frozen=True):
     tokenizer: str | None = None
 
 
+_INHERITED = ("seq", "dtype", "documents", "tokenizer", *_Tokenized.__struct_fields__)
 _FOR_ALL_SOURCES = {"seq", "sources", "held_out_mask", "tokenizer", *_Tokenized.__struct_fields__}
 _Table = PydocTable | ZipfTable | TextTable | TokensTable | MixtureTable
 _KINDS: Mapping[str, type[_Table]] = {

@@ -312,27 +312,25 @@ class Job:
                     "Job the weights that pretrained returned, and keep the model's embed layer "
                     "with its other layers. To start afresh, use type(model)(model.config)."
                 )
-        trained = {info.name for info in self.graph.parameters if info.trainable}
-        if self._spec.optimizer.kind == "muon" and not trained & self.graph.hidden_matrices:
-            raise Refused(
-                "Muon is for the weights of hidden linear layers, and this model trains none. "
-                'Set optimizer.kind = "adamw", which Muon would use for all of its parameters.'
-            )
         if self._spec.optimizer.kind == "muon":
-            places = source_places(model).items()
-            if fused := sorted(
-                {
-                    p.tensor
-                    for n, p in places
-                    if p.start and n in trained & self.graph.hidden_matrices
-                }
-            ):
-                warnings.warn(
-                    "Muon takes each part of these fused layers as a matrix of its own, where "
-                    f"PyTorch's takes the layer as one: {first_few(fused, 3)}",
-                    stacklevel=3,
-                )
+            _check_muon(self.graph, model)
         check_recipe(self._spec)
+
+
+def _check_muon(graph: Graph, model: nn.Module) -> None:
+    matrices = {info.name for info in graph.parameters if info.trainable} & graph.hidden_matrices
+    if not matrices:
+        raise Refused(
+            "Muon is for the weights of hidden linear layers, and this model trains none. "
+            'Set optimizer.kind = "adamw", which Muon would use for all of its parameters.'
+        )
+    places = source_places(model).items()
+    if fused := sorted({part.tensor for name, part in places if part.start and name in matrices}):
+        warnings.warn(
+            "Muon takes each part of these fused layers as a matrix of its own, where "
+            f"PyTorch's takes the layer as one: {first_few(fused, 3)}",
+            stacklevel=4,
+        )
 
 
 def check_recipe(spec: Spec) -> None:

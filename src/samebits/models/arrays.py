@@ -3,6 +3,7 @@
 import copy
 import math
 import warnings
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Any, Self
@@ -160,8 +161,7 @@ class FromArrays:
         if isinstance(model, Placed):
             meant._aliases, meant._buffers = model.aliases, model.buffers
             # A file may hold tied weights under any one of their names.
-            arrays = {model.aliases.get(name, name): value for name, value in self._arrays.items()}
-            meant._arrays = arrays
+            meant._arrays = {model.aliases.get(name, name): x for name, x in self._arrays.items()}
         elif found := built_in_part(model):
             prefix, needed = found[0], found[1].embed.weight.shape
             for name in {f"{prefix}embed.weight", f"{prefix}head.weight"} & meant._places.keys():
@@ -192,13 +192,14 @@ class FromArrays:
                 f"initializers: {first_few(missing, 5)}",
                 stacklevel=3,
             )
-        totals: dict[str, int] = {}
+        totals: Counter[str] = Counter()
         for name, part in fitted._places.items():
-            totals[part.tensor] = totals.get(part.tensor, 0) + fitted._rows[name]
+            totals[part.tensor] += fitted._rows[name]
         for info in parameters:
             if info.name in fitted:
                 part = places[info.name]
-                shape = (totals[part.tensor], *info.shape[1:])[:: -1 if part.transposed else 1]
+                stored = totals[part.tensor], *info.shape[1:]
+                shape = stored[::-1] if part.transposed else stored
                 if (found := self._arrays[part.tensor].shape or (1,)) != shape:
                     raise Refused(
                         f"{part.tensor} has the shape {found} in the weights, but the model needs "

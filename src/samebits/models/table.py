@@ -31,7 +31,7 @@ def from_table(table: Table, base: Path) -> tuple[LanguageModel | Imported, Weig
     keys = {k: v for k, v in resolve(table, base).items() if k not in ("weights", "weights_step")}
     if "pretrained" in keys:
         return pretrained(keys.pop("pretrained"), **keys)
-    return _build(keys), None
+    return build(keys), None
 
 
 def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Weights]:
@@ -64,7 +64,7 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Wei
         return published.load(*published.libraries(refusal), folder.download(), origin, keys)
     if keys.get("kind", table["kind"]) != table["kind"]:
         raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")
-    model = _build(table | keys).keep_names()
+    model = build(table | keys).keep_names()
     return model, load.PublishedWeights(folder.download(), model, origin)
 
 
@@ -106,7 +106,8 @@ def as_recorded(table: Table, recorded: Table) -> Table:
     return table
 
 
-def _build(table: Table) -> LanguageModel:
+def build(table: Table) -> LanguageModel:
+    """The built-in model of a table, as `to_table` gives them."""
     keys = dict(table)
     kind = keys.pop("kind", None)
     if kind == "llama":

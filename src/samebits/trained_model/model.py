@@ -21,7 +21,7 @@ from samebits.graph.nodes import Field, ParameterInfo
 from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import adapted, factors, with_adapters
-from samebits.models.pytorch.model import Imported
+from samebits.models.table import build
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 from samebits.store.masters import open_masters
@@ -105,8 +105,7 @@ class Trained:
         )
 
     def model(self) -> models.LanguageModel | None:
-        model = None if self.table is None else models.from_table(self.table, Path())[0]
-        return None if isinstance(model, Imported) else model
+        return None if self.table is None else build(self.table)
 
     def graph_for(self, fields: Mapping[str, Field], precision: PrecisionName | None) -> Graph:
         """The graph for such rows. Only a built-in model can be traced again for other ones."""
@@ -131,9 +130,7 @@ class Trained:
             return "", exact
         if not (found := self.sources.get("architecture")) or "inputs" not in self.graph.fields:
             return None
-        prefix, model = found["prefix"], models.from_table(found["model"], Path())[0]
-        if isinstance(model, Imported):
-            return None
+        prefix, model = found["prefix"], build(found["model"])
         fields = {"targets": self.graph.fields["inputs"]} | self.graph.fields
         try:
             plain = nn.trace(model, {k: v for k, v in fields.items() if k in _READ}, self.train)
@@ -229,8 +226,7 @@ def _built_in(spec: Spec) -> Table | None:
     if spec.model is None:
         return None
     try:
-        model = models.from_table(spec.model, Path())[0]
-        plain = nn.trace(model, spec.graph.fields, spec.train)
+        plain = nn.trace(build(spec.model), spec.graph.fields, spec.train)
     except Refused:
         return None
     graph = _adapted_like(spec.graph, spec.lora, plain)
