@@ -16,10 +16,9 @@ _PROGRESS = Start, Generation, Steps
 
 def said_by(lease: Lease, now: float) -> Activity | None:
     """What the lease says, unless a job that was alive would have written another by now."""
-    fresh = now < lease.time + lease.seconds
-    return (
-        cast(Activity, lease.activity) if fresh and lease.activity in get_args(Activity) else None
-    )
+    if now < lease.time + lease.seconds and lease.activity in get_args(Activity):
+        return cast(Activity, lease.activity)
+    return None
 
 
 def condition_of(
@@ -30,7 +29,7 @@ def condition_of(
     if not state.under_way:
         resumed = lease.time > next(log.newest_first()).time
         if said and resumed and (said == "waiting" or not lease.released):
-            return "recovering" if said == "training" else said, lease.detail
+            return ("recovering" if said == "training" else said), lease.detail
         if ending := state.ending:
             return ending.outcome, ending.cause
         return "rewound" if state.current else "new", ""
@@ -40,9 +39,8 @@ def condition_of(
     if said and lease.time > last.time:
         return said, lease.detail
     unleased = not lease.activity or last.time > lease.time + lease.seconds
-    if not (
-        said or (unleased and now < last.time + _SILENT_SECONDS + _SILENT_STEPS * step_seconds)
-    ):
+    recent = now < last.time + _SILENT_SECONDS + _SILENT_STEPS * step_seconds
+    if not said and not (unleased and recent):
         return "down", "no host leads the job"
     if isinstance(last.entry, Generation):
         return "recovering", last.entry.cause

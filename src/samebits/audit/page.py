@@ -70,10 +70,8 @@ def _verdict(facts: Report) -> _Html:
     title, checked = "Log verified", f"{entries} match their hashes. No checkpoint was read."
     if facts.checkpoints_read:
         checkpoints = text.count(len(found.checkpoints), "checkpoint")
-        title, checked = (
-            "Verified",
-            f"{entries} and every byte of {checkpoints} match their hashes.",
-        )
+        title = "Verified"
+        checked = f"{entries} and every byte of {checkpoints} match their hashes."
     checked += " That recomputes no step: samebits replay does."
     command = shlex.join(["samebits", "verify", facts.url, "--head", found.head])
     keep = _tag("p", "Keep the log's head hash. With it, any later edit or cut can be detected:")
@@ -143,7 +141,8 @@ def _spot_checks(facts: Report) -> _Html:
 
 def _fault_row(fault: Fault) -> Sequence[object]:
     hosts = [f"{host.hostname}{' (in doubt)' * (not host.confirmed)}" for host in fault.hosts]
-    voided = in_words([StepRange(fault.kept + 1, fault.last, "")] * (fault.kept < fault.last))
+    steps = [StepRange(fault.kept + 1, fault.last, "")] if fault.kept < fault.last else []
+    voided = in_words(steps)
     if fault.checkpoints:
         voided += f"\nwith {text.count(len(fault.checkpoints), 'checkpoint')}"
     seen = f"step {fault.step}\ngeneration {fault.generation}"

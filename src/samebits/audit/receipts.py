@@ -91,8 +91,9 @@ def spans(records: Iterable[StepRecord]) -> tuple[StepRange, ...]:
 
 def in_words(steps: Sequence[StepRange], most: int = 40) -> str:
     words = [str(s.first) if s.first == s.last else f"{s.first} to {s.last}" for s in steps[:most]]
-    more = f", and {len(steps) - most:,} more ranges" * (len(steps) > most)
-    return ", ".join(words) + more or "none"
+    if len(steps) > most:
+        words.append(f"and {len(steps) - most:,} more ranges")
+    return ", ".join(words) or "none"
 
 
 def read_receipt(path: str | PathLike[str]) -> Replay:

@@ -101,10 +101,11 @@ def _complete(
         _echo(text if shown else echoed[0] + text, nl=False)
         shown.append(text)
 
-    inputs: list[Prompt] = [
-        _numbers(x) if ids else x if before is None else before + _messages("user", x)
-        for x in prompts
-    ]
+    inputs: list[Prompt] = list(prompts)
+    if ids:
+        inputs = [_numbers(prompt) for prompt in prompts]
+    elif before is not None:
+        inputs = [before + _messages("user", prompt) for prompt in prompts]
     completions = generate(model, inputs, on_token=show if streams else None, **keys)
     for number, (prompt, done) in enumerate(zip(prompts, completions, strict=True)):
         if as_json:

@@ -33,7 +33,9 @@ def command(run: str, full: bool, as_json: bool, **rest: Any) -> None:
 
 def worst_first(found: Sequence[Listed]) -> list[Listed]:
     def badness(row: Row) -> float:
-        return -math.inf if row.loss is None else row.loss if math.isfinite(row.loss) else math.inf
+        if row.loss is None:
+            return -math.inf
+        return row.loss if math.isfinite(row.loss) else math.inf
 
     return sorted(found, key=badness, reverse=True)
 

@@ -227,9 +227,10 @@ class ReadAhead:
         if wanted not in self._kept:
             started = self._ahead.pop(wanted, None)
             # A request that failed a step ago may work now.
-            worked = started is not None and started.exception() is None
-            found = started.result() if started and worked else Remote.read_patiently(*wanted)
-            self._kept[wanted] = found
+            if started is None or started.exception() is not None:
+                self._kept[wanted] = Remote.read_patiently(*wanted)
+            else:
+                self._kept[wanted] = started.result()
             if len(self._kept) > _MOST_KEPT:
                 self._kept.popitem(last=False)
         return self._kept[wanted]

@@ -77,7 +77,7 @@ class MixturePhase(NamedTuple):
             # Of the first n positions, the left half has the nearest whole number to its share.
             counts = range(first, first + len(places) + 1)
             lefts = [(2 * n * part + part + rest) // (2 * (part + rest)) for n in counts]
-            by_half: tuple[list[int], list[int]] = [], []
-            for place, (before, after) in zip(places, pairwise(lefts), strict=True):
-                by_half[before == after].append(place)
-            nodes += zip(halves, (lefts[0], first - lefts[0]), by_half, strict=True)
+            steps = list(zip(places, pairwise(lefts), strict=True))
+            to_left = [place for place, (before, after) in steps if after != before]
+            to_right = [place for place, (before, after) in steps if after == before]
+            nodes += [(halves[0], lefts[0], to_left), (halves[1], first - lefts[0], to_right)]

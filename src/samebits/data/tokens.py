@@ -91,8 +91,10 @@ class Tokens(Dataset):
         starts, width = indices * self._stride, self._seq + 1
         mask = self._mask.rows(starts, width) if self._mask else None
         rows = self._tokens.rows(starts, width)
+        if self._end is not None:
+            return _shifted(rows, mask, rows[:, :-1] == self._end)
         firsts = self._firsts.rows(starts, width)[:, 1:] > 0 if self._firsts else None
-        return _shifted(rows, mask, firsts if self._end is None else rows[:, :-1] == self._end)
+        return _shifted(rows, mask, firsts)
 
     def prefetch(self, indices: Indices) -> None:
         for stream in self._streams:
@@ -201,7 +203,8 @@ class _Stream:
             done = 0
             for index, low, high in self._ranges(start, width):
                 values = self._decode(index, low, self.files.read(index, low, high))
-                row[done : (done := done + len(values))] = values
+                row[done : done + len(values)] = values
+                done += len(values)
         return rows
 
     def position(self, start: int) -> tuple[str, int]:

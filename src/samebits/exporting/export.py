@@ -197,7 +197,7 @@ def _describe(
         notes.append(f"The published model's context length is left out. {error}")
     published = original.get("model_type")
     kind = "gpt2" if isinstance(model, GPT2) else llama.family_of(model.config, published)
-    bare = "llama" if kind == "qwen2" != published else kind
+    bare = "llama" if kind == "qwen2" and published != "qwen2" else kind
     beside = folder.TokenizerFiles({}, {key: original.get(key) for key in SPECIAL_TOKENS}, bare)
     known = {"model_type": kind, "vocab_size": model.config.vocab}
     beside = _tokenizer_files(trained, chosen, known, notes) or beside

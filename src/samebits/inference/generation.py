@@ -201,11 +201,12 @@ def _stops(
     stop: str | Sequence[int | str] | None, vocab: int
 ) -> tuple[frozenset[int], tuple[str, ...]]:
     """The tokens and the strings in `stop`."""
-    items = [] if stop is None else [stop] if isinstance(stop, str | Integral) else list(stop)
+    if stop is None:
+        return frozenset(), ()
+    items = [stop] if isinstance(stop, str | Integral) else list(stop)
     for item in items:
-        if not (
-            item if isinstance(item, str) else isinstance(item, Integral) and 0 <= int(item) < vocab
-        ):
+        is_token = isinstance(item, Integral) and 0 <= int(item) < vocab
+        if not (is_token or (isinstance(item, str) and item)):
             raise Refused(
                 f"A stop is text that is not empty, or a token from 0 to {vocab - 1}, "
                 f"not {item!r:.60}."

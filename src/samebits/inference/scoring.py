@@ -139,14 +139,15 @@ def _by_length(runner: Runner, rows: Sequence[_Row]) -> list[tuple[datasets.Data
                 f"Item {number + 1} has {len(row.tokens):,} tokens, and {trained.name} can score "
                 f"{limit + 1:,} at most. Shorten it."
             )
-        unit = max(_LEAST_PADDED, 1 << length.bit_length() >> 3)  # pads by a quarter at most
+        unit = max(_LEAST_PADDED, 2 ** length.bit_length() // 8)  # pads by a quarter at most
         padded = -(-length // unit) * unit if trained.table else trained.seq
         numbers[min(padded, limit or padded)].append(number)
     groups: list[tuple[datasets.Dataset, list[int]]] = []
     for seq, own in sorted(numbers.items()):
         tokens, mask = np.zeros((len(own), seq + 1), np.int32), np.zeros((len(own), seq + 1), bool)
-        for place, row in enumerate(map(rows.__getitem__, own)):
-            tokens[place, : len(row.tokens)], mask[place, : len(row.tokens)] = row
+        for place, row in enumerate(rows[number] for number in own):
+            tokens[place, : len(row.tokens)] = row.tokens
+            mask[place, : len(row.tokens)] = row.targets
         fields = {"inputs": tokens[:, :-1], "targets": tokens[:, 1:], "mask": mask[:, 1:]}
         if not trained.table and "documents" in trained.graph.fields:
             fields["documents"] = np.zeros((len(own), seq), np.int32)

@@ -110,7 +110,8 @@ class Shaped(Traced):
         require(sorted(wanted) == order, f"{dims} is no order of the axes of shape {self.shape}.")
         for axis, source in enumerate(wanted):
             at = order.index(source)
-            x, order[axis], order[at] = x.transpose(axis, at), source, order[axis]
+            x = x.transpose(axis, at)
+            order[axis], order[at] = source, order[axis]
         return x
 
     def split(self, sizes: int | Sequence[int], dim: int = 0) -> tuple["Tensor", ...]:

@@ -60,7 +60,8 @@ def read(settings: ConfigJson, model_type: str) -> Table:
     settings.only("partial_rotary_factor", 1.0)
     for switch in ("mlp_bias", "rope_interleaved", "use_mrope"):
         settings.only(switch, False)
-    biased = settings.only("attention_bias", False, *[True] * (model_type != "mistral"))
+    biases = (False,) if model_type == "mistral" else (False, True)
+    biased = settings.only("attention_bias", *biases)
     settings.skip("is_llama_config", "pretraining_tp")
     layers = _count(settings, "num_hidden_layers")
     without_rope = _read_layers_without_rope(settings, layers) if model_type == "smollm3" else []
@@ -124,9 +125,8 @@ def _read_window(
     chosen = without_rope if model_type == "smollm3" else sliding
     default = [_SLIDING if window and layer in chosen else _FULL for layer in range(layers)]
     mixed = window and model_type != "mistral"
-    kinds = _by_layer(
-        settings, "layer_types", default, *((_FULL, _SLIDING) if mixed else default[:1])
-    )
+    supported = [_FULL, _SLIDING] if mixed else default[:1]
+    kinds = _by_layer(settings, "layer_types", default, *supported)
     if _SLIDING not in kinds:
         return {}
     full = [layer for layer, kind in enumerate(kinds) if kind == _FULL]

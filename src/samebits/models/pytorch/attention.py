@@ -106,7 +106,10 @@ def _is_zero(value: object) -> bool:
 
 def _fused(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, float]:
     if (given := call["attn_mask"]) is not None:
-        mask.allow(given) if given.dtype == "bool" else mask.add(given)
+        if given.dtype == "bool":
+            mask.allow(given)
+        else:
+            mask.add(given)
     if call["is_causal"]:
         mask.fixed.append(lower_triangle(mask.length, mask.length))
     scale = 1 / math.sqrt(call[0].shape[-1]) if call["scale"] is None else call["scale"]
@@ -256,7 +259,8 @@ def _rewrite(
     alike = q.shape == call.shape and k.shape == v.shape and k.shape[2:] == q.shape[2:]
     if not alike or scale <= 0 or any(x.batch != 0 or x.shape[0] != ROWS for x in (q, k, v)):
         raise _Unfit
-    (causal, window), rotary = mask.pattern(), None
+    causal, window = mask.pattern()
+    rotary = None
     ours, theirs = (_rotated_whole(x) or _rotated_halves(x) for x in (q, k))
     if ours and theirs and all(map(np.array_equal, ours[1:], theirs[1:])):
         rotary = _frequencies(ours[1], ours[2], q.shape, buffers)

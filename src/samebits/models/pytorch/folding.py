@@ -74,9 +74,10 @@ def _triangle(c: Call) -> Any:
 
 
 def _power(c: Call) -> Any:
+    if c.dtype != "float32":
+        return np.power(c[0], c[1])
     x, y = (np.asarray(c[i], np.float64) for i in range(2))
-    whole = c.dtype != "float32"
-    return np.power(c[0], c[1]) if whole else elementary.power(x, y) if (x > 0).all() else None
+    return elementary.power(x, y) if (x > 0).all() else None
 
 
 def _of_integers(function: Callable[[Call], Any]) -> Callable[[Call], Any]:

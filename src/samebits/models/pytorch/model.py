@@ -205,8 +205,10 @@ class Imported(Placed):
                 raise call.refusal(f"The metric {name} may read only layers that the loss reads.")
             with call.read_whole(f"In the metric {name}: "):
                 source = scope.made.get(call[0]) if call.op == "detach" else None
-                is_mean = isinstance(source, BatchTotal)
-                scope.made[call] = source if source and is_mean else self._translated(scope, call)
+                if isinstance(source, BatchTotal):
+                    scope.made[call] = source
+                else:
+                    scope.made[call] = self._translated(scope, call)
         found = scope.scalar(root)
         if isinstance(found, BatchTotal) and found.is_count:
             raise Refused(f"The metric {name} must be a mean or a sum over the rows of the batch.")

@@ -81,8 +81,9 @@ class Reader:
             slot.fixed = "" if op == "input" else _LASTING
             if op == "constant":
                 slot.call.args["value"] = np.asarray(args["value"], DTYPES[slot.call.dtype])
-            tied = op == "parameter" and made.setdefault(args["name"], slot)
-            slots.append(tied or slot)
+            if op == "parameter":  # Tied ones share a slot.
+                slot = made.setdefault(args["name"], slot)
+            slots.append(slot)
         return [self._current(each) for each in self._graph(small, large, slots)]
 
     def _graph(self, small: Any, large: Any, inputs: Sequence[Any]) -> Any:

@@ -36,7 +36,7 @@ class Value:
     def of(tensor: nn.Tensor, order: Sequence[int], call: Call, outer: int = 1) -> "Value":
         shape = call.row_shape
         require(tensor.numel() == (tensor.type.batch or 1) * math.prod(shape), MIXES_ROWS)
-        tensor = tensor.float() if call.dtype == "float32" != tensor.dtype else tensor
+        tensor = tensor.float() if call.dtype == "float32" else tensor
         require(tensor.dtype == call.dtype, "It is not supported for operands of this type.")
         return Value(tensor, shape, tuple(a for a in order if shape[a] > 1), call.batch, outer)
 
