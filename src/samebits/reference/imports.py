@@ -193,7 +193,8 @@ def _in_samebits(
         from samebits.models.pytorch.eager import sample
 
         forward = Forward(graph, [graph.output], 1, Alone(), working)
-        results["output"] = sample(np.stack([forward.run(row)[0].copy() for row in each]))
+        samples = [sample(forward.run(row)[0], at, count) for at, row in enumerate(each)]
+        results["output"] = np.concatenate(samples)
     trained = (x for x in graph.parameters if x.trainable)
     return results | {
         _GRADIENT + x.name: sketches.sums[x.name][: x.rows] / targets for x in trained

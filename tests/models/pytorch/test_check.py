@@ -293,3 +293,18 @@ def test_generate_stops_where_a_window_of_the_users_own_could_begin(tmp_path):
     assert len(samebits.generate(tmp_path, [[5]], ranks=1)[0].tokens) == 8
     with pytest.raises(Refused, match="limit of 8 positions"):
         samebits.generate(tmp_path, [[5]], max_tokens=9, ranks=1)
+
+
+@pytest.mark.parametrize("shape", [(3, 5), (3, 1_000_003), (16, 700_001)])
+def test_an_output_is_sampled_alike_row_by_row(shape):
+    from samebits.models.pytorch.eager import sample
+
+    output = np.arange(np.prod(shape), dtype=np.int32).reshape(shape)
+    rows = [sample(row, at, len(output)) for at, row in enumerate(output)]
+    assert np.array_equal(np.concatenate(rows), sample(output))
+
+
+def test_an_export_takes_no_stack_traces_and_leaves_pytorch_as_it_was():
+    for program in job_of(Net()).unchecked.model.capture._programs:
+        assert not any(node.stack_trace for node in program.graph.nodes)
+    assert not torch.fx.config.do_not_emit_stack_traces

@@ -203,6 +203,9 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     batch = wrapped.tensors({k: np.zeros((rows, *f.shape), f.dtype) for k, f in fields.items()})
     collecting = gc.isenabled()
     gc.disable()  # Export makes many objects that all stay alive, so collecting only costs time.
+    # Nothing reads PyTorch's own stack traces, which take a sixth of an export.
+    traceless = torch.fx.config.do_not_emit_stack_traces
+    torch.fx.config.do_not_emit_stack_traces = True
     try:
         with torch.enable_grad(), torch.fx.traceback.preserve_node_meta():
             return torch.export.export(wrapped, (batch,), strict=False)
@@ -217,6 +220,7 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
             f"torch.export can't capture the module{line and ' at '}{line}. {reason}."
         ) from error
     finally:
+        torch.fx.config.do_not_emit_stack_traces = traceless
         if collecting:
             gc.enable()
 

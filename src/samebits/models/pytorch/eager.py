@@ -27,9 +27,13 @@ _PRODUCTS = ("mm", "addmm", "bmm", "baddbmm", "convolution")
 _JITTER = 1e-6  # relative: about what another order of a long float32 sum changes
 
 
-def sample(output: Array) -> Array:
-    """Every element of a small output, and evenly spaced ones of a large one."""
-    return output.reshape(-1)[:: output.size >> 20 | 1].copy()
+def sample(output: Array, part: int = 0, parts: int = 1) -> Array:
+    """Every element of a small output, and evenly spaced ones of a large one.
+
+    The samples of its equal `parts`, end to end, are that of the whole.
+    """
+    stride = (parts * output.size) >> 20 | 1
+    return output.reshape(-1)[-part * output.size % stride :: stride].copy()
 
 
 class _Plain(TorchDispatchMode):  # type: ignore[misc]
