@@ -27,7 +27,9 @@ typedef struct {
     _Atomic float stolen;   // the fraction that thieves took of this thread's recent parts
     long start[2], size[2]; // on the job's two axes that may be split
     long cut, step;         // which of the two the steps run along, and their length
-    long packed;            // whether the operand that every step of a product reads is in panels
+    // Whether the operand that every step of a product reads is in panels. A thief reads it before
+    // it has taken steps, and so perhaps while the next job is published.
+    _Atomic int packed;
 } Part;
 
 // What a rank is working on. Whoever has taken steps may read the rest, until it reports them done.
