@@ -11,7 +11,7 @@ add_project_arguments(
 
 instruction_sets = {'plain': ['-O1']}  # a last resort, so built quickly
 if host_machine.cpu_family() == 'x86_64'
-  avx2 = ['-mavx2', '-mfma', '-mbmi2']
+  avx2 = ['-mavx2', '-mfma', '-mbmi2', '-mprfchw']
   avx512 = avx2 + ['-mavx512f', '-mavx512bw', '-mavx512dq', '-mavx512vl']
   instruction_sets += {'avx2': avx2, 'avx512': avx512}
   # Old compilers and assemblers lack the next ones. No bit depends on them.

@@ -47,13 +47,51 @@ INLINE void ask_for_rows(NextRows *next) {
             UNROLLED(i, 4) prefetch(next->at + at + 64 * i);
 }
 
-// The Hadamard transform of 16 values of each line, which are packed as for a product in bfloat16.
-INLINE void rotate_group(Floats *x, const float *from, NextRows *next) {
-    const int pairs = paired(mode_of(1));
+// Where a block of LANES lines is read: in a panel that was packed as for a product in bfloat16, or
+// in an operand of bfloat16 that is contiguous along its lines, or across them.
+typedef enum { IN_PANEL, ALONG_LINES, ACROSS_LINES } Place;
+
+typedef struct {
+    const char *at;
+    long step;                  // bytes along the axis that isn't contiguous
+    Floats pairs[GROUP_VALUES]; // along lines: two groups, in words of two values
+} Source;
+
+INLINE void transpose_pairs(Source *from) {
+    UNROLLED(part, GROUP_VALUES / LANES) {
+        Floats *words = from->pairs + part * LANES;
+        const char *at = from->at;
+        UNROLLED(i, LANES) {
+            OPAQUE(at);
+            words[i] = *(const UnalignedFloats *)at;
+            at += from->step;
+        }
+        transpose(words);
+        from->at += sizeof(Floats);
+    }
+}
+
+// Value i of each line's next 32. They must be taken in order.
+INLINE Floats take_value(Source *from, Place place, int i) {
+    if (place == ALONG_LINES) {
+        const Words word = (Words)from->pairs[i / 2];
+        return (Floats)(i % 2 ? word & 0xFFFF0000 : word << 16);
+    }
+    if (place == ACROSS_LINES) OPAQUE(from->at);
+    const char *at = from->at;
+    const int pairs = place == IN_PANEL && paired(mode_of(1));
+    if (!pairs || i % 2) from->at += from->step;
+    if (place == ACROSS_LINES) return upcast(*(const UnalignedHalves *)at);
+    const Words word = (Words) * (const UnalignedFloats *)at;
+    return (Floats)(!pairs ? word : i % 2 ? word << 16 : word & 0xFFFF0000);
+}
+
+// The Hadamard transform of the first or the `second` group of each line's next 32 values.
+INLINE void rotate_group(Floats *x, Source *from, Place place, int second, NextRows *next) {
     ask_for_rows(next);
+    if (place == ALONG_LINES && !second) transpose_pairs(from);
     UNROLLED(i, GROUP_VALUES) {
-        Words word = (Words) * (const UnalignedFloats *)(from + (i >> pairs) * TILE_COLUMNS);
-        x[i] = (Floats)(!pairs ? word : i % 2 ? word << 16 : word & 0xFFFF0000);
+        x[i] = take_value(from, place, second * GROUP_VALUES + i);
         if (FLIPPED >> i & 1) x[i] = -x[i];
     }
     UNROLLED(stage, 4) UNROLLED(i, GROUP_VALUES) {
@@ -66,18 +104,22 @@ INLINE void rotate_group(Floats *x, const float *from, NextRows *next) {
 }
 
 // Rotates `size` values of each line into `to`, and returns their largest magnitudes.
-INLINE Floats rotate_block(Floats *to, const float *from, long size, NextRows *next) {
-    const long step = words_for(GROUP_VALUES, mode_of(1)) * TILE_COLUMNS;
+// Only in a panel may `size` be an odd number of groups.
+INLINE Floats rotate_block(Floats *to, const void *at, long step, Place place, long size,
+                           NextRows *next) {
+    Source from; // an initializer would clear the pairs
+    from.at = at;
+    from.step = step;
     Words top[2] = {0};
-    for (Floats x[GROUP_VALUES], *end = to + size; to < end; to += GROUP_VALUES, from += step) {
-        rotate_group(x, from, next);
+    for (Floats x[GROUP_VALUES], *end = to + size; to < end; to += GROUP_VALUES) {
+        rotate_group(x, &from, place, 0, next);
         UNROLLED(i, GROUP_VALUES) to[i] = x[i];
-        if (size % (2 * GROUP_VALUES)) {
+        if (place == IN_PANEL && size % (2 * GROUP_VALUES)) {
             UNROLLED(i, 8) top[i % 2] = wider(top[i % 2], larger(x[i], x[i + 8]));
             continue;
         }
         __asm__("" ::: "memory"); // or GCC holds both groups, and spills
-        rotate_group(x, from += step, next);
+        rotate_group(x, &from, place, 1, next);
         UNROLLED(i, GROUP_VALUES) {
             const Floats sum = to[i] + x[i], difference = to[i] - x[i];
             top[i % 2] = wider(top[i % 2], larger(sum, difference));
@@ -89,12 +131,17 @@ INLINE Floats rotate_block(Floats *to, const float *from, long size, NextRows *n
     return (Floats)wider(top[0], top[1]);
 }
 
-// Quantizes a block of LANES lines into the panels of A or, if `right`, of B, at `to`.
-INLINE void quantize(float *to, long stride, const float *from, long size, int right,
-                     NextRows *next) {
+// Asks for word k of LANES lines. If they are in two panels, those take turns.
+INLINE void ask_for_word(float *to, long stride, int panel, long k) {
+    prefetch_to_write(to + k * panel + (panel < LANES ? k % 2 * stride : 0));
+}
+
+// Quantizes a rotated block of LANES lines into the panels of A or, if `right`, of B, at `to`.
+// Meanwhile it asks for the place of their next block.
+INLINE void quantize(float *to, long stride, const Floats *rotated, Floats top, long size,
+                     int right) {
     const int panel = right ? TILE_COLUMNS : INT8_ROWS, bits = 32 / PER_WORD;
-    Floats rotated[INT8_BLOCK];
-    const Floats top = rotate_block(rotated, from, size, next);
+    float *const next = to + (HEADER + size / PER_WORD) * panel;
     const float unit = size % (2 * GROUP_VALUES) ? 0.0019685039f : 0.0013919425f;
     const Floats inverse = 127.0f / maximum(top, splat(0x1p-64f));
     // Adding this rounds, and leaves the integer in the low bits, raised by half of their range.
@@ -102,12 +149,14 @@ INLINE void quantize(float *to, long stride, const float *from, long size, int r
     const uint32_t raised = UNSIGNED_A && !right ? 0 : PER_WORD == 4 ? 0x80808080 : 0x80008000;
     const uint32_t exponents = 0x4B400000 ^ 0x4B400000u << bits;
     Mask total = {0};
+    UNROLLED(k, HEADER) ask_for_word(next, stride, panel, k);
     put_word(to, stride, panel, top * unit + (top - top));
     for (long k = 0; k < size / PER_WORD; k++) {
         Words word = (Words){0} | (exponents ^ raised);
         UNROLLED(i, PER_WORD)
             word ^= (Words)fmadd(rotated[k * PER_WORD + i], inverse, rounder) << i * bits;
         if (UNSIGNED_A && right) total += add_dots((Mask){0}, (Words){0} | 0x80808080, word);
+        ask_for_word(next, stride, panel, HEADER + k);
         put_word(to + (HEADER + k) * panel, stride, panel, (Floats)word);
     }
     if (right) put_word(to + panel, stride, panel, (Floats)-total);
@@ -116,44 +165,66 @@ INLINE void quantize(float *to, long stride, const float *from, long size, int r
 // The most lines that are read together, and the floats that they need.
 enum { INT8_LINES = 8 * TILE_COLUMNS, INT8_ROOM = INT8_LINES * (INT8_BLOCK + 17) };
 
-// One block of up to `lines` lines. Past the last block of those comes the first of the next lines.
+// One block of up to `lines` lines. Past the last block of those comes the first of the next lines,
+// and past the last lines that of the next leaf, which may only be prefetched.
 INLINE Operand block_of(Operand x, long line, long k, long lines) {
     if (k >= x.depth) line += lines, k = 0;
+    if (line >= x.width) x.at += x.depth * x.k_step, line = 0;
     x.at += line * x.line_step + k * x.k_step;
     x.width = min(lines, x.width - line);
     x.depth = min(INT8_BLOCK, x.depth - k);
     return x;
 }
 
-// Packs a slice of A or, if `right`, of B. Each block goes through `room` in bfloat16.
+// Only whole vectors and whole pairs of groups, in bfloat16, are read where they are.
+INLINE Place place_of(Operand block, int panel) {
+    if (!block.half || block.width % max(LANES, panel) || block.depth % (2 * GROUP_VALUES))
+        return IN_PANEL;
+    return block.k_step == 2 ? ALONG_LINES : block.line_step == 2 ? ACROSS_LINES : IN_PANEL;
+}
+
+// Packs one block of a strip of lines. It may go through `room`, in bfloat16.
+INLINE void pack_block(float *to, long stride, Operand x, int right, float *room, NextRows *next) {
+    const int panel = right ? TILE_COLUMNS : INT8_ROWS;
+    const long size = round_up(x.depth, GROUP_VALUES);
+    const long room_stride = stride_for(words_for(INT8_BLOCK, mode_of(1)), TILE_COLUMNS);
+    const Place place = place_of(x, panel);
+    if (place == IN_PANEL) pack_b_panels(room, room_stride, x, mode_of(1));
+    for (long line = 0; line < round_up(x.width, panel); line += LANES) {
+        Floats rotated[INT8_BLOCK], top;
+        const char *at = x.at + line * x.line_step;
+        if (place == ALONG_LINES) {
+            top = rotate_block(rotated, at, x.line_step, ALONG_LINES, size, next);
+        } else if (place == ACROSS_LINES) {
+            top = rotate_block(rotated, at, x.k_step, ACROSS_LINES, size, next);
+        } else {
+            float *from = room + line / TILE_COLUMNS * room_stride + line % TILE_COLUMNS;
+            for (long k = words_for(x.depth, mode_of(1)); k < words_for(size, mode_of(1)); k++)
+                *(UnalignedFloats *)(from + k * TILE_COLUMNS) = splat(0);
+            top = rotate_block(rotated, from, 4 * TILE_COLUMNS, IN_PANEL, size, next);
+        }
+        float *block = to + line / panel * stride + line % panel;
+        quantize(block, stride, rotated, top, size, right);
+        arrange_words(block + HEADER * panel, size / PER_WORD, right);
+    }
+}
+
+// Packs a slice of A or, if `right`, of B.
 INLINE void pack_int8(float *to, long stride, Operand x, int right, float *room) {
     const int panel = right ? TILE_COLUMNS : INT8_ROWS;
     const long item = x.half ? 2 : 4;
     const int along = x.k_step == item;
     const long strip = along ? TILE_COLUMNS : INT8_LINES;
-    const long room_stride = stride_for(words_for(INT8_BLOCK, mode_of(1)), TILE_COLUMNS);
-    for (long first = 0; first < x.width; first += strip) {
+    for (long first = 0; first < x.width; first += strip, to += strip / panel * stride) {
         for (long k = 0; k < x.depth; k += INT8_BLOCK) {
             Operand part = block_of(x, first, k, strip);
             Operand then = block_of(x, first, k + INT8_BLOCK, strip);
-            const long size = round_up(part.depth, GROUP_VALUES);
-            const long read = words_for(part.depth, mode_of(1));
-            const long padding = words_for(size, mode_of(1)) - read;
-            const long groups = ceil_div(part.width, LANES) * size / GROUP_VALUES;
+            const long groups = ceil_div(part.width, LANES) * ceil_div(part.depth, GROUP_VALUES);
             if (!along) then = transposed(then);
-            NextRows next = {then.at, then.line_step, then.depth * item, 0};
-            if (then.depth > 0) next.pace = ceil_div(then.width, groups);
+            NextRows next = {then.at, then.line_step, then.depth * item};
+            next.pace = ceil_div(then.width, groups);
             part.asked = first || k;
-            pack_b_panels(room, room_stride, part, mode_of(1));
-            for (long i = 0; i < round_up(part.width, panel); i += LANES) {
-                float *from = room + i / TILE_COLUMNS * room_stride + i % TILE_COLUMNS;
-                for (long word = read; word < read + padding; word++)
-                    *(UnalignedFloats *)(from + word * TILE_COLUMNS) = splat(0);
-                const long line = first + i;
-                float *block = to + line / panel * stride + line % panel + int8_words(k) * panel;
-                quantize(block, stride, from, size, right, &next);
-                arrange_words(block + HEADER * panel, size / PER_WORD, right);
-            }
+            pack_block(to + int8_words(k) * panel, stride, part, right, room, &next);
         }
     }
 }

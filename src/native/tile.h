@@ -99,9 +99,14 @@ INLINE void use_block(Destination dest, int rows, const Floats *block, int count
 INLINE void put_word(float *to, long stride, int panel, Floats word) {
     if (2 * panel != LANES) {
         *(UnalignedFloats *)to = word;
-    } else {
-        UNROLLED(j, 2) memcpy(to + j * stride, (float *)&word + j * panel, 2 * LANES);
+        return;
     }
+#if defined(AVX512) // GCC would copy them through the stack
+    _mm256_storeu_ps(to, _mm512_castps512_ps256(word));
+    _mm256_storeu_ps(to + stride, _mm512_extractf32x8_ps(word, 1));
+#else
+    UNROLLED(j, 2) memcpy(to + j * stride, (float *)&word + j * panel, 2 * LANES);
+#endif
 }
 
 // Reads the first LANES lines of `x`, which are at (line, k) of the whole, into the destination.
