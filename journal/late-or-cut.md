@@ -31,6 +31,15 @@ Only the last was built.
 Each link reads `TCP_INFO` once in a keepalive period, which is 1 s by default. If it has heard nothing for one and a half, it connects to the peer's listener. The peer's
 kernel answers that, and its keepalives, with no help from the process. The link is lost once neither connection has been answered for a time-out.
 
+## It happened once more
+
+In the first ten minutes on 64 hosts with this design, one link ended with "Connection timed out", ten seconds into a second step. Both hosts were busy and sound, and the
+kernel (Linux 6.18, with BBR) counted one abort on a time-out. The job redid a step and went on.
+
+A link's own time-out was then 2^31 - 1 ms. Linux subtracts the age of the first retransmission from it in 32 signed bits, and pacing can date a packet in the future. An age of
+-2 ms would overflow, and look like a time-out. It is now 10^9 ms. **That cause is a guess.** Hundreds of paced loopback connections with 5 to 40% loss didn't abort with either value, on that
+kernel or on 7.3. After the change, the same hosts trained for about 20 minutes and no live link was lost, which is weak evidence.
+
 ## What it costs
 
 - A cut is noticed up to about 4 s later: after 6.0 s where a busy link took 1.8 and an idle one 5.4, at a time-out of 0.5 s on a busy machine.
