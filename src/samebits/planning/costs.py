@@ -25,12 +25,12 @@ from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.snapshot import shards_at_once
 from samebits.zero.summed_gradients import summed_bytes
 from samebits.zero.tree import exponents
+from samebits.zero.tree.owner_sums import pooled_bytes
 from samebits.zero.tree.space import GradientSpace
 from samebits.zero.working_copy import bytes_of_copies
 
 # An embedding's gradient has a row for each token. Summing and sending it makes so many copies.
 SPARSE_COPIES = 3
-POOL_ROUNDING = 9 / 8  # an owner's pool rounds sizes up by this much at most
 CODED_BYTES = 0.7  # of each value of a host's integer sums
 COST_OF_RECOMPUTING = 4 / 3
 COST_OF_SHARING_CORES = 1.12  # where ranks outnumber them
@@ -69,7 +69,6 @@ class CostModel:
         hosts = range(len(layout.ranks))
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
-        self._dense_sizes = dense_sizes(spec.graph, tp=1)
         self.link = traffic_of(spec.graph, layout, self.buckets)
         self.memory = cache(self._estimate_memory)
         self._most_waiting = cache(self._count_waiting)
@@ -110,17 +109,18 @@ class CostModel:
 
     def _for_the_tree(self, host: int) -> tuple[int, int, float]:
         """The same. A smaller batch's tree may have larger passes, or need more levels."""
-        layout, itemsize = self.layout, self._space.dtype.itemsize
+        layout, space = self.layout, self._space
+        owned_bytes = space.dtype.itemsize / layout.replicas  # of each value of a rank's slice
         needs = (self._for_passes(each, host) for each in (self.assignment, *self._ramp))
         gradients, activations = max(needs, key=sum)
         waiting = max(map(self._most_waiting, self._tp_ranks[host]), default=0)
-        exchange = itemsize * sum(self._dense_sizes) * waiting * layout.ranks[host] / layout.size
+        exchange = owned_bytes * space.dense_size * waiting * layout.ranks[host]
         if not layout.on_one_host:  # the coded exponents of all that waits in the rings
-            exchange += (1 - exponents.SAVED_BYTES) * self._space.ring_size * layout.ranks[host]
+            exchange += (1 - exponents.SAVED_BYTES) * space.ring_size * layout.ranks[host]
         if layout.waves and waiting:
             # The subtree that arrives takes an array of the pool, which keeps one of each size.
-            sizes = {sum(self._dense_sizes[use] for use in x.uses) for x in self.buckets.buckets}
-            exchange += itemsize * sum(sizes) * POOL_ROUNDING
+            sizes = map(space.size_of, range(len(space.buckets)))
+            exchange += layout.size * sum({pooled_bytes(int(owned_bytes * x)) for x in sizes})
         return gradients, activations, exchange
 
     def _for_passes(self, assignment: BatchAssignment, host: int) -> tuple[int, int]:
@@ -132,11 +132,10 @@ class CostModel:
             written = self._space.written_by(passes)
             gradients += self._space.dtype.itemsize * sum(written.values())
             if passes:
-                leaves = max(each.leaves.size for each in passes)
-                sizes = {each.leaves.size for each in passes}
-                activations += max(self._pass_bytes(size, rank in local) for size in sizes)
-                gradients += self._sparse_bytes(sum(each.leaves.size for each in passes))
-                gradients += self._sparse_bytes(leaves) * (len(written) - 1 + SPARSE_COPIES)
+                sizes = [each.leaves.size for each in passes]
+                activations += max(self._pass_bytes(size, rank in local) for size in set(sizes))
+                gradients += self._sparse_bytes(sum(sizes))
+                gradients += self._sparse_bytes(max(sizes)) * (len(written) - 1 + SPARSE_COPIES)
         return gradients, activations
 
     def _sparse_bytes(self, leaves: int) -> int:
@@ -157,7 +156,7 @@ class CostModel:
         layout, memory, space = self.layout, self.memory(host), self._space
         leaves = min(layout.micro_batch, self.spec.graph.leaves)
         rank = self._pass_bytes(leaves, layout.groups_fit_on(host))
-        rank += (space.ring_size + levels * space.dense_size) * space.dtype.itemsize
+        rank += space.size_with(levels) * space.dtype.itemsize
         rank += self._sparse_bytes(leaves) * (1 + levels + SPARSE_COPIES)
         return max(0, rank * layout.ranks[host] - memory.activations - memory.gradients)
 

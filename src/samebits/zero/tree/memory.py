@@ -26,7 +26,7 @@ class GradientBuffers:
 
     def __init__(self, space: GradientSpace, levels: int) -> None:
         self._space, self.levels = space, levels
-        self._dense = shared.array(self.at_level(levels) + space.ring_size, space.dtype)
+        self._dense = shared.array(space.size_with(levels), space.dtype)
         self._sparse_levels = shared.array((levels + 1, space.sparse_offsets[-1]), np.float32)
         self._used: dict[int | None, int] = {}
 

@@ -18,6 +18,7 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.calls.gradients import Sparse, add_sparse
+from samebits.graph.nodes import padded_size
 from samebits.optim.clipping import add_squares
 from samebits.system.loop import Callback
 from samebits.transport.mesh import Mesh
@@ -29,6 +30,11 @@ from samebits.zero.tree.space import GradientSpace
 Value = Array | Sparse
 
 
+def pooled_bytes(nbytes: int) -> int:
+    """Rounded up by at most an eighth, so that buckets of about one size share arrays."""
+    return padded_size(nbytes, 1 << max(6, nbytes.bit_length() - 4))
+
+
 class Pool:
     """Arrays that are used again, since fresh pages cost more than the addition that fills them."""
 
@@ -36,8 +42,7 @@ class Pool:
         self._free: defaultdict[int, list[Array]] = defaultdict(list)
 
     def take(self, nbytes: int) -> Array:
-        unit = 1 << max(6, nbytes.bit_length() - 4)  # so that buckets of about one size share
-        size = -(-nbytes // unit) * unit
+        size = pooled_bytes(nbytes)
         try:
             return self._free[size].pop()[:nbytes]
         except IndexError:

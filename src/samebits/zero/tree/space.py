@@ -62,6 +62,10 @@ class GradientSpace:
             ring = max(ring, self.dense_size // RING_FRACTION, RING_ELEMENTS)
         return min(ring, self.dense_size)
 
+    def size_with(self, levels: int) -> int:
+        """Of a stack of so many levels, and the ring behind it."""
+        return levels * self.dense_size + self.ring_size
+
     def size_of(self, bucket: int) -> int:
         uses = self.buckets[bucket].uses
         return self.offsets[uses.stop] - self.offsets[uses.start]
