@@ -123,6 +123,18 @@ def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():
     assert rarely.kept[10] < often.kept[10] < often.kept[1] < 1
 
 
+def test_after_each_load_the_working_copies_cross_the_link_whole():
+    """On 64 real hosts with such links, a load and the first step's delay took 30 to 35 s."""
+    keys = {"train.precision": "int8", "train.gradients": "integer", "optimizer.kind": "muon"}
+    keys |= {"train.delay": 1, "train.batch": 63, "checkpoint.seconds": 600}
+
+    def seconds(link):
+        shape = {"hosts": 64, "ranks": 512, "memory": 30, "overrides": keys}
+        return samebits.plan(TARGET, rates={"link_gbit": link}, **shape).seconds_a_preemption
+
+    assert 25 < (seconds(2.4) - seconds(1e6)) / 2 < 35
+
+
 def test_a_job_that_fits_only_while_all_hosts_last_says_so():
     shape = {"hosts": 2, "ranks": 2, "overrides": {"train.batch": 2, "data.seq": 16}}
     needed = sum(samebits.plan(TARGET, memory=1000, tp=2, **shape).now.memory.values()) / 2**30

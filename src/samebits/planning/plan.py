@@ -267,6 +267,8 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
         # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
         link = (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
         load = max(move, size / link) / hosts
+        # Then the working copies cross it whole, since there are none to take differences from.
+        load += now.memory["weights"] / link * (hosts - 1) / hosts
     restart = _RESTART_SECONDS + load
     leaving = settings.cluster.timeout + restart + move + interval / 2
     lost = leaving + move + restart
