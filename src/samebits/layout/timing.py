@@ -32,18 +32,15 @@ class Traffic(NamedTuple):
 
 
 def step_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speeds) -> float:
-    """From the update's end until every gradient is with its owner."""
-    return max(replica_seconds(assignment, traffic, speeds))
+    """From the update's end until every gradient is with its owner.
 
-
-def replica_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speeds) -> list[float]:
-    """The paces include the cores' work on one gradient, but not on more."""
-    layout, found = assignment.layout, []
+    The paces include the cores' work on one gradient, but not on more.
+    """
+    layout, slowest = assignment.layout, 0.0
     for replica, hosts in enumerate(layout.replica_hosts()):
         pace = max(speeds.paces[host] for host in hosts)
         passes = assignment.micro_batches(replica)
         if not passes:
-            found.append(0.0)
             continue
         subtrees = len(assignment.shipped_by(hosts[0], 0))
         cores = layout.ranks[hosts[0]] * layout.threads[hosts[0]]
@@ -52,5 +49,5 @@ def replica_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speed
 
         first = passes[0].leaves.size * pace
         last = sum(each.leaves.size for each in passes if each.finishes) * pace
-        found.append(compute + traffic.waits(first, last, subtrees, speeds.byte))
-    return found
+        slowest = max(slowest, compute + traffic.waits(first, last, subtrees, speeds.byte))
+    return slowest

@@ -44,7 +44,8 @@ def choose_layout(
             )
     if not total:
         raise Refused("A job needs at least one rank.")
-    attempts = [wishes, replace(wishes, tp=None, micro_batch=None, recompute=None)][: 1 + resizing]
+    unwished = replace(wishes, tp=None, micro_batch=None, recompute=None)
+    attempts = [wishes, unwished] if resizing else [wishes]
     tried: list[_Fit] = []
     for attempt in attempts:
         for ties in _ranked(spec, hosts, attempt, resizing):
