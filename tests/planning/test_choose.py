@@ -74,6 +74,14 @@ def test_one_host_saves_memory_with_small_passes_and_several_hide_transfers_behi
     assert apart.micro_batch == 16
 
 
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
+def test_one_host_takes_the_larger_group_that_is_as_fast_and_smaller(precision):
+    config = Path(__file__).parents[2] / "benchmarks/shapes/gpt2.toml"
+    spec = resolve(config, [f"train.precision={precision}"])[0].draft
+    layout = choose_layout(spec, hosts_of(16, memory=64 * GIB), ANYTHING)
+    assert (layout.tp, layout.micro_batch) == (4, 8)
+
+
 def test_the_target_cluster_fits_and_keeps_its_groups_inside_hosts():
     spec = two_billion()
     for hosts in 64, 63:

@@ -124,7 +124,7 @@ def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():
 
 
 def test_after_each_load_the_working_copies_cross_the_link_whole():
-    """On 64 real hosts with such links, a load took 25 to 29 s."""
+    """On 64 real hosts with such links, a load took 25 to 28 s."""
     keys = {"train.precision": "int8", "train.gradients": "integer", "optimizer.kind": "muon"}
     keys |= {"train.delay": 1, "train.batch": 63, "checkpoint.seconds": 600}
 

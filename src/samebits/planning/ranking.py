@@ -24,7 +24,7 @@ WAVE_SECONDS = 10e-3  # handing over each further gradient, and the replicas' wa
 PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # Each doubling of a TP group adds this over the model's width: for narrower products, traffic
 # between cores, and waiting for the slowest rank in calls that are too small to steal from.
-COST_OF_DOUBLING_TP = 36
+COST_OF_DOUBLING_TP = 32
 COST_OF_SPANNING_HOSTS = 3.0
 
 
