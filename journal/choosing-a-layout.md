@@ -83,6 +83,45 @@ in bf16 on 16 vCPUs of an idle Zen 3 machine, one run of 9 rounds for GPT-2 and 
 PyTorch takes 3.7 GiB for that GPT-2, so **matching it costs at least 8%, and the default doesn't.** The constants stay: that processor's arithmetic is 2.4 times
 slower than Zen 5's, which makes every overhead look smaller. Runs of M and of two 1B shapes ran out of time there.
 
+## On Zen 5, against PyTorch
+
+GiB in bf16 on 16 cores. The totals were measured on an idle machine, in three runs, and the parts are the cost model's, whose sum is within 1% of those.
+
+| | Default layout then | Ours | PyTorch | Activations | State | Gradients | Weights | Processes and a save |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| S | TP 1, 2 rows | 1.3 | 5.5 | | | | | |
+| GPT-2 | TP 2, 4 rows | 6.8 | 3.8 | 3.0 | 1.2 | 1.5 | 0.2 | 0.8 |
+| M | TP 2, 4 rows | 10.7 | 4.8 | 6.8 | 1.8 | 1.1 | 0.2 | 0.8 |
+| 1B | TP 16, 8 rows | 23.3 | 21.8 | 3.8 | 12.3 | 3.9 | 2.0 | 1.2 |
+| six layers of 2B | TP 16, 1 row | 12.5 | 10.6 | 1.8 | 6.6 | 2.0 | 1.1 | 1.0 |
+
+The arenas of GPT-2, M and 1B have no holes: each is within 1 MiB of what is live at its fullest moment. GPT-2 and M hold the whole batch at once, where PyTorch holds a half and a quarter of it.
+The two large models already have their smallest layout.
+
+Layouts in turn, on 16 vCPUs that other work shared, with a load of up to 50 on 32. That probably overstates the cost of short passes, whose ranks wait for each other more often.
+
+| Job | TP, micro-batch | Time over the first's: bf16 | int8 | The model said, in bf16 | GiB, estimated |
+|---|---|--:|--:|--:|--:|
+| GPT-2, 16 rounds | 2, 4 | 1 | 1 | 1 | 6.8 |
+| | 1, 2 | 1.02 | 1.01 | 0.99 | 7.8 |
+| | **4, 8** | 0.97 | 0.97 | 1.03 | 5.7 |
+| | 2, 2, in waves | 1.10 | 1.11 | 1.08 | 5.5 |
+| | 4, 4, in waves | 1.24 | 1.13 | 1.06 | 5.0 |
+| | 4, 2, in waves | 1.49 | 1.23 | 1.13 | 4.5 |
+| M, 10 or 14 rounds | **2, 4** | 1 | | 1 | 10.8 |
+| | 1, 2 | 1.00 | | 0.97 | 12.0 |
+| | 4, 8 | 1.00 | | 1.04 | 10.1 |
+| | 1, 1, in waves | 1.14 | | 1.05 | 8.7 |
+| | 2, 2, in waves | 1.20 | | 1.04 | 8.1 |
+| | 4, 4, in waves | 1.11 | | 1.05 | 7.4 |
+| | 4, 2, in waves | 1.23 | | 1.09 | 6.1 |
+
+No second pass came within 3%, here or on Zen 3. But TP 4 was overcharged on both, so a doubling of the group now costs 32 over the width, not 36. That gives GPT-2 TP 4 in bf16, as it had in int8.
+In four alternated pairs of `samebits train` on the same busy cores, it took 5.8 GiB for 6.8, at 1.09, 1.10, 1.21 and 0.97 times the speed.
+We went no lower. M would save only 6% at TP 4, and [once lost 18% of its speed there](activation-memory.md#why-smaller-models-take-more-than-pytorch).
+
+**PyTorch's memory is still missed on all but S.**
+
 ## A slow host
 
 Each rank times its passes without its waits for weights or ring space. The slowest time a leaf on

@@ -49,3 +49,30 @@ The first guess was far too kind to a delay, because it took CPU time that is of
 accounting, so the table is no check of them. A byte costs 13 ns of a core, not 3.5: these runs gave 14.5, half of it the tunnel's, and 0.2.0's gave 10.8.
 Muon with the update takes twice what its arithmetic would at int8's training rate. Hosts were 96% busy. The 12% for two ranks a core is from
 0.2.0 on 64 hosts. Nothing was fitted to memory.
+
+## A check on 64 hosts
+
+These predictions were written down before the runs' results were known, for equal hosts at the 16 hosts' 8.85 s a row. The 64 hosts turned out to take 8.4 s.
+One run each, of one to twelve timed steps. Errors are of `plan` over the measured mean.
+
+| Spec | Rows | Ranks a host | Measured, s | Predicted | At 8.4 s a row | With each host's rate | That, with half the bytes for a sum |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| bfloat16 tree | 63 | 8 | 20.7 | 18.5, -11% | 17.9, -14% | 18.5, -11% | |
+| the same, which ran on 62 hosts for one step | 180 | 8 | 41.2 | 41.5, +1% | 40.8, -1% | | |
+| integer sums | 63 | 8 | 17.1 | 16.6, -3% | 16.0, -6% | 16.7, -2% | 15.2, -11% |
+| the same | 180 | 8 | not run | 39.4 | 37.7 | 38.2 | 36.9 |
+| with Muon and a delay | 63 | 8 | 13.7 | 13.6, -1% | 13.1, -4% | 13.3, -3% | 12.1, -12% |
+| the same | 180 | 8 | 27.4 | 30.6, +12% | 29.2, +7% | 29.5, +8% | 28.3, +3% |
+| the same, with saves | 63 | 16 | 15.0 | 14.8, -1% | 14.3, -5% | 14.4, -4% | 13.3, -11% |
+
+Every error is within 15%, so **no constant of the step was fitted again.** The tree's three steps at 63 rows took 23.6, 19.2 and 19.4 s.
+
+**Two errors cancel.** With integer sums a host sent 0.74 bytes a parameter, where `plan` said 1.1, and where 16 hosts had sent 1.0. A quantum follows the whole batch's gradient. So where
+rows agree, as synthetic ones do, a host's sum has fewer quanta the more hosts there are. That would also explain why 63 and 180 rows sent alike. But the last column shows that counting the true bytes makes
+three predictions of four worse. We take it that much of the 13 ns is spent for each value and frame, and not for each byte. We have no accounting that separates them, and real text
+may not agree as well, so the 0.7 bytes stay.
+
+**A restart was wrong.** `plan` allowed 3.7 s for it, and these hosts took 25 to 28 s to load, and 5 to 7 s more in the first step. After a load there are no weights to take differences from, so
+the working copies cross each link whole: 4 GB, or 8 with a delay. `plan` now counts that, with no new constant, and says 30 s.
+
+Memory was 0.3 to 1.3 GiB over the median host's in every run. One host of the tree's took 14.8 GiB where `plan` said 13.1, and up to 20.7 with room to move rows.
