@@ -96,7 +96,7 @@ GiB in bf16 on 16 cores. The totals were measured on an idle machine, in three r
 | six layers of 2B | TP 16, 1 row | 12.5 | 10.6 | 1.8 | 6.6 | 2.0 | 1.1 | 1.0 |
 
 The arenas of GPT-2, M and 1B have no holes: each is within 1 MiB of what is live at its fullest moment. GPT-2 and M hold the whole batch at once, where PyTorch holds a half and a quarter of it.
-The two large models already have their smallest layout.
+The two large models already have their smallest layout that doesn't recompute.
 
 Layouts in turn, on 16 vCPUs that other work shared, with a load of up to 50 on 32. That probably overstates the cost of short passes, whose ranks wait for each other more often.
 
