@@ -45,8 +45,18 @@ one run each, on shared cores:
 | SmolLM2-135M | 2,048 | 4 | over 50 | stopped after 75 s, with the import | | |
 | a 1.98B Llama with random weights, told that its host has 31 GiB | 2,048 | 3 | 18 to 62 | 513 s | 952 s | 21.9 GiB |
 
-So the aim of 15 s was met only for short rows. One row of 2,048 tokens is about 3 TFLOP on each side, and a shorter row would check
-another graph than the one that trains. Sixteen idle cores might come near 15 s, but that is a projection.
+A profile found two small wastes. PyTorch's stack traces took 0.65 s of each 4.1 s export, and two copies of the logits about 2.8 s at 2,048 tokens.
+Without them, for SmolLM2-135M and a batch of 8, on cores that were mostly idle when each run began but were not reserved:
+
+| Tokens in a row | 8 cores | Runs | CPU time on 1 core |
+|--:|--:|--:|--:|
+| 128 | 8.4 and 8.9 s | 2 | 15 s |
+| 512 | 8.2 and 11.0 s | 2 | 24 s |
+| 2,048 | 24 to 39 s | 6 | 86 s |
+
+So the aim of 15 s is missed for long rows. At 2,048 tokens PyTorch's own products and attention took about 13 s, our passes 6 s and the export 3 s.
+A shorter row would check another graph than the one that trains. PyTorch's threads suffer most from neighbours: with a load of 50 on 32 cores, before these
+changes, the three took 47, 96 and 98 s.
 
 **False alarms on the way.** Refusing `is_compiling()` in every frame refused Llama, whose kernel wrappers ask it: installed packages are now
 exempt, and the comparison covers them. Exporting a bfloat16 module after its weights were widened gave other nodes. Export leaves fake tensors
