@@ -94,8 +94,9 @@ def memory_of(train, layout, kind):
     return sum(map(estimates.most_memory, estimates.hosts)) - agents, measured
 
 
-def test_only_the_groups_that_span_hosts_go_without_shared_memory():
-    spec = job_of(*llama(seq=256, **SHAPE | {"layers": 8}), batch=5).spec
+@pytest.mark.parametrize(("layers", "most"), [(1, 1.0001), (8, 0.8)])  # One layer has no saving.
+def test_only_the_groups_that_span_hosts_go_without_shared_memory(layers, most):
+    spec = job_of(*llama(seq=256, **SHAPE | {"layers": layers}), batch=5).spec
     mixed = layout_of([4, 7, 1, 1, 7], tp=4)
     hosts = range(len(mixed.ranks))
     sharing = [list(mixed.local_groups_on(host)) for host in hosts]
@@ -109,7 +110,7 @@ def test_only_the_groups_that_span_hosts_go_without_shared_memory():
 
     together = activations(layout_of([4] * 5, tp=4), 0)
     apart = activations(layout_of([1] * 20, tp=4), 0)
-    assert together < 4 * apart
+    assert together < most * 4 * apart
     expected = [together, together + 3 * apart, apart, apart, together + 3 * apart]
     assert [activations(mixed, host) for host in hosts] == expected
 
