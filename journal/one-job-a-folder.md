@@ -24,6 +24,10 @@ Coverage was not measured. What was really there twice:
 - Three forward-only programs, for prediction, scoring and finding targets. `Forward` now gives the values of any nodes.
 - The choice of ranks and hosts, in `replay` and `inspect`, and their options.
 - The lists of public names.
+- The loop that writes a checkpoint's shards. The reference and forks now use the ranks' `Snapshot`.
+
+`Mesh` also carried the machine's load and the pipe to the rank's parent. Those are now in `RankProcess`.
+A second search, by mypy's types, found no unread member in the training, store and cluster code. A base class for the operations along an axis was tried, and made the source 6 lines longer.
 
 These were considered and stay:
 

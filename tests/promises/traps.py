@@ -10,10 +10,10 @@ HOLD = 0.5  # seconds
 
 def lay(folder):
     """A file named after a moment arms its trap. The rank that springs it appends its own id."""
+    from samebits.store.snapshot import Snapshot
     from samebits.training.compute.claimed import ClaimedCompute
     from samebits.training.compute.replica import Replica
     from samebits.zero.sharded_optimizer import ShardedOptimizer
-    from samebits.zero.snapshot import Snapshot
 
     def before(kind, method, moment):
         original, file = getattr(kind, method), Path(folder, moment)

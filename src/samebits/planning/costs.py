@@ -17,12 +17,12 @@ from samebits.runtime.program import activation_bytes
 from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
+from samebits.store.snapshot import shards_at_once
 from samebits.zero import whole_matrices
 from samebits.zero.all_gather import sent_bytes
 from samebits.zero.buckets import Buckets, dense_sizes
 from samebits.zero.integer.memory import accumulator_bytes, local_shapes
 from samebits.zero.sharded_optimizer import state_bytes
-from samebits.zero.snapshot import shards_at_once
 from samebits.zero.summed_gradients import summed_bytes
 from samebits.zero.tree import exponents
 from samebits.zero.tree.owner_sums import pooled_bytes

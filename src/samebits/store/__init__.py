@@ -34,4 +34,4 @@ from samebits.store.retention import retention_for as retention_for
 from samebits.store.retention import save_due as save_due
 from samebits.store.retention import to_retire as to_retire
 from samebits.store.shards import Shard as Shard
-from samebits.store.shards import write_shards as write_shards
+from samebits.store.snapshot import write_shards as write_shards

@@ -234,11 +234,13 @@ def probe(store: Store) -> None:
         )
 
 
-def in_threads(call: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+def in_threads(
+    call: Callable[[Item], Result], items: Sequence[Item], threads: int = THREADS
+) -> list[Result]:
     """`call` on each item, several at a time. No call is still running when this ends."""
     if len(items) < 2:
         return [call(item) for item in items]
-    with ThreadPoolExecutor(min(THREADS, len(items))) as pool:
+    with ThreadPoolExecutor(min(threads, len(items))) as pool:
         return list(pool.map(call, items))
 
 

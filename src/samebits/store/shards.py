@@ -1,7 +1,6 @@
 """Shards: files of blocks, read straight into the caller's own arrays."""
 
 import struct
-import threading
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import Annotated
@@ -11,7 +10,7 @@ from xxhash import xxh3_128
 
 from samebits.errors import Damaged
 from samebits.store.entries import Number, checkpoint_folder
-from samebits.store.files import Buffer, Store, as_bytes, in_threads
+from samebits.store.files import Buffer, Store, as_bytes
 from samebits.store.hashed import CHECKPOINT_FORMAT
 from samebits.system import pages
 
@@ -80,20 +79,6 @@ class Draft:
         if not store.create(shard.name, [self._bytes]):
             check_header(store, shard)  # It can only be this rank's own, after a lost reply.
         return shard
-
-
-def write_shards(
-    store: Store, step: int, generation: int, rank: int, blocks: Blocks
-) -> tuple[Shard, ...]:
-    """Makes one rank's blocks durable. Their arrays must not change until this returns."""
-    parts, copying = cut(blocks), threading.Lock()
-
-    def write(part: int) -> Shard:
-        with copying:  # or they would wait on each other for the interpreter's lock at every block
-            draft = Draft(parts[part])
-        return draft.write(store, step, generation, rank, part)
-
-    return tuple(in_threads(write, range(len(parts))))
 
 
 def cut(blocks: Blocks) -> list[Blocks]:

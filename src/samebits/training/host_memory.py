@@ -4,13 +4,13 @@ from samebits.layout.assignment import BatchAssignment
 from samebits.layout.layout import Layout
 from samebits.runtime.program import PassBytes, activation_bytes
 from samebits.spec import Spec
+from samebits.store.snapshot import upload_slots
 from samebits.system import shared
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.totals import TotalsMemory
 from samebits.zero.integer.memory import IntegerMemory, accumulator_bytes
 from samebits.zero.memory import ZeroMemory
-from samebits.zero.snapshot import upload_slots
 from samebits.zero.summed_gradients import SummedGradients
 from samebits.zero.tree.memory import TreeMemory
 from samebits.zero.whole_matrices import MatrixMemory

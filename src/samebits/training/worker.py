@@ -26,6 +26,7 @@ from samebits.results.non_finite import naming_bad_data
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Turns
 from samebits.store import Manifest, Store, read_blocks
+from samebits.store.snapshot import Snapshot
 from samebits.system import shared
 from samebits.training.compute import ComputeSide
 from samebits.training.compute.assigned import AssignedCompute
@@ -39,7 +40,6 @@ from samebits.training.spot_checks.tally import Tally
 from samebits.training.totals import Totals, TotalsAllReduce, named
 from samebits.zero.all_gather import WeightAllGather
 from samebits.zero.sharded_optimizer import Reader, ShardedOptimizer
-from samebits.zero.snapshot import Snapshot
 from samebits.zero.whole_matrices import WholeMatrices
 
 

@@ -16,7 +16,6 @@ And what those stand on:
     memory             the partition and the weights, which a host's ranks share
     working_copy       those weights, held once for each host, and not for each rank
     differences        new weights in fewer bytes, between machines
-    snapshot           a shard as a checkpoint sees it
 
 The ranks with one `tp_rank` are a data-parallel group.
 """

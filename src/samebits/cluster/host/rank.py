@@ -29,6 +29,7 @@ from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Checkpoint, Store
 from samebits.store.loading import Loading
+from samebits.store.snapshot import Snapshot
 from samebits.system import machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
@@ -39,7 +40,6 @@ from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.worker import Worker, WrongDigest
 from samebits.transport.addresses import Address
 from samebits.transport.mesh import Mesh, PeerLost
-from samebits.zero.snapshot import Snapshot
 
 SAVE, STOP = 1, 2  # the flags that are all-reduced with a step's totals
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats

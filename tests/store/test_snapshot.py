@@ -8,9 +8,9 @@ import pytest
 
 from samebits.errors import Diverged
 from samebits.store import Manifest, Store, read_blocks, read_manifest, shards, write_manifest
+from samebits.store import snapshot as snapshots
 from samebits.store.directory import Directory
-from samebits.zero import snapshot as snapshots
-from samebits.zero.snapshot import SHARDS_A_HOST, Snapshot, upload_slots
+from samebits.store.snapshot import SHARDS_A_HOST, Snapshot, upload_slots
 
 PARTS = 6
 

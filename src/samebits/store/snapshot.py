@@ -1,4 +1,4 @@
-"""A checkpoint's view of a rank's blocks, which takes a copy of them all only if it must.
+"""The writer of checkpoints' shards, for ranks, the reference and forks.
 
 Blocks don't change between one update and the next, so shards are copied from them one at a time,
 as they are written. Only those that are left when the next update comes are copied ahead.
@@ -7,11 +7,10 @@ as they are written. Only those that are left when the next update comes are cop
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
 
-from samebits.store import Shard, Store
-from samebits.store.files import THREADS
-from samebits.store.shards import Blocks, Draft, cut, size_of
+from samebits.store.files import THREADS, Store, in_threads
+from samebits.store.shards import Blocks, Draft, Shard, cut, size_of
 from samebits.system import machine
 from samebits.system.shared import Semaphore
 
@@ -30,9 +29,11 @@ def upload_slots(hosts: int) -> Semaphore:
     return Semaphore(shards_at_once(hosts))
 
 
-def writers(ranks: int) -> int:
-    """How many shards each of a host's `ranks` writes at once."""
-    return min(THREADS, -(-SHARDS_A_HOST // ranks))
+def write_shards(
+    store: Store, step: int, generation: int, rank: int, blocks: Blocks
+) -> tuple[Shard, ...]:
+    """For a lone writer, whose arrays don't change until this returns."""
+    return Snapshot(rank, 1, blocks, lambda: None, nullcontext()).write(store, step, generation)
 
 
 class Snapshot:
@@ -48,7 +49,7 @@ class Snapshot:
         ranks: int,
         blocks: Blocks,
         check: Callable[[], None],
-        slots: Semaphore,
+        slots: AbstractContextManager[None],
         room: int | None = None,
     ) -> None:
         self.stall = 0.0  # seconds that `detach` held training up
@@ -71,8 +72,8 @@ class Snapshot:
                     draft = self._drafts.pop(part)
                 return draft.write(store, step, generation, self._rank, part)
 
-        with ThreadPoolExecutor(writers(self._ranks)) as pool:
-            shards = tuple(pool.map(write_part, range(self._parts)))
+        threads = min(THREADS, -(-SHARDS_A_HOST // self._ranks))
+        shards = tuple(in_threads(write_part, range(self._parts), threads))
         with self._copied:  # so that `stall` is final
             return shards
 
