@@ -66,6 +66,7 @@ One run each, of one to twelve timed steps. Errors are of `plan` over the measur
 | the same, with saves | 63 | 16 | 15.0 | 14.8, -1% | 14.3, -5% | 14.4, -4% | 13.3, -11% |
 
 Every error is within 15%, so **no constant of the step was fitted again.** The tree's three steps at 63 rows took 23.6, 19.2 and 19.4 s.
+The delay's 13.7 and 27.4 leave out second steps. With them the means are 14.4 and 28.4, and the errors at 8.4 s a row are -9% and +3%.
 
 **Two errors cancel.** With integer sums a host sent 0.74 bytes a parameter, where `plan` said 1.1, and where 16 hosts had sent 1.0. A quantum follows the whole batch's gradient. So where
 rows agree, as synthetic ones do, a host's sum has fewer quanta the more hosts there are. That would also explain why 63 and 180 rows sent alike. But the last column shows that counting the true bytes makes
