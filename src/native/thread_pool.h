@@ -16,6 +16,7 @@ enum {
     STEP_ELEMENTS = 1 << 16,
     OFFER_ELEMENTS = 1 << 19,
     STEP_LINES = 64, // a product's step has a multiple of so many rows or columns
+    PACK_STEP_LINES = 128, // and so has packing's: strips of 32 took up to 40% longer
 };
 
 static pthread_key_t scratch_key; // frees a thread's scratch memory when it ends
@@ -56,6 +57,7 @@ static long choose_steps(Part *part, const char *axes, long most) {
     long unit[2], units[2];
     for (int i = 0; i < 2; i++) {
         unit[i] = axes[0] == 'M' ? STEP_LINES : part_unit(axes[i]);
+        if (axes[0] == 'N') unit[i] = PACK_STEP_LINES;
         units[i] = ceil_div(part->size[i], unit[i]);
     }
     part->cut = units[1] > units[0];
