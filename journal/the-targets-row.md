@@ -66,6 +66,38 @@ times as long, so it runs only when the quick placement wastes over 1.5%. Withou
 
 **Flags and spot checks.** A row's flags cover all its columns, and a spot check redoes only some. So it checks the sums, and not the flags.
 
+## Faster quantizing
+
+Packing for int8 takes about a quarter less time, with the same bits. That is about 1% of the row, and too little to show in a pass's wall time.
+
+| | Before | After |
+|---|--:|--:|
+| `experiments/cold_packing.py` on an idle Zen 3 with AVX2, four alternated runs, µs | 4,733 (4,719-4,792) | 3,453 (3,377-3,575) |
+| the same on a busy Zen 5, three runs | 3,151 (3,063-4,476) | 2,416 (2,052-2,512) |
+| `pack` in a pass of three layers at TP 8 on that Zen 5, five runs of `row_time.py`, ms | 49 (48-56) | 40 (37-42) |
+| those whole passes, ms | 1,044 (924-1,123) | 1,011 (890-1,168) |
+
+With the kernels taking turns call by call and no stealing, all the calls of a step of one layer took 0.99 of their processor time, and those of S 0.98.
+Each change by itself, on 11 or 12 operands from main memory, on one core of the busy Zen 5:
+
+| Change | Time, over that without it |
+|---|--:|
+| Asking for the place of the next block's words, one with each word that is stored | 0.67 to 0.95 |
+| Reading bfloat16 where it lies, in both layouts, with no panel in between | 0.84 to 0.95, and 1.18 on one small operand |
+| After those two: asking for the output with PREFETCHW, and for the next leaf's first block | 0.66 to 1.02; the second helps only on short leaves |
+| After those: asking for exactly the input's lines, into the first-level cache | 0.81 to 0.97 |
+| Storing the halves of a word of A from the register, where GCC went through the stack | 0.95 to 0.98 for the transposed ones, and otherwise nothing |
+| Steps of 128 lines for thieves, where they had 32. Timed as separate calls, on five operands | 0.74 to 0.96 |
+
+An earlier try at each of the first two had gained little: 6% for prefetching the panel, and nothing from memory for reading columns in place. We don't know why.
+It matters which block is asked for: the current one, during its own rotation, was as good along lines, but 5 to 25% slower than the next one across them.
+
+**What the bits leave.** In a step of the GPT-2 shape in int8, the output layer is 228 of 446 ms of calls, and in S it is a quarter. It is in bf16, and runs at half the rate of
+the int8 products beside it, as the instructions do. Three times PyTorch would need those steps 28% and 24% shorter. We found nothing of that size that keeps the bits.
+
+**A race.** A thief read whether a part's operand was packed before it had taken any steps, and so sometimes beside the next job's write. A stale value only sized a share that it then failed to take.
+ThreadSanitizer caught it on crowded cores, and the flag is now atomic.
+
 ## What gained nothing
 
 | Tried | Result |
@@ -76,8 +108,11 @@ times as long, so it runs only when the quick placement wastes over 1.5%. Withou
 | blocks of B of 180 to 700 KB; chunks of 700 words; blocks of A of 192 to 512 rows | within 2%; chunks of 352 lost 7% |
 | writing no output at all, which bounds what any epilogue could gain | 1 to 4% of a product |
 | steps of 32 rows for thieves | none |
-| prefetching the panel that a block is quantized into | 6% of packing from memory, so 0.3% of a row, and up to 10% slower on short leaves |
-| rotating bfloat16 columns straight from the operand, with no copy in between | 22% of that packing from the cache, and nothing from memory |
+| PREFETCHW for a tile's output, and its addends into the first level | 7% of a product of depth 256 with an addend, by itself; none in steps |
+| PREFETCHW for the row kernels' outputs; prefetching in `convert` | none |
+| prefetching AdamW's weights and moments | 5 to 17% slower |
+| every prefetch of every kernel into the first level | 0.6 to 0.8% of a step's calls, which is about the noise; it had been slower before |
+| prefetching the panels that bf16 is packed into | 1 to 15% of `pack`, and none of a step |
 | packing a weight inside its product | the same as packing it first |
 | in attention, broadcasts inside the narrow tile's instruction, with an unrolled exp | 18% slower |
 | pinning two ranks to each core | 9% slower without stealing; with it the same, but faster beside many other processes |
@@ -86,6 +121,7 @@ Runs of 64 rows of a packed product cost 1.5 to 5% more than one long run, and r
 
 ## Not built
 
+- **One test of a tile's terms against the cap,** in place of one for each row. Rounding costs a product 2% in all, so that is under 0.5% of a row.
 - **Weights quantized once a step.** They are half of the packing. With three rows a host, that would save under 2% for 3.7 GiB.
 - **Results written straight into the group's memory.** The copies are 1% of a layer.
 - **Strassen's trick on the integers,** which are exact. The sum of two needs nine bits.
