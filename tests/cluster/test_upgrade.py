@@ -1,5 +1,7 @@
 """Hosts of the earlier releases meet today's, and a run is upgraded in the middle."""
 
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -8,7 +10,7 @@ import pytest
 
 import samebits
 from tests import needs
-from tests.cluster.real import CONFIG
+from tests.cluster.real import CONFIG, kill, session
 
 RELEASES = {"0.1.0": "b7f91ac", "0.2.0": "103bcc2"}
 
@@ -55,3 +57,28 @@ def test_an_upgrade_loses_no_step_and_the_old_release_can_change_nothing_after_i
         assert "Upgrade samebits" in run.adopt([*old, "rewind", run.url, *words]).ends_with(2)
     assert files() == before
     assert run.redid_nothing() and not samebits.verify(run.url).problems
+
+
+@pytest.mark.parametrize("version", RELEASES)
+def test_a_run_that_an_old_release_lost_between_saves_resumes_and_replays(run, version, tmp_path):
+    line = ["train", str(CONFIG), "--run", run.url, "--hosts=2", "--ranks=4", "--tp=2"]
+    old = run.adopt([*release(version, tmp_path), *line, "--set=checkpoint.every=1000000"])
+    run.wait(lambda: run.state.step >= 5, "the first steps")
+    old.terminate()  # for its only checkpoint, so that the kill is sure to lose steps
+    old.ends_with(75)
+    saved = run.state.saved
+    old = run.adopt(old.args)
+    run.wait(lambda: run.state.step > saved, "steps after the checkpoint")
+    os.killpg(old.pid, signal.SIGKILL)
+    while pids := session(old.pid):
+        kill(*pids)
+    old.ends_with(-signal.SIGKILL)
+    lost = run.state.step
+    assert 0 < run.state.saved == saved < lost
+
+    run.train(3, 3, "--until", lost + 10).ends_with(0)
+    assert run.state.current.checkpoint.step == saved
+    run.check()
+    replay = samebits.replay(run.url, ranks=2)
+    assert replay.ok and replay.equal == lost + 10
+    assert not samebits.verify(run.url).problems
