@@ -554,7 +554,8 @@ def layouts(history):
 
 
 def ended_with_moved_rows(history):
-    """The generations whose last step divided its batch otherwise than an earlier one did."""
+    """The generations whose rows moved, and had not gone back to even shares by their last step."""
+    layouts_of = {entry["number"]: entry["layout"] for entry in history.logged("generation")}
     splits = defaultdict(list)
     for entry in history.logged("steps"):
         splits[entry["generation"]] += [record.get("rows", []) for record in entry["records"]]
@@ -562,7 +563,17 @@ def ended_with_moved_rows(history):
         generation
         for generation, rows in splits.items()
         if any(each != rows[-1] and sum(each) == sum(rows[-1]) for each in rows)
+        and is_uneven(rows[-1], layouts_of[generation])
     }
+
+
+def is_uneven(rows, layout):
+    """Whether some host has more rows than its replicas' even share, rounded up."""
+    replicas = sum(layout["ranks"]) // layout["tp"]
+    return any(
+        own > math.ceil(sum(rows) * math.ceil(ranks / layout["tp"]) / replicas)
+        for own, ranks in zip(rows, layout["ranks"], strict=True)
+    )
 
 
 def crowded_steps(history):
