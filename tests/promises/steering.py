@@ -89,9 +89,9 @@ class Steering(Storm):
 
     # Amendments
 
-    def _change(self):
-        """One or two keys. The rate always differs from every earlier one."""
-        draw, step = self._choice, self._highest()
+    def _change(self, ahead=0):
+        """One or two keys, to begin so many steps `ahead`. The rate differs from all before it."""
+        draw, step = self._choice, self._highest() + ahead
         others = [
             {},
             {"train.batch": draw([6, 8, 9, 13, 14])},
@@ -125,7 +125,7 @@ class Steering(Storm):
                 step + self._choice(range(2, 40 if way == "soon" else 120)),
             )
         elif way == "withdrawn":
-            self._ask_for(self._change(), "--step", step + 100_000)
+            self._ask_for(self._change(ahead=100_000), "--step", step + 100_000)
             self._until(self._withdraw, "the store to take a withdrawal")
         else:
             for _ in range(1 + (way == "twice")):
