@@ -38,12 +38,17 @@ class Steering(Storm):
 
     def _host(self, role="host", field=None, settings=(), **options):
         """It has any config that the run has had. Or it has none, and so the logged layout."""
-        if role == "host" and self._changes:
+        if role == "host" and self._changes and not self._store_is_out():
             had = [{}, *(keys for _, keys in self._in_force())]
             settings = {k: v for k, v in self._choice(had).items() if "checkpoint" not in k}
             if self._layout is self._logged and self._choice([True, False, False]):
                 settings, options["alone"] = {}, True
         return super()._host(role, field, settings, **options)
+
+    def _store_is_out(self):
+        """This thread is the one that mends it, so it must not wait for the log meanwhile."""
+        failures = sum(each.get("name") == "store" for each in self.events)
+        return failures > sum(each["kind"] == "store mended" for each in self.events)
 
     def _calm(self, least=3):
         super()._calm(least)
