@@ -16,6 +16,7 @@ from tests.promises.storm import Storm
 MOMENTS = ["a pass", "an update", "an evaluation", "a save"]
 WAYS = ["next step", "next step", "soon", "later", "withdrawn", "twice"]
 REFUSED = ["train.delay=2", "train.precision=fp64", "model.layers=3", "optimizer.lr=-1"]
+FAR = 100_000  # steps ahead, for an amendment that is withdrawn: the run never has its config
 
 
 class Steering(Storm):
@@ -39,7 +40,7 @@ class Steering(Storm):
     def _host(self, role="host", field=None, settings=(), **options):
         """It has any config that the run has had. Or it has none, and so the logged layout."""
         if role == "host" and self._changes and not self._store_is_out():
-            had = [{}, *(keys for _, keys in self._in_force())]
+            had = [{}, *(keys for after, keys in self._in_force() if (after or 0) < FAR)]
             settings = {k: v for k, v in self._choice(had).items() if "checkpoint" not in k}
             if self._layout is self._logged and self._choice([True, False, False]):
                 settings, options["alone"] = {}, True
@@ -130,7 +131,7 @@ class Steering(Storm):
                 step + self._choice(range(2, 40 if way == "soon" else 120)),
             )
         elif way == "withdrawn":
-            self._ask_for(self._change(ahead=100_000), "--step", step + 100_000)
+            self._ask_for(self._change(ahead=FAR), "--step", step + FAR)
             self._until(self._withdraw, "the store to take a withdrawal")
         else:
             for _ in range(1 + (way == "twice")):
