@@ -698,6 +698,48 @@ Each resumed with its config and without one, in other layouts, to the bits of i
 | Balancing by whole rows, in place of pipelines | As strict. What went tested only the handing over of layers. |
 | A plan with one slow host within 1.5 times the even one, not 1.1 | Looser than needed. Its compute must now be exactly 4/3, and its step less. |
 
+## The check of 0.3.0
+
+A language model that had written none of the source made this check. Every storm ran the source of `33c4b6f`, "List the frozen runs of 0.3.0", up to four at a time on 32 vCPUs
+with a load of up to about 100. The time-out was 6 s for small jobs and 8 s for large ones. The first two ran before the guard on moved rows was tightened.
+
+| Storm | Store | Seed | Minutes | Faults | Generations | Steps | Result |
+|---|---|--:|--:|--:|--:|--:|---|
+| `--steering --large late` | directory | 2501 | 5 | 124 | 83 | 3,313 | **failed**: the first error below |
+| `--large uneven` | directory | 2502 | 5 | 66 | 40 | 813 | passed |
+| plain, masked Llama | directory | 2510 | 2 | 51 | 26 | 1,622 | passed |
+| plain, tied Llama | bucket | 2511 | 2 | 42 | 28 | 1,180 | passed |
+| plain, GPT-2 | ext4 | 2512 | 2 | 45 | 21 | 2,685 | passed |
+| `--steering --large late` | bucket | 2520 | 5 |  |  |  | **failed**, with no record: the second error |
+| the same, after that was mended | bucket | 2520 | 5 | 107 | 74 | 3,201 | **failed**: the third error |
+| `--wrong` | directory | 2530 | 5 | 105 | 109 | 1,920 | passed, with 28 voids |
+| `--large uneven` | bucket | 2540 | 5 | 49 | 28 | 1,392 | passed |
+| `--large recipes` | bucket | 2550 | 5 | 62 | 46 | 1,990 | passed |
+| `--troubles` | ext4 | 2560 | 5 | 77 | 52 | 4,076 | passed |
+| `--large claimed` | ext4 | 2570 | 5 | 87 | 47 | 2,134 | passed |
+| `--large late` | directory | 2580 | 5 | 78 | 44 | 2,439 | passed |
+| `--steering --large claimed` | directory | 2590 | 4 | 87 | 53 | 2,381 | passed |
+| `--wrong --large late` | bucket | 2600 | 4 | 58 | 85 | 1,091 | passed, with 28 voids |
+| `--large heavy` | ext4 | 2610 | 4 | 59 | 30 | 203 | passed |
+| `--steering --large late`, after all three | bucket | 2620 | 3 | 64 | 56 | 2,890 | passed |
+| all | | | | 1,161 | 822 | 33,330 | |
+
+No record has a wrong bit that outlasted a void, a lost step or a lost save. The longest calm took 36 s, in which the others trained and a host sat out its quarantine.
+All three failures were errors of the steering storm. Each was mended in the storm, and no check was relaxed, so the two records still fail, with one complaint each.
+
+| The storm | What samebits did |
+|---|---|
+| asked to skip step 2,881 in an amendment from step 102,581 | It refused. Its advice, to rewind, doesn't fit a step that is still to come. |
+| read the log of a MinIO that it had stopped, on the thread that was to wake it | It gave up after 30 s. |
+| gave a host the config of an amendment, and withdrew that before it began | It refused that host alone, with code 2: the run never had that config. |
+
+**The guard on moved rows was too loose.** It also counted a generation whose rows had gone back to even shares. Its last step must now have a host above its even share.
+That leaves 10 of seed 2502's 26 generations, and seed 2540 has 5.
+
+**Old runs.** `test_upgrade.py` stopped the old releases' hosts gently, and replayed nothing. It now also kills a run of each between saves, resumes it and replays it.
+Apart from that, three runs of `b7f91ac` and five of `103bcc2` were killed between steps 61 and 75 of 200, with step 50 saved. They had four models, fp32, bf16 and int8.
+Each resumed with its config and without one, in two other layouts, to the digests, losses and norms of its own release's reference. Each then passed `verify`, `replay` and `replay --plain`.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
