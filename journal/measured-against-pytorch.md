@@ -3,7 +3,23 @@
 [The benchmarks](benchmarks-of-0.2.0.md#training-on-one-machine) have the current table and the method.
 [where-the-time-goes.md](where-the-time-goes.md) shows what is left.
 
-## This version on Zen 5
+## Release 0.3.0 on Zen 5
+
+The comparison ran twice on 16 of a machine's 32 vCPUs, two hours apart. [The benchmarks](../docs/benchmarks.md#one-host-against-pytorch) have the second, of the final source, except for billion, which ran only in the first.
+This is the first. It predates the faster quantizing and gpt2's smaller layout in bf16, and a build ran on other cores during layers.
+
+| Job | PyTorch | Ours, bf16 | Ours, int8 | Times PyTorch: bf16, int8 | GiB: PyTorch, bf16, int8 |
+|---|--:|--:|--:|--:|--:|
+| S | 48,785 (44,291-49,494) | 90,781 (87,554-90,791) | 111,247 (105,308-122,513) | 1.86, 2.28 | 5.5, 1.3, 1.7 |
+| M | 2,861 (2,682-2,994) | 5,500 (5,161-5,551) | 7,421 (7,252-7,562) | 1.92, 2.59 | 4.8, 10.7, 10.7 |
+| gpt2 | 3,740 (3,342-3,824) | 5,604 (5,594-5,982) | 8,058 (7,947-8,777) | 1.50, 2.15 | 3.8, 6.8, 5.8 |
+| layers | 716 (675-768) | 1,007 (996-1,054) | 1,261 (1,229-1,294) | 1.41, 1.76 | 10.6, 12.5, 12.5 |
+| billion | 348 (341-365) | 527 (525-543) | 747 (731-755) | 1.51, 2.14 | 21.8, 23.2, 23.3 |
+
+**Three times in int8 is missed on every shape,** and twice in bf16 is met only on M, in one of the two. The ratios are about those of 0.2.0 below, and they move by up to a fifth between the two comparisons.
+S in bf16 fell by 12%, so we alternated the two sources: 83.5, 87.6 and 79.6 thousand tokens/s before, and 85.2, 87.1 and 77.1 after. That fall was the machine's.
+
+## Release 0.2.0 on Zen 5
 
 All of this ran on 16 of a machine's 32 vCPUs, with tests on the others throughout.
 

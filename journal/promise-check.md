@@ -733,6 +733,9 @@ All three failures were errors of the steering storm. Each was mended in the sto
 | read the log of a MinIO that it had stopped, on the thread that was to wake it | It gave up after 30 s. |
 | gave a host the config of an amendment, and withdrew that before it began | It refused that host alone, with code 2: the run never had that config. |
 
+A second model read these changes, and agreed that samebits was right each time and that no check is weaker. The storm now tries two things less, though: a host that starts during an outage of the store
+always has the first config, and no host holds the config of an amendment that is then withdrawn.
+
 **The guard on moved rows was too loose.** It also counted a generation whose rows had gone back to even shares. Its last step must now have a host above its even share.
 That leaves 10 of seed 2502's 26 generations, and seed 2540 has 5.
 
