@@ -68,17 +68,21 @@ def holds(read, stored):
     return read == stored
 
 
-@pytest.mark.parametrize("name", RUNS)
-def test_it_opens_whole(name):
-    run = STORED / name
+def assert_opens_whole(run):
     files = sorted(run.glob("log/*/*.json"))
     for record, file in zip(RunLog(open_store(run)).history(), files, strict=True):
         stored = msgspec.json.decode(file.read_bytes())
         del stored["format"]
         assert holds(msgspec.json.decode(msgspec.json.encode(record)), stored), file
     assert samebits.verify(run).ok
+    assert run.with_suffix(".txt").read_text().startswith(steps_of(run))
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_it_opens_whole(name):
+    run = STORED / name
+    assert_opens_whole(run)
     assert samebits.status(run).checkpoints == RUNS[name][1]
-    assert (STORED / f"{name}.txt").read_text().startswith(steps_of(run))
 
 
 @pytest.mark.parametrize("name", RUNS)

@@ -2,14 +2,12 @@
 
 import shutil
 
-import msgspec
 import pytest
 
 import samebits
 from samebits.arithmetic import kernels
-from samebits.store import RunLog, open_store
 from tests.frozen.later_runs import steps_of
-from tests.frozen.test_later_runs import holds
+from tests.frozen.test_later_runs import assert_opens_whole
 from tests.frozen.third_release import STORED, replay, resume
 
 STEPS = {"integer": 20, "delayed": 36, "weighted": 7}
@@ -18,14 +16,8 @@ STEPS = {"integer": 20, "delayed": 36, "weighted": 7}
 @pytest.mark.parametrize("name", STEPS)
 def test_it_opens_whole(name):
     run = STORED / name
-    files = sorted(run.glob("log/*/*.json"))
-    for record, file in zip(RunLog(open_store(run)).history(), files, strict=True):
-        stored = msgspec.json.decode(file.read_bytes())
-        del stored["format"]
-        assert holds(msgspec.json.decode(msgspec.json.encode(record)), stored), file
-    assert samebits.verify(run).ok
+    assert_opens_whole(run)
     assert len(samebits.committed_steps(run)) == STEPS[name]
-    assert (STORED / f"{name}.txt").read_text().startswith(steps_of(run))
 
 
 @pytest.mark.parametrize("name", STEPS)
