@@ -1,3 +1,5 @@
+import errno
+import fcntl
 import os
 
 import pytest
@@ -21,3 +23,75 @@ def test_only_a_regular_file_is_ever_replaced(tmp_path, kind):
         with pytest.raises(Refused, match="not a regular file"):
             samebits.prepare(text, out, overwrite=True)
     assert os.path.samestat(out.lstat(), before)
+
+
+def files_in(folder, hidden=True):
+    paths = [path for path in folder.iterdir() if hidden or not path.name.startswith(".")]
+    return {path.name: path.read_bytes() for path in paths}
+
+
+@pytest.fixture
+def texts(tmp_path):
+    (tmp_path / "old.txt").write_text("old words")
+    (tmp_path / "new.txt").write_text("others")
+    return tmp_path / "old.txt", tmp_path / "new.txt"
+
+
+@pytest.mark.parametrize("failing", range(3))
+def test_a_failed_prepare_leaves_all_the_earlier_files(tmp_path, texts, monkeypatch, failing):
+    out = tmp_path / "out/t.npy"
+    samebits.prepare(texts[0], out, seq=16, pack=True)
+    before, calls = files_in(out.parent), iter(range(3))
+
+    def fsync(file):
+        if next(calls) == failing:
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    with pytest.raises(Refused, match="quota"):
+        samebits.prepare(texts[1], out, seq=16, pack=True, overwrite=True)
+    assert files_in(out.parent) == before
+
+
+def test_no_moment_shows_tokens_beside_other_files_than_their_own(tmp_path, texts, monkeypatch):
+    out = tmp_path / "out/t.npy"
+    samebits.prepare(texts[0], out, seq=16, pack=True)
+    moments, replace = [files_in(out.parent)], os.replace
+
+    def watched(source, target):
+        replace(source, target)
+        moments.append(files_in(out.parent, hidden=False))
+
+    monkeypatch.setattr(os, "replace", watched)
+    samebits.prepare(texts[1], out, seq=16, overwrite=True)
+    assert [files for files in moments if "t.npy" in files] == [moments[0], files_in(out.parent)]
+
+
+def test_plain_tokens_never_stand_beside_an_earlier_mask(tmp_path, texts):
+    out = tmp_path / "out/t.npy"
+    samebits.prepare(texts[0], out, seq=16, pack=True)
+    out.unlink()
+    with pytest.raises(Refused, match=r"t\.mask\.npy exists"):
+        samebits.prepare(texts[1], out)
+    samebits.prepare(texts[1], out, overwrite=True)
+    assert list(files_in(out.parent)) == ["t.npy"]
+
+
+@pytest.mark.parametrize(("first", "second"), [(16, 16), (16, None), (None, 16)])
+def test_two_outputs_never_share_a_mask(tmp_path, texts, first, second):
+    out = tmp_path / "out"
+    samebits.prepare(texts[0], out / "c.train", seq=first)
+    before = files_in(out)
+    with pytest.raises(Refused, match=r"would share c\.mask\.npy .* c\.val\.npy"):
+        samebits.prepare(texts[1], out / "c.val", seq=second, overwrite=True)
+    samebits.prepare(texts[1], out / "c.val.npy", seq=second)
+    assert before.items() <= files_in(out).items()
+
+
+def test_a_killed_commands_partial_file_goes_and_a_live_ones_stays(tmp_path, texts):
+    killed, live = tmp_path / ".t.npy.0.partial", tmp_path / ".t.npy.00.partial"
+    killed.write_bytes(b"half")
+    with live.open("wb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        samebits.prepare(texts[0], tmp_path / "t.npy")
+    assert live.exists() and not killed.exists()

@@ -1,10 +1,11 @@
 """Files that a user names. A failure names the file, and output appears whole or not at all."""
 
 import errno
+import fcntl
 import os
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -61,24 +62,94 @@ def read_text(path: Path, most_mib: int) -> str:
         raise Refused(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
 
 
+class Output:
+    """The files of one output. None takes its name until all are complete and on the disk."""
+
+    def __init__(self, stack: ExitStack) -> None:
+        self._stack = stack
+        self._files: dict[Path, BinaryIO] = {}
+        self._outdated: list[Path] = []
+
+    def open(self, path: Path) -> BinaryIO:
+        _require_plain(path)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        _remove_abandoned(path)
+        partial = _hidden(path, "partial")
+        self._stack.callback(_discard, partial)
+        file = self._stack.enter_context(partial.open("wb", buffering=1 << 20))
+        with suppress(OSError):  # Some file systems have no locks.
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        self._files[path] = file
+        return file
+
+    def remove(self, path: Path) -> None:
+        """Names a file of the earlier output, which goes when the new files come."""
+        self._outdated.append(path)
+
+    def commit(self, main: Path) -> None:
+        for file in self._files.values():
+            file.flush()
+            os.fsync(file.fileno())
+        others = [path for path in dict.fromkeys([*self._files, *self._outdated]) if path != main]
+        if not others:
+            _hidden(main, "partial").replace(main)
+            return
+        # Old and new files are never side by side, and the main one is there only with all of its
+        # own. So not even a kill between two renames leaves what a reader would take for whole.
+        earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
+        moves = [(path, _hidden(path, "old")) for path in earlier]
+        moves += [(_hidden(path, "partial"), path) for path in others if path in self._files]
+        moves.append((_hidden(main, "partial"), main))
+        with ExitStack() as undo:
+            for source, target in moves:
+                source.replace(target)
+                undo.callback(target.replace, source)
+            undo.pop_all()
+        for path in earlier:
+            _discard(_hidden(path, "old"))
+
+
+@contextmanager
+def whole_output(main: Path) -> Iterator[Output]:
+    """An output that replaces the earlier one at the block's end, or on any failure leaves it.
+
+    `main` is the file without which no reader takes the others.
+    """
+    try:
+        with ExitStack() as stack:
+            output = Output(stack)
+            yield output
+            output.commit(main)
+    except OSError as error:
+        kind = Unavailable if error.errno in _PASSING else Refused
+        raise kind(f"Can't write {main}: {error.strerror or error}.") from None
+
+
 @contextmanager
 def written(path: Path) -> Iterator[BinaryIO]:
     """A file to write, which takes the name `path` once it is complete and on the disk."""
     path = destination(path)
-    partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
-    try:
-        _require_plain(path)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with partial.open("wb", buffering=1 << 20) as file:
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-        partial.replace(path)
-    except OSError as error:
-        raise Refused(f"Can't write {path}: {error.strerror or error}.") from None
-    finally:
-        with suppress(OSError):
-            partial.unlink()
+    with whole_output(path) as output:
+        yield output.open(path)
+
+
+def _hidden(path: Path, suffix: str) -> Path:
+    return path.with_name(f".{path.name}.{os.getpid()}.{suffix}")
+
+
+def _discard(path: Path) -> None:
+    with suppress(OSError):
+        path.unlink()
+
+
+def _remove_abandoned(path: Path) -> None:
+    """Removes what killed commands had written of `path`. A live one holds a lock on its file."""
+    name = re.compile(rf"\.{re.escape(path.name)}\.\d+\.partial")
+    for partial in path.parent.glob(".*.partial"):
+        if name.fullmatch(partial.name):
+            with suppress(OSError), partial.open("r+b") as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                partial.unlink()
 
 
 def _require_plain(path: Path) -> None:

@@ -13,7 +13,7 @@ from samebits.audit.receipts import Replay, read_receipt
 from samebits.audit.status import Run
 from samebits.errors import Refused
 from samebits.text import printable
-from samebits.userfiles import destination, opened, written
+from samebits.userfiles import destination, opened, whole_output
 
 _PAGE_MARK = re.compile(rb"<!doctype html>\n<html .*? \xc2\xb7 samebits</title>", re.DOTALL)
 _JSON_MARK = re.compile(rb'\{"url":".*?","written":[\d.]+,"store_format":')
@@ -50,9 +50,9 @@ def report(
     ]
     facts = gather(run, head, named, checkpoints)
     if page:
-        with written(page) as html, written(page.with_suffix(".json")) as json:
-            html.write(render(facts).encode())
-            json.write(msgspec.json.encode(facts) + b"\n")
+        with whole_output(page) as output:
+            output.open(page).write(render(facts).encode())
+            output.open(page.with_suffix(".json")).write(msgspec.json.encode(facts) + b"\n")
     return facts
 
 

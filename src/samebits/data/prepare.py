@@ -1,5 +1,6 @@
 """Turns text and chats into a token file, streaming."""
 
+import glob
 import os
 from bisect import bisect_left, insort
 from collections.abc import Callable, Iterable, Iterator
@@ -18,7 +19,7 @@ from samebits.data.encoding import TokenPiece, joined, pieces
 from samebits.data.formats import Paths, documents_beside, find, mask_beside
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
-from samebits.userfiles import destination, written
+from samebits.userfiles import destination, opened, whole_output
 
 MAX_SEQ = 1 << 24
 _NAMED = 10  # of the bad lines that are skipped
@@ -111,11 +112,17 @@ def prepare(
         )
         first = list(islice(stream, 1))
         masked = seq or prompt_field or any(piece.chat for piece in first)
-        mask = require_free(mask_beside(out)) if masked else None
-        firsts = require_free(documents_beside(out)) if pack else None
+        mask = mask_beside(out) if masked else None
+        firsts = documents_beside(out) if pack else None
+        output = stack.enter_context(whole_output(out))
+        # Those of earlier tokens would be taken for those of the new ones.
+        for path in (mask_beside(out), documents_beside(out)):
+            if path in (mask, firsts) or path.exists():
+                _require_unshared(out, path)
+                output.remove(require_free(path))
         types = np.min_scalar_type(encoder.vocab - 1), np.dtype(bool), np.dtype(bool)
         writers = [
-            stack.enter_context(_npy_writer(path, dtype, seq)) if path else None
+            stack.enter_context(_npy_writer(output.open(path), dtype, seq)) if path else None
             for path, dtype in zip((out, mask, firsts), types, strict=True)
         ]
         whole = chain(first, stream)
@@ -129,11 +136,23 @@ def prepare(
         if not tokens:
             why = f" All {skipped:,} lines were bad: {problems[0]}" if skipped else ""
             raise Refused(f"There is no text in {', '.join(map(str, paths[:3]))}.{why}")
-    if overwrite and not pack:  # They would be taken for those of the new tokens.
-        documents_beside(out).unlink(missing_ok=True)
     if on_progress:
         on_progress(total, total)
     return Prepared(out, mask, encoder.vocab, documents, tokens, cut, skipped, tuple(problems))
+
+
+def _require_unshared(out: Path, beside: Path) -> None:
+    """The files beside tokens are named by the stem, which `c.train` and `c.val` have in common."""
+    for other in out.parent.glob(f"{glob.escape(out.stem)}*"):
+        if other == out or other.stem != out.stem or not other.is_file():
+            continue
+        with opened(other) as file:
+            has_tokens = file.read(len(npy.MAGIC_PREFIX)) == npy.MAGIC_PREFIX
+        if has_tokens:
+            raise Refused(
+                f"{out} would share {beside.name} with {other}. Choose a name that differs "
+                f"before its last dot, such as {out.name}.npy."
+            )
 
 
 def _write(row: list[TokenPiece], seq: int | None, *writers: _Write | None) -> None:
@@ -173,11 +192,11 @@ def _documents(stream: Iterable[TokenPiece], most: int) -> Iterator[TokenPiece]:
 
 
 @contextmanager
-def _npy_writer(path: Path, dtype: np.dtype[Any], seq: int | None) -> Iterator[_Write]:
+def _npy_writer(file: BinaryIO, dtype: np.dtype[Any], seq: int | None) -> Iterator[_Write]:
     """Gives a function that appends values to the file, which is flat or has rows for `seq`."""
     row_shape = (seq + 1,) if seq else ()
 
-    def write_header(file: BinaryIO, rows: int) -> None:
+    def write_header(rows: int) -> None:
         # NumPy pads a header so that its first axis can grow in place.
         header = {"descr": dtype.str, "fortran_order": False, "shape": (rows, *row_shape)}
         npy.write_array_header_1_0(file, header)
@@ -185,10 +204,9 @@ def _npy_writer(path: Path, dtype: np.dtype[Any], seq: int | None) -> Iterator[_
     def append(values: NDArray[Any]) -> None:
         file.write(values.astype(dtype).data)
 
-    with written(path) as file:
-        write_header(file, 0)
-        first = file.tell()
-        yield append
-        count = (file.tell() - first) // dtype.itemsize
-        file.seek(0)
-        write_header(file, count // row_shape[0] if row_shape else count)
+    write_header(0)
+    first = file.tell()
+    yield append
+    count = (file.tell() - first) // dtype.itemsize
+    file.seek(0)
+    write_header(count // row_shape[0] if row_shape else count)

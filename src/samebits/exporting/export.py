@@ -1,8 +1,7 @@
 """Writes a checkpoint's weights as a folder that transformers loads, or as plain safetensors."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -11,9 +10,10 @@ from blake3 import blake3
 from samebits import job as jobs
 from samebits.config import Table
 from samebits.data import hub
-from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer
-from samebits.errors import Refused, SamebitsError
+from samebits.data.tokenizer import TokenizerName
+from samebits.errors import Refused
 from samebits.exporting.contents import ExportContents, contents_of
+from samebits.exporting.destination import published_folder, require_free
 from samebits.exporting.provenance import Provenance, Step
 from samebits.models import LanguageModel
 from samebits.models.gpt2 import GPT2
@@ -22,7 +22,7 @@ from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import WEIGHTS
 from samebits.store import open_store
 from samebits.trained_model.model import Trained
-from samebits.userfiles import destination, expanded, written
+from samebits.userfiles import destination, expanded, whole_output
 
 
 class Exported(msgspec.Struct, frozen=True):
@@ -58,52 +58,41 @@ def export(
     is_config = expanded(run).is_file()
     checkpoints = _checkpoints(run, step, average)
     trained = checkpoints[-1]
-    _require_free(out, trained, overwrite)
+    require_free(out, checkpoints, overwrite)
     notes: list[str] = []
     contents = contents_of(checkpoints, adapter, notes)
     contents, extras = _files_beside(contents, trained, adapter, dtype, tokenizer, notes)
-    weights, hasher = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS, blake3()
-    with written(out / weights) as file:
+    weights = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS
+    # transformers and PEFT take a folder without its config for no model at all.
+    main = next(
+        (name for name in (folder.CONFIG, folder.ADAPTER_CONFIG) if name in extras), weights
+    )
+    hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
+    with whole_output(out / main) as output:
+        file, hasher = output.open(out / weights), blake3()
         for piece in contents.encoded(dtype, on_progress):
             file.write(piece)
             hasher.update(piece)
-        # Only now that the new weights are whole, but before they take the old ones' place.
-        other = out / (WEIGHTS if adapter else folder.ADAPTER_WEIGHTS)
-        old = folder.model_files(out) + ([other] if other.is_file() else [])
-        for path in old:
-            path.unlink()
-    hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
-    provenance = Provenance(
-        run=None if is_config else open_store(trained.name).url,
-        spec=trained.spec,
-        steps=tuple(Step(each.step or 0, each.digest) for each in checkpoints),
-        dtype=dtype,
-        adapter=adapter,
-        files={weights: hasher.hexdigest()} | hashes,
-        by_inputs=contents.by_inputs,
-    )
-    # The config goes last: transformers takes a folder without it for no model at all.
-    extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
-    if gone := [name for path in old if (name := path.relative_to(out).as_posix()) not in extras]:
-        notes.append(f"Removed the earlier model's {', '.join(gone)}.")
-    for name, content in extras.items():
-        with written(out / name) as file:
-            file.write(content)
-    files = tuple(out / name for name in (weights, *extras))
+        provenance = Provenance(
+            run=None if is_config else open_store(trained.name).url,
+            spec=trained.spec,
+            steps=tuple(Step(each.step or 0, each.digest) for each in checkpoints),
+            dtype=dtype,
+            adapter=adapter,
+            files={weights: hasher.hexdigest()} | hashes,
+            by_inputs=contents.by_inputs,
+        )
+        extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
+        for name, content in extras.items():
+            output.open(out / name).write(content)
+        files = tuple(out / name for name in (weights, *extras))
+        outdated = [path for path in folder.model_files(out) if path not in files]
+        for path in outdated:
+            output.remove(path)
+    if outdated:
+        names = ", ".join(path.relative_to(out).as_posix() for path in outdated)
+        notes.append(f"Removed the earlier model's {names}.")
     return Exported(trained.step or 0, files, tuple(notes))
-
-
-def _require_free(out: Path, trained: Trained, overwrite: bool) -> None:
-    if out.exists() and not out.is_dir():
-        raise Refused(f"{out} is a file. Name a folder to export to.")
-    if not overwrite and any(not path.name.startswith(".") for path in out.glob("*")):
-        raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
-    for what, place in _inputs(trained) if out.exists() else ():
-        if place.exists() and place.samefile(out):
-            raise Refused(
-                f"{out} holds the run's {what}, which a resume or a replay needs unchanged. "
-                "Export to another folder."
-            )
 
 
 def _files_beside(
@@ -149,27 +138,6 @@ def _checkpoints(
     return [Trained.at_start(expanded(run), job.draft, job.sources, job.weights)]
 
 
-def _inputs(trained: Trained) -> Iterator[tuple[str, Path]]:
-    """The folders that the run reads its starting weights and its tokenizer from."""
-    with suppress(SamebitsError):  # What is out of reach is not in the way.
-        if source := _source_folder(trained):
-            paths = [*source.glob("*.safetensors"), *folder.model_files(source)]
-            yield "starting weights", source
-            yield from (("starting weights", path.resolve().parent) for path in paths)
-    with suppress(SamebitsError):
-        if (named := trained.tokenizer) and named.source != BYTES:
-            found = find_tokenizer(named.source, named.revision)
-            yield from (("tokenizer", path.parent) for path in (found, found.resolve()))
-
-
-def _source_folder(trained: Trained) -> Path | None:
-    table = trained.sources.get("model", {})
-    if not (name := table.get("pretrained")):
-        return None
-    revision = hub.pinned(name, table.get("revision"), table.get("commits", {}))
-    return hub.fetch(name, [folder.CONFIG], revision)
-
-
 def _tokenizer_files(
     trained: Trained, chosen: str | os.PathLike[str] | None, config: Table, notes: list[str]
 ) -> folder.TokenizerFiles | None:
@@ -178,7 +146,7 @@ def _tokenizer_files(
         return None
     try:
         return folder.tokenizer_files(named, config["model_type"], config.get("vocab_size", 0))
-    except SamebitsError as error:
+    except Refused as error:
         if chosen:
             raise
         notes.append(f"The tokenizer is left out. {error}")
@@ -191,9 +159,9 @@ def _describe(
     """The keys of `config.json`, and the tokenizer's files by name."""
     original: Table = {}
     try:
-        if source := _source_folder(trained):
+        if source := published_folder(trained.sources.get("model", {})):
             original = hub.read_json(source / folder.CONFIG)
-    except SamebitsError as error:
+    except Refused as error:
         notes.append(f"The published model's context length is left out. {error}")
     published = original.get("model_type")
     kind = "gpt2" if isinstance(model, GPT2) else llama.family_of(model.config, published)

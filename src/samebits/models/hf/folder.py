@@ -29,7 +29,9 @@ _TOKENIZER_CONFIG = "tokenizer_config.json"
 # What a folder can hold that transformers, or a server, would take for part of the model.
 _OF_A_MODEL = (
     *(CONFIG, *hub.TOKENIZER_FILES, "tekken.json", ADAPTER_CONFIG, PROVENANCE),
-    *("model.safetensors.index.json", "model-*-of-*.safetensors"),
+    *("model.safetensors", "model.safetensors.index.json", "model-*-of-*.safetensors"),
+    *("pytorch_model.bin", "pytorch_model.bin.index.json", "pytorch_model-*-of-*.bin"),
+    *(ADAPTER_WEIGHTS, "adapter_model.bin"),
 )
 
 
@@ -42,7 +44,7 @@ class TokenizerFiles(NamedTuple):
 
 
 def model_files(folder: Path) -> list[Path]:
-    """The files in `folder` that describe a model, `config.json` first."""
+    """The files in `folder` that hold or describe a model, `config.json` first."""
     return [path for pattern in _OF_A_MODEL for path in folder.glob(pattern) if not path.is_dir()]
 
 

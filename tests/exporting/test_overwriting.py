@@ -1,0 +1,78 @@
+"""An export replaces the earlier model whole or not at all, and never the run's own inputs."""
+
+import errno
+import os
+
+import pytest
+
+import samebits
+from samebits import export
+from samebits.errors import Refused, Unavailable
+from tests import needs
+from tests.data.test_pinned_sources import FIRST, NAME, config, hub  # noqa: F401
+from tests.data.tokenizers import byte_level
+from tests.exporting.test_exported_folders import MODELS, trained
+from tests.exporting.test_exporting import contents
+
+
+@pytest.mark.parametrize("named", ["base", "base/model.safetensors", "link.safetensors"])
+def test_overwrite_spares_the_folder_of_model_weights(tmp_path, named):
+    export(trained(tmp_path, "llama"), base := tmp_path / "base")
+    (tmp_path / "link.safetensors").symlink_to("base/model.safetensors")
+    path = config(tmp_path, f'{MODELS["llama"]}weights = "{named}"\n')
+    samebits.train_reference(path, tmp_path / "run")
+    before = contents(base)
+    with pytest.raises(Refused, match="holds the run's starting weights"):
+        export(tmp_path / "run", base, overwrite=True)
+    assert contents(base) == before
+
+
+def test_overwrite_takes_a_folder_whose_weights_file_it_leaves_alone(tmp_path):
+    export(trained(tmp_path, "llama"), base := tmp_path / "base")
+    start = (base / "model.safetensors").rename(base / "start.safetensors").read_bytes()
+    path = config(tmp_path, f'{MODELS["llama"]}weights = "base/start.safetensors"\n')
+    samebits.train_reference(path, tmp_path / "run")
+    assert export(tmp_path / "run", base, overwrite=True).step == 4
+    assert (base / "start.safetensors").read_bytes() == start
+
+
+@pytest.mark.parametrize("call", ["fsync", "replace"])
+def test_a_failure_at_any_point_leaves_the_earlier_model(tmp_path, monkeypatch, call):
+    byte_level(tmp_path / "tokenizer")
+    export(trained(tmp_path, "gpt2", "tokenizer"), out := tmp_path / "out")
+    (out / "pytorch_model.bin").write_bytes(b"older weights")
+    run, before, real = trained(tmp_path, "llama"), contents(out), getattr(os, call)
+    for failing in range(100):
+        calls = iter(range(100))
+
+        def fail_once(*arguments, calls=calls, failing=failing):
+            if next(calls) == failing:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            return real(*arguments)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(os, call, fail_once)
+            try:
+                export(run, out, overwrite=True)
+                break
+            except Refused:
+                assert contents(out) == before
+    export(run, tmp_path / "fresh")
+    assert failing > 3 and contents(out) == contents(tmp_path / "fresh")
+
+
+@pytest.mark.parametrize("lost", ["weights", "tokenizer"])
+def test_an_outage_of_the_hub_gives_no_lesser_export(tmp_path, hub, monkeypatch, lost):  # noqa: F811
+    hub("main", FIRST)
+    if lost == "weights":
+        path = config(tmp_path, f'pretrained = "{NAME}"\n', 'tokenizer = "bytes"\n')
+    else:
+        path = config(tmp_path, MODELS["llama"], f'tokenizer = "{NAME}"\n')
+    samebits.train_reference(path, tmp_path / "run")
+    export(tmp_path / "run", out := tmp_path / "out")
+    before = contents(out)
+    constants = needs.module("huggingface_hub.constants")
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "empty"))
+    with pytest.raises(Unavailable):
+        export(tmp_path / "run", out, overwrite=True)
+    assert contents(out) == before
