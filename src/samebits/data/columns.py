@@ -13,9 +13,12 @@ _ROWS = 256
 
 
 def rows(
-    file: BinaryIO, path: Path, needed: Sequence[str], optional: Sequence[str]
+    file: BinaryIO, path: Path, needed: Sequence[str], optional: Sequence[str], new: bool
 ) -> Iterator[Found]:
-    """Each row, with the `needed` columns and those `optional` ones that the file has."""
+    """Each row, with the `needed` columns and those `optional` ones that the file has.
+
+    A `new` stream must end with its end mark, and with nothing after that.
+    """
     arrow, number = hub.extra("pyarrow"), 0
 
     def chosen(names: list[str]) -> list[str]:
@@ -40,6 +43,8 @@ def rows(
             table = arrow.ipc.open_file(file) if whole else arrow.ipc.open_stream(file)
             names = chosen(table.schema.names)
             batches = map(table.get_batch, range(table.num_record_batches)) if whole else table
+            if new and not whole:
+                batches = _to_the_end_mark(batches, file, path)
         for batch in batches:
             for first in range(0, len(batch), _ROWS):
                 for record in _records(batch.select(names).slice(first, _ROWS)):
@@ -47,6 +52,18 @@ def rows(
                     yield where, record or Refused(f"{where} is not UTF-8 text.")
     except (arrow.ArrowException, OSError) as error:
         raise Refused(f"{path} is damaged, or is not Parquet or Arrow: {error}".strip()) from None
+
+
+def _to_the_end_mark(batches: Iterator[Any], file: BinaryIO, path: Path) -> Iterator[Any]:
+    """pyarrow takes the end of a file for the end of its stream, and stops at a first end mark."""
+    read = file.tell()
+    for batch in batches:
+        read = file.tell()
+        yield batch
+    if file.tell() == read:
+        raise Refused(f"{path} is cut short: its Arrow stream has no end. Write or copy it again.")
+    if file.read(1):
+        raise Refused(f"{path} goes on after its Arrow stream. Keep each stream in its own file.")
 
 
 def _records(batch: Any) -> list[dict[str, object] | None]:

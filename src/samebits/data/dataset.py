@@ -28,6 +28,7 @@ class Dataset(ABC):
 
     fields: Mapping[str, Field]
     paths: Sequence[File] = ()  # of the token files that it reads
+    masks: Sequence[tuple[File, File]] = ()  # each of those that has a mask, with it
     remote = False  # whether a read waits for a bucket, so that `prefetch` helps
 
     @abstractmethod
@@ -63,7 +64,7 @@ class Rows(Dataset):
 
     def __init__(self, whole: Dataset, span: Span) -> None:
         self.fields, self.remote = whole.fields, whole.remote
-        self.paths = whole.paths
+        self.paths, self.masks = whole.paths, whole.masks
         self.whole = whole
         self._span = span
 

@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO, TextIO
+from typing import BinaryIO, TextIO, cast
 
 import msgspec
 
@@ -52,6 +52,7 @@ class Passage(msgspec.Struct, gc=False):
     last: bool = True
     where: str = ""
     bytes_read: int = 0  # of all files, so far
+    before: str = ""  # the end of the passage before it, on which its first tokens may depend
 
 
 class Undecoded(msgspec.Struct, gc=False):
@@ -86,15 +87,20 @@ def passages(
     return decoded(parts_of(paths, field, prompt))
 
 
-def parts_of(paths: Iterable[Path], field: str | None, prompt: str | None) -> Iterator[Part]:
-    """What `passages` gives, but with JSON Lines left `Undecoded`."""
+def parts_of(
+    paths: Iterable[Path], field: str | None, prompt: str | None, new: bool = True
+) -> Iterator[Part]:
+    """What `passages` gives, but with JSON Lines left `Undecoded`.
+
+    Only `new` files must show that they are whole, since a stored run may have read a cut one.
+    """
     before = 0
     for path in paths:
         if field != "":
             require_no_table(path, "" if field else _AS_PLAIN_TEXT)
         with opened(path) as file:
             seekable, at = file.seekable(), before
-            for number, found in enumerate(_passages(file, path, field, prompt)):
+            for number, found in enumerate(_passages(file, path, field, prompt, new)):
                 if seekable and (number % 16 == 0 or isinstance(found, Undecoded)):
                     at = before + file.tell()  # It is a system call.
                 if not isinstance(found, Refused):
@@ -103,12 +109,16 @@ def parts_of(paths: Iterable[Path], field: str | None, prompt: str | None) -> It
         before += path.stat().st_size
 
 
-def _passages(file: BinaryIO, path: Path, field: str | None, prompt: str | None) -> Iterator[Part]:
+def _passages(
+    file: BinaryIO, path: Path, field: str | None, prompt: str | None, new: bool
+) -> Iterator[Part]:
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
     if path.suffix.lower() in columns.SUFFIXES:
         needed = [field or "text", *filter(None, [prompt])]
-        yield from _fields(columns.rows(file, path, needed, BESIDE), field, prompt)
+        yield from _fields(columns.rows(file, path, needed, BESIDE, new), field, prompt)
         return
+    if new and path.suffix.lower() in _COMPRESSED and not cast(io.BufferedReader, file).peek(1):
+        raise Refused(f"{path} has no bytes, unlike any whole archive. Copy it again.")
     with _unpacked(file, path) as plain:
         if field or prompt or _suffix(path) in _JSON_LINES:
             text = io.TextIOWrapper(plain, "utf-8-sig", "surrogateescape")
@@ -181,13 +191,14 @@ def _fields(
         where, record = each
         if isinstance(record, Refused):
             yield record
-        elif field and (chat := chat_in(record, field, prompt_field)):
-            if chat.messages:
-                yield Passage(chat, where=where)
-        else:
-            try:
-                prompt = text_in(record, prompt_field, where) if prompt_field else ""
-                if text := text_in(record, field or "text", where):
-                    yield Passage(text, prompt, where=where)
-            except Refused as problem:
-                yield problem
+            continue
+        try:
+            if field and (chat := chat_in(record, field, prompt_field, where)):
+                if chat.messages or chat.context:
+                    yield Passage(chat, where=where)
+                continue
+            prompt = text_in(record, prompt_field, where) if prompt_field else ""
+            if text := text_in(record, field or "text", where):
+                yield Passage(text, prompt, where=where)
+        except Refused as problem:
+            yield problem

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.data.chat import ChatTemplate
+from samebits.data.cuts import between_tokens
 from samebits.data.documents import Part, Passage, Undecoded, decoded, parts_of
 from samebits.data.messages import Chat
 from samebits.data.tokenizer import PublishedTokenizer, Tokenizer
@@ -96,15 +97,17 @@ def pieces(
     prompt: str | None = None,
     on_bad: Callable[[Refused], None] = _stop,
     apart: bool = False,
-    json_chats: bool = False,
+    new: bool = False,
 ) -> Generator[TokenPiece, None, None]:
     """The tokens of every document, in order. `on_bad` gets each bad line.
 
-    With `apart`, no piece has more than one document. With `json_chats`, a field may hold
-    messages as JSON text.
+    With `apart`, no piece has more than one document. Unless the files are `new`, they are read
+    as a stored run may have read them: messages in JSON text are text, and a cut file may pass.
     """
-    parts = parts_of(paths, field, prompt)
-    groups = _groups(parts if json_chats or field in (None, "text") else _as_text(parts))
+    parts = parts_of(paths, field, prompt, new)
+    if tokenizer.needs_context:
+        parts = between_tokens(parts, tokenizer)
+    groups = _groups(parts if new or field in (None, "text") else _as_text(parts))
     encode = _Encoder(tokenizer, apart).encode
     # Bytes are their own tokens, so sending them to other processes would be all of the work.
     encoded = (
@@ -158,17 +161,28 @@ class _Encoder(NamedTuple):
         tokenizer = self.tokenizer
         closings = [tokenizer.closing(str(p.text)) if p.last else ("", ()) for p in group]
         # A prompt and its answer are one text, since a token can depend on what is beside it.
-        texts = [f"{p.prompt}{p.text}{more}" for p, (more, _) in zip(group, closings, strict=True)]
-        bodies = tokenizer.encode(texts, [not p.first for p in group])
-        prompts = [p.prompt for p in group if p.prompt]
-        heads = iter(tokenizer.encode(prompts, [False] * len(prompts)))
-        for passage, body, (_, end) in zip(group, bodies, closings, strict=True):
+        texts = [f"{p.text}{more}" for p, (more, _) in zip(group, closings, strict=True)]
+        if any(p.prompt for p in group):
+            bodies = answers(tokenizer, [p.prompt for p in group], texts)
+        else:
+            bodies = [(tokens, 0) for tokens in self._continued(group, texts)]
+        for passage, (body, given), (_, end) in zip(group, bodies, closings, strict=True):
             start = tokenizer.opening(body) if passage.first else ()
-            masked = len(start) + (prompt_tokens(next(heads), body) if passage.prompt else 0)
+            masked = len(start) + given
             if start or end:
                 body = np.concatenate([np.array(start, np.uint32), body, np.array(end, np.uint32)])
             targets = np.arange(len(body)) >= masked
             yield _piece(passage, body, targets)
+
+    def _continued(self, group: list[Passage], texts: list[str]) -> list[NDArray[Any]]:
+        """The tokens of each text, as it follows what stands `before` its passage."""
+        befores = [passage.before for passage in group]
+        whole = [before + text for before, text in zip(befores, texts, strict=True)]
+        bodies = self.tokenizer.encode(whole, [not passage.first for passage in group])
+        contexts = list(filter(None, befores))
+        heads = iter(self.tokenizer.encode(contexts, [False] * len(contexts)))
+        pairs = zip(befores, bodies, strict=True)
+        return [body[len(next(heads)) :] if before else body for before, body in pairs]
 
     def _chats(self, group: list[Passage]) -> Iterator[TokenPiece | Refused]:
         template = self.tokenizer.chat_template()
@@ -206,7 +220,16 @@ def in_turns(places: NDArray[Any], turns: Sequence[tuple[int, int]]) -> NDArray[
     return targets
 
 
-def prompt_tokens(prompt: NDArray[Any], whole: NDArray[Any]) -> int:
-    """How many tokens are the prompt's alone. One that reaches into the answer is a target."""
-    count = min(len(prompt), len(whole))
-    return int(np.argmax(np.append(prompt[:count] != whole[:count], True)))
+def answers(
+    tokenizer: Tokenizer, prompts: Sequence[str], texts: Sequence[str]
+) -> list[tuple[NDArray[Any], int]]:
+    """The tokens of each prompt with the text that follows, and how many are the prompt's alone.
+
+    One that reaches into the text is not.
+    """
+    whole = [prompt + text for prompt, text in zip(prompts, texts, strict=True)]
+    found = []
+    for prompt, (tokens, places) in zip(prompts, tokenizer.located(whole), strict=True):
+        in_answer = np.append(places[:, 1] > len(prompt), True)
+        found.append((tokens, int(in_answer.argmax()) if prompt else 0))
+    return found

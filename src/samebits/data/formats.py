@@ -59,7 +59,7 @@ class ArrayFile(NamedTuple):
 
 def find(patterns: Paths, base: Path = Path()) -> list[Path]:
     """Like `find_anywhere`, for files that must be on a disk."""
-    if remote := [pattern for pattern in _listed(patterns) if pattern.startswith(bucket.SCHEME)]:
+    if remote := [pattern for pattern in listed(patterns) if pattern.startswith(bucket.SCHEME)]:
         raise Refused(f"Only token files can be read from a bucket. Copy {remote[0]} to a disk.")
     return [path for path in find_anywhere(patterns, base) if isinstance(path, Path)]
 
@@ -68,7 +68,7 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
     """The files that `patterns` name: in the order given, and each pattern's sorted by name."""
     found: list[File] = []
     buckets: dict[str, Any] = {}
-    for pattern in _listed(patterns):
+    for pattern in listed(patterns):
         remote = pattern.startswith(bucket.SCHEME)
         if pattern.startswith(("gs://", "az://")):
             raise Refused(f"Data is read from a disk or from s3:// only. Copy {pattern} to one.")
@@ -83,9 +83,9 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
     return found
 
 
-def _listed(patterns: Paths) -> list[str]:
-    listed = [patterns] if isinstance(patterns, str | os.PathLike) else patterns
-    return [os.path.expanduser(pattern) for pattern in listed]
+def listed(patterns: Paths) -> list[str]:
+    names = [patterns] if isinstance(patterns, str | os.PathLike) else patterns
+    return [os.path.expanduser(pattern) for pattern in names]
 
 
 def _matching(pattern: str, base: Path) -> Sequence[File]:

@@ -40,6 +40,8 @@ def pin(
     """`commits`, with the one that a name and revision stand for now if it isn't among them."""
     if (key := _key(source, revision)) in commits or expanded(source).exists():
         return dict(commits)
+    if revision and re.fullmatch("[0-9a-f]{40}", revision):
+        return {**commits, key: revision}
     # The cache names each folder by its commit.
     return {**commits, key: fetch(source, ["config.json", "tokenizer_config.json"], revision).name}
 
@@ -83,7 +85,9 @@ def name_of(folder: Path) -> tuple[str, str | None]:
     """The name and commit of a folder in the cache, or else its path. Some rules go by name."""
     cache = Path(extra("huggingface_hub.constants").HF_HUB_CACHE)
     model = folder.parent.parent
-    if model.parent == cache and folder.parent.name == "snapshots":
+    cached = folder.parent.name == "snapshots" and (cache / model.name).resolve() == model.resolve()
+    # transformers takes the name from config.json. Without one, it would ask the hub for that.
+    if cached and (folder / "config.json").exists():
         return model.name.removeprefix("models--").replace("--", "/"), folder.name
     return str(folder.absolute()), None
 

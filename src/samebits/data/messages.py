@@ -16,10 +16,14 @@ REASONING = ("reasoning_content", "thinking", "reasoning")
 ROLES = ("system", "user", "assistant", "tool")
 _SWITCHES = ("weight", "train", "training", "loss")  # 0 or false keeps a message as mere context
 # Messages as text. Those in Python's quotes are then refused, and not taken for prose.
-_KEY = r"""["'](?:{})["']\s*:"""
+# Each further encoding as JSON adds a quote, and backslashes before the others.
+_KEY = r"""["'](?:{})\\*["']\s*:"""
 _AS_JSON = re.compile(
-    rf"(?s)\s*\[\s*\{{(?=.*?{_KEY.format('role|from')})(?=.*?{_KEY.format('content|value')})"
+    rf'(?s)[\s"\\]*\[(?:[\s"]|\\+[nrt"])*\{{'
+    rf"(?=.*?{_KEY.format('role|from')})(?=.*?{_KEY.format('content|value')})"
 )
+_TEXT_TYPES = ("text", "input_text", "output_text")
+_TEXT_KEYS = ("type", "text", "cache_control")  # the last says only how a service is to bill it
 _OTHER_NAMES = {
     **dict.fromkeys(("human", "prompter"), "user"),
     **dict.fromkeys(("gpt", "chatgpt", "bard", "bing", "model", "bot", "ai"), "assistant"),
@@ -35,6 +39,7 @@ class Chat(NamedTuple):
     tools: Any = None
     variables: Any = None
     systems: Sequence[Any] = ()  # from the fields beside the messages
+    context: Any = ()  # the messages of a prompt, which go first and are not trained on
 
 
 class Arguments(dict[str, Any]):
@@ -47,25 +52,33 @@ class Arguments(dict[str, Any]):
         return before + str(self)
 
 
-def chat_in(record: Mapping[str, Any], field: str, prompt_field: str | None) -> Chat | None:
+def chat_in(
+    record: Mapping[str, Any], field: str, prompt_field: str | None, where: str
+) -> Chat | None:
     """The record's chat, if its fields hold messages. Those of the prompt are only context."""
-    messages: Any = record.get(field)
-    if prompt_field:
-        if not (_is_list(record.get(prompt_field)) and _is_list(messages)):
-            return None
-        messages = [each | {"weight": 0} for each in record[prompt_field]] + messages
-    elif isinstance(messages, str):
-        if field == "text" or not _AS_JSON.match(messages):
-            return None
-    elif not _is_list(messages):
+    messages, context = record.get(field), record.get(prompt_field) if prompt_field else []
+    if field == "text" and isinstance(messages, str) and not context:
+        return None
+    if not (_are_messages(messages) and _are_messages(context)):
+        if prompt_field and any(each and _are_messages(each) for each in (messages, context)):
+            raise Refused(
+                f'{where} has messages in only one of "{prompt_field}" and "{field}". '
+                "Give both as lists of messages, or both as plain text."
+            )
         return None
     tools = record.get("tools") or record.get("functions")
     systems = [record[name] for name in _SYSTEM if record.get(name)]
-    return Chat(messages, tools, record.get("chat_template_kwargs"), systems)
+    return Chat(messages, tools, record.get("chat_template_kwargs"), systems, context)
 
 
-def _is_list(messages: object) -> bool:
-    return isinstance(messages, list) and all(isinstance(each, dict) for each in messages)
+def _are_messages(value: object) -> bool:
+    """Whether it is a list of messages. The list, or each message, may be JSON text."""
+    if isinstance(value, str):
+        return bool(_AS_JSON.match(value))
+    return isinstance(value, list) and all(
+        isinstance(each, dict) or (isinstance(each, str) and _AS_JSON.match(f"[{each}"))
+        for each in value
+    )
 
 
 def normalised(chat: Chat) -> Chat:
@@ -77,7 +90,8 @@ def normalised(chat: Chat) -> Chat:
         system, *others = {_text(each, "system") for each in chat.systems} or {""}
         if others:
             raise Refused(f"has different texts in two of {', '.join(_SYSTEM)}. Keep one.")
-        for number, given in enumerate(_objects(chat.messages, "messages"), 1):
+        context = [each | {"weight": 0} for each in _objects(chat.context, "prompt messages")]
+        for number, given in enumerate(context + _objects(chat.messages, "messages"), 1):
             subject = f"Message {number}"
             messages.append(_message(given))
     except Refused as problem:
@@ -128,17 +142,25 @@ def _message(given: Message) -> Message:
 def _text(content: object, role: str) -> str:
     if isinstance(content, str):
         return content
-    if isinstance(content, list) and all(map(_is_text_part, content)):
+    no_results = role == "tool" and content == []
+    if isinstance(content, list) and all(map(_is_text_part, content)) and not no_results:
         return "".join(part["text"] for part in content)
     if role == "tool":
         return json.dumps(content, ensure_ascii=False, default=str)
-    raise Refused("has content that is neither a string nor a list of text parts.")
+    raise Refused(
+        "has content that is neither a string nor a list of text parts, each with only a "
+        '"type" and a "text".'
+    )
 
 
 def _is_text_part(part: object) -> bool:
-    if not isinstance(part, Mapping):
+    """Whether its text is all that it says."""
+    if not isinstance(part, Mapping) or not isinstance(part.get("text"), str):
         return False
-    return isinstance(part.get("text"), str) and str(part.get("type", "text")).endswith("text")
+    others = [value for key, value in part.items() if key not in _TEXT_KEYS]
+    if "type" not in part:
+        return not others
+    return part["type"] in _TEXT_TYPES and all(value in (None, [], {}) for value in others)
 
 
 def _call(call: Message) -> Message:

@@ -32,6 +32,7 @@ class Joined(Dataset):
                     f"{self._names[0]} has {dict(self.fields)}. All must have the same."
                 )
         self.paths = [path for source in sources.values() for path in source.paths]
+        self.masks = [pair for source in sources.values() for pair in source.masks]
         self.remote = any(source.remote for source in sources.values())
         self._starts = np.array([0, *accumulate(map(len, self.sources.values()))])
 

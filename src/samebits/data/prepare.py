@@ -108,7 +108,7 @@ def prepare(
 
     with ExitStack() as stack:
         stream = stack.enter_context(
-            closing(pieces(paths, encoder, field, prompt_field, skip, bool(seq), json_chats=True))
+            closing(pieces(paths, encoder, field, prompt_field, skip, bool(seq), new=True))
         )
         first = list(islice(stream, 1))
         masked = seq or prompt_field or any(piece.chat for piece in first)

@@ -1,7 +1,7 @@
 """The `[data]` table of a config."""
 
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal
 
@@ -13,6 +13,7 @@ from samebits.data import hub
 from samebits.data.dataset import Dataset, split_off
 from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
+from samebits.data.masks import find_masks
 from samebits.data.mixture import InTurns, Mixture
 from samebits.data.tokenizer import BYTES, RULES, Rules, TokenizerName, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf, end_token
@@ -21,7 +22,7 @@ from samebits.errors import Refused, SamebitsError
 MAX_TEXT = 64 << 20
 TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]
 Patterns = str | tuple[str, ...]
-_PATH_KEYS = ("files", "mask", "held_out", "held_out_mask")
+_MASK_KEYS = {"files": "mask", "held_out": "held_out_mask"}
 
 
 class _Tokenized(Section, frozen=True, kw_only=True):
@@ -154,8 +155,9 @@ def _mixture(data: MixtureTable, vocab: int, new: bool) -> tuple[Dataset, Datase
     for name, own in sorted(data.sources.items()):
         keys = _KINDS[own["kind"]].__struct_fields__
         table = {key: value for key, value in common.items() if key in keys and value is not None}
-        if not isinstance(data.held_out, int) and own["kind"] != "tokens":
+        if not isinstance(data.held_out, int):
             del table["held_out"]
+            table.pop("held_out_mask", None)
         table |= {key: value for key, value in own.items() if key != "weight"}
         with _in_source(name):
             train, held_out = _datasets(resolve(table, Path()), vocab, new)
@@ -164,9 +166,31 @@ def _mixture(data: MixtureTable, vocab: int, new: bool) -> tuple[Dataset, Datase
             kept[name] = held_out
     if isinstance(data.held_out, int):
         return Mixture(**sources), InTurns(kept) if kept else None
-    if not kept:
+    held_out = _held_out_files(data.held_out, data, vocab, new)
+    for name, (train, _) in sources.items() if new else ():
+        with _in_source(name):
+            require_apart(train.paths, held_out.paths)
+    return Mixture(**sources), held_out
+
+
+def _held_out_files(files: Patterns, data: MixtureTable, vocab: int, new: bool) -> Tokens:
+    """They are read as `[data]` says, and where that is silent, as its token sources all are."""
+    sources = [own for _, own in sorted(data.sources.items()) if own["kind"] == "tokens"]
+    if not sources:
         raise Refused("A mixture's held_out can name token files only if a source has some too.")
-    return Mixture(**sources), kept[min(kept)]  # Each source was checked against the same files.
+    dtype, documents = data.dtype, data.documents
+    dtypes = [own.get("dtype") for own in sources]
+    if dtype is None and (not new or len(set(dtypes)) == 1):
+        dtype = dtypes[0]
+    if documents is False:
+        documents = sources[0].get("documents", False)
+        if new and len({repr(own.get("documents", False)) for own in sources}) > 1:
+            raise Refused(
+                "The sources end their documents in different ways. Set data.documents to the "
+                "way of the held-out files."
+            )
+    keys: dict[str, Any] = {"dtype": dtype, "documents": documents, "mask": data.held_out_mask}
+    return Tokens(files, seq=data.seq, vocab=vocab, **keys)
 
 
 def _resolved_source(name: str, own: object, data: MixtureTable, base: Path) -> Table:
@@ -237,9 +261,13 @@ def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
     """
     data = _checked(table)
     resolved = dict(table) | {"kind": data.kind}
-    for key in _PATH_KEYS:
+    for key, mask_key in _MASK_KEYS.items():
+        files = []
         if isinstance(patterns := getattr(data, key, None), str | tuple):
-            resolved[key] = [str(path) for path in find_anywhere(patterns, base)]
+            files = find_anywhere(patterns, base)
+            resolved[key] = list(map(str, files))
+        if (masks := getattr(data, mask_key, None)) is not None:
+            resolved[mask_key] = list(map(str, find_masks(masks, files, base)))
     if isinstance(data, MixtureTable):
         sources = data.sources.items()
         resolved["sources"] = {n: _resolved_source(n, own, data, base) for n, own in sources}
@@ -262,9 +290,18 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
         commits = model.get("commits", {}) | commits
         if "revision" in model:
             table = {"tokenizer_revision": model["revision"]} | table
-    # Training on token files doesn't need their tokenizer, so it may be out of reach.
-    with nullcontext() if _tokenizes(table) else suppress(SamebitsError):
+    try:
         commits = hub.pin(name, table.get("tokenizer_revision"), commits)
+    except SamebitsError as error:
+        if _tokenizes(table):
+            raise
+        # Training on token files doesn't read their tokenizer. But a branch can move, so a new
+        # run must learn which commit it stands for.
+        if recorded.get("tokenizer") != name and not Path(name).is_absolute():
+            raise type(error)(
+                f"{error}\nA new run records its tokenizer's commit. To start without the hub, set "
+                "data.tokenizer_revision to that commit's full hash, or leave out data.tokenizer."
+            ) from None
     table = table | {"commits": commits} if commits else table
     if not _tokenizes(table) or table["tokenizer_rules"] < 3:
         return table
@@ -316,7 +353,7 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
         raise too_large
     parts, count, starts = [np.empty(0, np.uint8)], 0, []
     tokenizer = load_tokenizer(*data.named(data.tokenizer))
-    for piece in pieces(paths, tokenizer, data.field, apart=data.documents is True, json_chats=new):
+    for piece in pieces(paths, tokenizer, data.field, apart=data.documents is True, new=new):
         if piece.chat:
             raise Refused(f"{name} holds chats. Run samebits prepare on it, for their loss mask.")
         parts.append(piece.tokens)

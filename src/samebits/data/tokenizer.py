@@ -18,11 +18,11 @@ from samebits.errors import Refused
 from samebits.userfiles import expanded
 
 BYTES = "bytes"
-# 3 gives transformers' tokens. The runs that began with the others need them to get theirs again:
+# 4 gives transformers' tokens. The runs that began with the others need them to get theirs again:
 # 1 reads tokenizer.json alone, and wraps every document in a start and an end token. 2 is in
-# vocabulary.py.
-Rules = Literal[1, 2, 3]
-RULES: Rules = 3
+# vocabulary.py. Up to 3, long text is cut at spaces unchecked, and "a" stands for any text.
+Rules = Literal[1, 2, 3, 4]
+RULES: Rules = 4
 _SETTINGS = (
     *("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
     *("generation_config.json", "config.json"),
@@ -36,6 +36,7 @@ class Tokenizer(Protocol):
     start: tuple[int, ...]  # what goes before every document
     end: int | None  # what goes after it
     built: str | None  # what transformers made of its files, for a run to keep
+    needs_context: bool  # whether the rest of a cut text is tokenized after the text before it
 
     @property
     def stops(self) -> frozenset[int]:
@@ -115,6 +116,7 @@ class Bytes:
     end: int | None = None
     stops: frozenset[int] = frozenset()
     built: str | None = None
+    needs_context = False
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         return [np.frombuffer(text.encode(), np.uint8) for text in texts]
@@ -124,7 +126,11 @@ class Bytes:
         return bytes(min(token, 255) for token in tokens).decode(errors="replace")
 
     def located(self, texts: Sequence[str]) -> list[tuple[NDArray[Any], NDArray[Any]]]:
-        raise Refused(_NO_CHATS)
+        found = []
+        for tokens in self.encode(texts, [False] * len(texts)):
+            ends = np.cumsum(tokens >> 6 != 0b10)  # Such a byte continues a character.
+            found.append((tokens, np.stack([ends - 1, ends], 1)))
+        return found
 
     def chat_template(self) -> ChatTemplate:
         raise Refused(_NO_CHATS)
@@ -140,6 +146,7 @@ class PublishedTokenizer:
     """A `tokenizer.json` and its `settings`. `keys` name special tokens, as in `eos_token`."""
 
     built: str | None = None
+    _adds_space = False
 
     def __init__(
         self, path: Path, settings: Mapping[str, Table], rules: Rules, kept: str | None = None
@@ -153,7 +160,7 @@ class PublishedTokenizer:
             self.backend = library.Tokenizer.from_file(str(path))
             if rules == 2:
                 self.keys = vocabulary.complete(self.backend, settings)
-            elif rules == 3:
+            elif rules >= 3:
                 made = built.build(path, self.backend, settings, kept)
                 self.backend, self.keys = made.applied(self.backend), self.keys | made.keys
                 self.built = msgspec.json.encode(made).decode()
@@ -164,7 +171,7 @@ class PublishedTokenizer:
         self.backend.no_truncation()
         self.backend.no_padding()
         self.vocab: int = max(self.backend.get_vocab().values()) + 1
-        probe = self.backend.encode("a")
+        probe = self.backend.encode(self._some_text() if rules > 3 else "a")
         self.start = tuple(probe.ids[: [*probe.special_tokens_mask, 0].index(0)])
         ends = self._named_ends(settings) or (self._implied_ends(probe) if rules > 1 else [])
         self.end = ends[0] if ends else None
@@ -173,7 +180,8 @@ class PublishedTokenizer:
         self._end_texts = tuple(added[token].content for token in ends if token in added)
         # SentencePiece tokenizers put a space before every text, so a continued one loses its own.
         whole, left, right = self.encode(["a b", "a", " b"], [False] * 3)
-        self._adds_space = whole.tolist() != [*left, *right]
+        self._adds_space = rules < 4 and whole.tolist() != [*left, *right]
+        self.needs_context = rules > 3
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The library's own pickle leaves out some of what the settings changed."""
@@ -225,6 +233,12 @@ class PublishedTokenizer:
         """The id of a token that a settings file names, if there is one."""
         text = vocabulary.content(token)
         return None if text is None else self.backend.token_to_id(text)
+
+    def _some_text(self) -> str:
+        """A text that has tokens. A tokenizer with no unknown token drops what it doesn't know."""
+        words = (self.backend.decode([token]) for token in range(self.vocab))
+        known = (text for text in chain("a", words) if self.encode([text], [False])[0].size)
+        return str(next(known, "a"))
 
     def _named_ends(self, settings: Mapping[str, Table]) -> list[int]:
         found: list[object] = []

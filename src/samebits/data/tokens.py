@@ -22,6 +22,7 @@ from samebits.data.formats import (
     mask_beside,
     open_all,
 )
+from samebits.data.masks import find_masks
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 
@@ -75,7 +76,9 @@ class Tokens(Dataset):
         self._tokens = _Stream(arrays, vocab, "token")
         self._mask = None
         if mask is not None:
-            self._mask = _Stream(_masks(find_anywhere(mask), arrays), 2, "mask value")
+            masks = find_masks(mask, self.paths)
+            self._mask = _Stream(_masks(masks, arrays), 2, "mask value")
+            self.masks = list(zip(self.paths, masks, strict=True))
         self._firsts = None
         if documents is True:
             self._firsts = _Stream(_masks(_boundaries(self.paths), arrays), 2, "boundary")

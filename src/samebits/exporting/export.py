@@ -64,9 +64,8 @@ def export(
     contents, extras = _files_beside(contents, trained, adapter, dtype, tokenizer, notes)
     weights = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS
     # transformers and PEFT take a folder without its config for no model at all.
-    main = next(
-        (name for name in (folder.CONFIG, folder.ADAPTER_CONFIG) if name in extras), weights
-    )
+    config = folder.ADAPTER_CONFIG if adapter else folder.CONFIG
+    main = config if config in extras else weights
     hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
     with whole_output(out / main) as output:
         file, hasher = output.open(out / weights), blake3()

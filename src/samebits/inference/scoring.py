@@ -14,7 +14,7 @@ from samebits import data as datasets
 from samebits.arithmetic.floats import Array
 from samebits.config import PrecisionName
 from samebits.data.chat import ChatTemplate
-from samebits.data.encoding import in_turns, prompt_tokens
+from samebits.data.encoding import answers, in_turns
 from samebits.data.messages import Chat
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
@@ -119,9 +119,8 @@ def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
         tokens = prompts.as_tokens(prompt) + prompts.as_tokens(answer)
         return _Row(tokens, np.arange(len(tokens)) >= len(prompt))
     tokenizer = runner.tokenizer
-    texts = [prompts.valid(prompt), prompts.valid(prompt + answer)]
-    head, body = tokenizer.encode(texts, [False] * 2)
-    start, given = tokenizer.opening(body), prompt_tokens(head, body)
+    ((body, given),) = answers(tokenizer, [prompts.valid(prompt)], [prompts.valid(answer)])
+    start = tokenizer.opening(body)
     if not tokenizer.start and tokenizer.end is not None and not given:
         start = (tokenizer.end,)  # as between documents, so that the first token has a probability
     return _Row((*start, *body.tolist()), np.arange(-len(start), len(body)) >= given)

@@ -18,6 +18,7 @@ from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Train
 from samebits.data.corpus import corpora_of
 from samebits.data.formats import require_apart
+from samebits.data.masks import mispaired_masks
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
@@ -116,6 +117,7 @@ class Job:
         self._check(model)
         self.hold_out(held_out_sets or {})
         self.outdated = unread_boundaries(self.data, self._held_out().values())
+        self.outdated = self.outdated or mispaired_masks([self.data, *self._held_out().values()])
         if isinstance(self.weights, PublishedWeights):
             self.outdated = self.outdated or self.weights.ambiguity
         if self.weights and (unused := self.weights.unused):
