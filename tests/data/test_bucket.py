@@ -129,7 +129,7 @@ def test_hosts_that_start_together_divide_the_hashing(
         assert set(pool.map(start, hosts)) == {corpus(tmp_path).seal()}
     # A host may claim one part just as another clears the claims away.
     assert TOKENS.nbytes <= sum(size for size, _ in fetched) < 1.2 * TOKENS.nbytes
-    assert len(store.list("hashes")) == 1
+    assert len(store.list("hashes")) == 2  # by the objects' versions, and by their ends
     assert hosts[0].read(np.array([70_000]))["inputs"][0, 0] == TOKENS[70_000 * 16]
 
 
@@ -149,6 +149,16 @@ def test_hashing_goes_on_from_where_a_lost_host_left_it(tmp_path, corpus, fetche
     fetched.clear()
     assert corpus().seal(memo) == corpus(tmp_path).seal()
     assert sum(size for size, _ in fetched) < 0.4 * TOKENS.nbytes
+
+
+def test_hosts_do_not_take_the_hashes_of_an_object_that_was_since_replaced(
+    tmp_path, corpus, upload
+):
+    memo = memos.afresh(StoreMemo(open_store(tmp_path / "run")))
+    before = corpus().seal(memo)
+    np.load(tmp_path / "b.npy", "r+")[500_000] ^= 1
+    upload()
+    assert corpus().seal(memo) == corpus(tmp_path).seal() != before
 
 
 def test_nothing_is_kept_of_a_refused_corpus(tmp_path, corpus, upload):

@@ -14,8 +14,10 @@ MIDDLE = 150_050
 
 
 class Memo(dict):
+    recalls = True
+
     def put(self, key, value):
-        self.setdefault(key, value)
+        return self.setdefault(key, value) is value
 
 
 def opened(path):

@@ -1,4 +1,4 @@
-"""Inputs of one job that look alike from outside don't share their remembered hashes."""
+"""Inputs that look alike from outside don't share their remembered hashes."""
 
 import numpy as np
 import pytest

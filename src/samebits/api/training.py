@@ -15,6 +15,7 @@ from samebits.audit.overlap import with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.config import Overrides, Settings
+from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
 from samebits.job.amended import as_at_the_start, later_specs, open_data, spec_once_had
@@ -223,8 +224,8 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
 
     The caller refuses any difference that is left.
     """
-    job.seal(StoreMemo(store))
-    log = RunLog(store)
+    _seal(job, RunLog(store))
+    log = RunLog(store)  # Hashing takes long, and another host may have begun the run.
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
         if job.unchecked.model:
@@ -248,6 +249,19 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         changes = " ".join(each.describe() for each in since)
         on_event(Notice(f"This host follows the amendments since its config. {changes}"))
     return _with_kept_weights(store, resumed)
+
+
+def _seal(job: Job, log: RunLog) -> None:
+    """Large files are read whole, unless the run's memo takes them for the run's own."""
+    memo = StoreMemo(log.store)
+    if log.state.start is None:
+        job.seal(afresh(memo))
+        return
+    specs = [log.spec_after(()), *later_specs(log)]
+    confirmed(job.data.seal, {spec.data for spec in specs}, memo)
+    if job.weights is not None:
+        confirmed(job.weights.seal, {specs[0].weights}, memo)
+    job.seal()
 
 
 def _require_same_graph(stored: Spec, own: Spec) -> None:

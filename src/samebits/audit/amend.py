@@ -16,6 +16,7 @@ from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
 from samebits.cluster.protocol.terms import TIMEOUT, flatten
 from samebits.config import Settings, Table
+from samebits.data.memo import afresh
 from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
@@ -190,7 +191,7 @@ def _with_data(
         raise Refused("An amendment can't change the length or fields of the rows. Fork the run.")
     job = Job.stored(new, data, sealed=False)
     job.held_out, job.sources = held_out, sources | {"data": table}
-    new = replace(job.seal(StoreMemo(log.store)), weights=old.weights)
+    new = replace(job.seal(afresh(StoreMemo(log.store))), weights=old.weights)
     if new.data == old.data and job.sources.get("held_out") != sources.get("held_out"):
         raise Refused("To change only the held-out data, start all hosts again with the new files.")
     recorded = checked_sources(old, sources, after, job, reshuffle)

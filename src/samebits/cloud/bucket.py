@@ -103,6 +103,9 @@ class Bucket:
     def size(self, name: str) -> int | None:
         return head["size"] if (head := self._head(name)) else None
 
+    def etag(self, name: str) -> str | None:
+        return head["e_tag"] if (head := self._head(name)) else None
+
     def listing(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
         """The sizes of a folder's files by their whole names, and its folders."""
         with self._translated():

@@ -107,6 +107,9 @@ class Remote:
             raise Refused(f"There is no file {self}.")
         return self._siblings()[self._key]
 
+    def etag(self) -> str | None:
+        return self._bucket.ask(self._key, lambda client: client.etag(self._key), _OUTAGE)
+
     def read(self, start: int, stop: int, patience: float = 0) -> bytes:
         """These bytes, or fewer if the object ends among them."""
 

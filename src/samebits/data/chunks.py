@@ -5,6 +5,7 @@ fingerprint without reading the files, and still never uses a byte that differs 
 """
 
 import mmap
+from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
@@ -15,7 +16,8 @@ from blake3 import blake3
 
 from samebits.data.bucket import REQUESTS, File, ReadAhead, Remote, opened, size_of
 from samebits.data.memo import Memo as Memo
-from samebits.data.memo import keep, recall, work_together
+from samebits.data.memo import keep_another, recall_all, work_together
+from samebits.data.memo import memo_for as memo_for
 from samebits.errors import Refused
 
 CHUNK = 1 << 16
@@ -31,33 +33,6 @@ _THREADS = 4  # enough to keep a disk busy; more only queue for the interpreter 
 
 Inspect = Callable[[int, int, memoryview], None]
 _Piece = tuple[int, int, int]  # an extent, an offset and a size
-
-
-class _MemoPart:
-    """The part of a memo for one of a job's inputs, such as a column or the mask.
-
-    Files are looked up by their sizes and ends, and two inputs can have those in common.
-    """
-
-    def __init__(self, memo: Memo, name: str) -> None:
-        self._memo, self._name = memo, name
-
-    def get(self, key: str) -> bytes | None:
-        return self._memo.get(self._key(key))
-
-    def put(self, key: str, value: bytes) -> bool:
-        return self._memo.put(self._key(key), value)
-
-    def drop(self, key: str) -> None:
-        self._memo.drop(self._key(key))
-
-    def _key(self, key: str) -> str:
-        stem, dot, rest = key.partition(".")
-        return fingerprint_of(stem, self._name)[: len(stem)] + dot + rest
-
-
-def memo_for(memo: Memo | None, name: str) -> Memo | None:
-    return None if memo is None else _MemoPart(memo, name)
 
 
 class Extent(NamedTuple):
@@ -80,6 +55,7 @@ class CheckedFiles:
         self.extents = tuple(extents)
         self._first_chunk = [0, *accumulate(-(-extent.size // CHUNK) for extent in extents)]
         self._hashes: bytes | None = None
+        self._recalled = False  # whether the hashes are a memo's guess
         self._maps: dict[int, mmap.mmap] = {}
         self.remote = any(isinstance(extent.path, Remote) for extent in extents)
         self._ahead = ReadAhead()
@@ -90,12 +66,12 @@ class CheckedFiles:
 
     def seal(self, memo: Memo | None = None, inspect: Inspect | None = None) -> str:
         """The fingerprint. If the files must be read, `inspect(extent, offset, bytes)` sees all."""
-        if self._hashes is None:
-            small = ALWAYS_FETCHED if self.remote else ALWAYS_READ
-            if memo is None or sum(extent.size for extent in self.extents) <= small:
-                self._hashes = self._hash_all(inspect)
-            else:
-                self._hashes = self._recall(memo, inspect)
+        small = ALWAYS_FETCHED if self.remote else ALWAYS_READ
+        large = sum(extent.size for extent in self.extents) > small
+        if memo is not None and large and (self._hashes is None or not memo.recalls):
+            self._hashes = self._remembered(memo, inspect)
+        elif self._hashes is None:
+            self._hashes = self._hash_all(inspect)
         return fingerprint_of(
             *(extent.size for extent in self.extents), blake3(self._hashes).hexdigest()
         )
@@ -149,15 +125,39 @@ class CheckedFiles:
             self._maps[index] = mapped
         return mapped
 
-    def _recall(self, memo: Memo, inspect: Inspect | None) -> bytes:
+    def _remembered(self, memo: Memo, inspect: Inspect | None) -> bytes:
         # The key holds no path or time, so a copy of the data on another host finds the hashes.
         with ThreadPoolExecutor(self._threads) as pool:
             key = blake3(b"".join(pool.map(_sample, self.extents))).hexdigest(16)
-        if hashes := recall(memo, key, self._first_chunk[-1] * HASH):
-            return hashes
-        # Hosts may each have a copy of files on a disk, and no fingerprint may mix two copies.
-        if not all(isinstance(extent.path, Remote) for extent in self.extents):
-            return keep(memo, key, self._hash_all(inspect))
+        if memo.recalls:
+            known = recall_all(memo, key, self._first_chunk[-1] * HASH)
+            if recalled := self._own_among(known):
+                self._recalled = True
+                return recalled
+        if self._hashes is None or self._recalled:
+            self._hashes = self._hash_together(memo, inspect)
+            self._recalled = False
+        keep_another(memo, key, self._hashes)
+        return self._hashes
+
+    def _own_among(self, known: list[bytes]) -> bytes | None:
+        """Tells look-alikes, such as a corpus and a cleaned copy, by chunks where they differ."""
+        while len(known) > 1:
+            first, second = (np.frombuffer(hashes, np.uint8) for hashes in known[:2])
+            chunk = int(np.argmax(first != second)) // HASH
+            index = bisect_right(self._first_chunk, chunk) - 1
+            extent, start = self.extents[index], (chunk - self._first_chunk[index]) * CHUNK
+            found = _hash(_load(extent, start, min(CHUNK, extent.size - start)))
+            known = [each for each in known if each[chunk * HASH : (chunk + 1) * HASH] == found]
+        return known[0] if known else None
+
+    def _hash_together(self, memo: Memo, inspect: Inspect | None) -> bytes:
+        """Hosts divide the work only for the very same objects: no fingerprint may mix copies."""
+        with ThreadPoolExecutor(self._threads) as pool:
+            versions = list(pool.map(_version, self.extents))
+        if not all(versions):
+            return self._hash_all(inspect)
+        key = fingerprint_of(*versions)[:32]
         pieces = self._pieces()
         each = max(_LEAST_PART, -(-len(pieces) // _MOST_PARTS))
         parts = [pieces[first : first + each] for first in range(0, len(pieces), each)]
@@ -202,6 +202,13 @@ def _sample(extent: Extent) -> bytes:
     ends = min(_SAMPLE, extent.size)
     size = extent.size.to_bytes(8, "little")
     return size + _load(extent, 0, ends) + _load(extent, extent.size - ends, ends)
+
+
+def _version(extent: Extent) -> str | None:
+    """What changes with every write to an object in a bucket. A file on a disk has none."""
+    if isinstance(extent.path, Remote) and (tag := extent.path.etag()):
+        return fingerprint_of(*extent, tag)
+    return None
 
 
 def _whole(extent: Extent, fetched: bytes, size: int) -> bytes:

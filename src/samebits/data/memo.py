@@ -1,7 +1,8 @@
 """Chunk hashes, kept between starts and worked out together by hosts that start at once."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
+from itertools import count
 from typing import Protocol
 
 from blake3 import blake3
@@ -14,7 +15,15 @@ _POLL = 0.25
 
 
 class Memo(Protocol):
-    """Somewhere to keep chunk hashes between starts: the run's store."""
+    """Somewhere to keep chunk hashes between starts: the run's store.
+
+    Files are looked up by their sizes and ends, which other files can have too. So what a memo
+    `recalls` is only a guess, which counts if it gives a fingerprint that is expected. With one
+    that doesn't recall, files are read whole, and their hashes are kept.
+    """
+
+    @property
+    def recalls(self) -> bool: ...
 
     def get(self, key: str) -> bytes | None: ...
 
@@ -25,15 +34,81 @@ class Memo(Protocol):
         """Removes a key, and all that begin with it and a slash."""
 
 
+class MemoView:
+    """A memo for one of a job's inputs, such as a column or the mask, or one that won't recall."""
+
+    def __init__(self, memo: Memo, name: str | None, recalls: bool) -> None:
+        self._memo, self._name, self.recalls = memo, name, recalls
+
+    def get(self, key: str) -> bytes | None:
+        return self._memo.get(self._key(key))
+
+    def put(self, key: str, value: bytes) -> bool:
+        return self._memo.put(self._key(key), value)
+
+    def drop(self, key: str) -> None:
+        self._memo.drop(self._key(key))
+
+    def _key(self, key: str) -> str:
+        if self._name is None:
+            return key
+        stem, dot, rest = key.partition(".")
+        return blake3(f"{stem} {self._name}".encode()).hexdigest()[: len(stem)] + dot + rest
+
+
+def memo_for(memo: Memo | None, name: str | None) -> Memo | None:
+    return None if memo is None else MemoView(memo, name, memo.recalls)
+
+
+def afresh(memo: Memo | None) -> Memo | None:
+    """The memo for an input whose fingerprint is not known yet."""
+    return None if memo is None else MemoView(memo, None, recalls=False)
+
+
+def confirmed(
+    seal: Callable[[Memo | None], str], expected: Container[str | None], memo: Memo | None
+) -> str:
+    """An input's fingerprint. It is read whole, unless the memo has an `expected` one for it."""
+    found = seal(memo)
+    return found if found in expected else seal(afresh(memo))
+
+
 def recall(memo: Memo, key: str, size: int) -> bytes | None:
     """What `keep` kept, unless it is damaged."""
-    kept = memo.get(key) or b""
+    return _checked(memo.get(key) or b"", size)
+
+
+def recall_all(memo: Memo, key: str, size: int) -> list[bytes]:
+    """The values that `keep_another` kept, but for damaged ones."""
+    values: list[bytes | None] = []
+    while (kept := memo.get(_numbered(key, len(values)))) is not None:
+        values.append(_checked(kept, size))
+    return [value for value in dict.fromkeys(values) if value]
+
+
+def keep_another(memo: Memo, key: str, value: bytes) -> None:
+    """Adds a value to those of a key, unless it is among them."""
+    for number in count():
+        name = _numbered(key, number)
+        if memo.put(name, _with_check(value)) or recall(memo, name, len(value)) == value:
+            return
+
+
+def _numbered(key: str, number: int) -> str:
+    return f"{key}.{number}" if number else key
+
+
+def _with_check(value: bytes) -> bytes:
+    return blake3(value).digest(_CHECK) + value
+
+
+def _checked(kept: bytes, size: int) -> bytes | None:
     value = kept[_CHECK:]
-    return value if len(value) == size and kept[:_CHECK] == blake3(value).digest(_CHECK) else None
+    return value if len(value) == size and kept == _with_check(value) else None
 
 
 def keep(memo: Memo, key: str, value: bytes) -> bytes:
-    memo.put(key, blake3(value).digest(_CHECK) + value)
+    memo.put(key, _with_check(value))
     return value
 
 

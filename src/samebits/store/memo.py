@@ -8,6 +8,8 @@ _MAX_BYTES = 1 << 32
 class StoreMemo:
     """A `data.Memo`. One that is `read_only` adds nothing to the run."""
 
+    recalls = True
+
     def __init__(self, store: Store, *, read_only: bool = False) -> None:
         self._store = store
         self._read_only = read_only
