@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 import samebits
-from samebits.audit import replay
+from samebits.audit import recomputing
 from samebits.store import Rewound, RunLog, Steps, contents
 from samebits.store.faults import Fault
 from tests.audit.runs import CONFIG, command
@@ -85,7 +85,7 @@ def test_a_fork_moves_on_and_names_the_step_that_it_took(live, monkeypatch, tmp_
 
 
 def test_a_replay_goes_back_to_what_is_still_there(live, monkeypatch):
-    live.overtake(monkeypatch, replay, "read_manifest")
+    live.overtake(monkeypatch, recomputing, "read_manifest")
     found = samebits.replay(live.url, 10, 12, ranks=1)
     assert found.ok and found.equal == 12
 

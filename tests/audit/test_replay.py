@@ -11,7 +11,6 @@ from samebits.store import RunLog
 from tests import needs
 from tests.audit.runs import CONFIG, command, contents, make_run, rewrite, with_step
 from tests.data.tokenizers import TEXT, byte_level
-from tests.store.writer import flip
 
 SCRIPT = """
 import numpy as np
@@ -72,13 +71,6 @@ def test_it_stops_at_the_first_difference(run, field, value, stage):
 def test_a_setting_that_would_do_nothing_is_refused(run, change):
     with pytest.raises(Refused, match=change.partition("=")[0]):
         samebits.replay(run, overrides=[change])
-
-
-def test_a_damaged_checkpoint_is_a_difference_in_state(run):
-    flip(min(run.glob("checkpoints/*/*.shard")), 99)
-    found = samebits.replay(run, 5).difference
-    assert found.kind == "state" and "step-000000004" in found.detail
-    assert samebits.replay(run, 4).ok
 
 
 def test_a_copied_run_whose_data_moved(tmp_path):

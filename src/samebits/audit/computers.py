@@ -1,6 +1,7 @@
 """Who computes a replay's or an inspection's steps: this process, its ranks, or several hosts."""
 
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -11,12 +12,14 @@ from samebits.audit.status import Run
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts, spread
 from samebits.errors import Refused
+from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord
-from samebits.store import open_store
+from samebits.store import RunLog, open_store
+from samebits.store.contents import CheckpointReader
 from samebits.system import machine, processes
 from samebits.training.local import OnBlock, Start, run_steps
 from samebits.training.loop import StepPart, take_steps
@@ -69,18 +72,21 @@ class Computers:
     def compute(
         self, job: Job, last: int, start: Start, on_step: OnStep, on_block: OnBlock | None = None
     ) -> None:
-        """Reports each step up to `last`. Ranks that run here then give `on_block` the state."""
+        """Reports each step up to `last`. Then `on_block` gets the state."""
         steps = range(start[1].step + 1 if start else 1, last + 1)
         if self._plain:
-            self._plainly(job, steps, start, on_step)
+            self._plainly(job, steps, start, on_step, on_block)
         elif self.hosts and steps:
+            self.hosts.on_done = partial(_read_state, job, on_block)
             self.hosts.compute(job, last, start, on_step)
         else:
             host = HostShape(self.ranks, machine.core_count(), machine.available_memory())
             layout = choose_layout(job.spec, [host], self.wishes)
             run_steps(job, layout, last, start, on_step, on_block)
 
-    def _plainly(self, job: Job, steps: range, start: Start, on_step: OnStep) -> None:
+    def _plainly(
+        self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None
+    ) -> None:
         kernels.configure(self.wishes.isa, self.wishes.threads or 1)
         selftest.check()
         plain = Reference(job, plain=True)
@@ -88,6 +94,19 @@ class Computers:
             plain.load(open_store(start[0]), start[1])
         for part in take_steps(job, steps, lambda _: StepPart(plain.step()), plain.evaluate):
             on_step(part.record)
+        if on_block:
+            for block, arrays in plain.state():
+                on_block(block, arrays)
+
+
+def _read_state(job: Job, on_block: OnBlock | None, log: RunLog) -> None:
+    """From a scratch run's last checkpoint, a parameter at a time."""
+    if on_block is None:
+        return
+    reader = CheckpointReader(log.store, job.spec, log.checkpoint())
+    for blocks in blocks_of(job.spec.graph).values():
+        for block, arrays in zip(blocks, reader.read(blocks), strict=True):
+            on_block(block, arrays)
 
 
 def _pop_settings(tables: config.Table, min_hosts: int | None) -> config.Settings:

@@ -22,8 +22,6 @@ from samebits.reference.integer_sums import IntegerSums, first_quanta
 from samebits.reference.plain.interpreter import Interpreter, Leaf
 from samebits.results import metrics
 from samebits.spec import Spec
-from samebits.store import RunLog
-from samebits.store.contents import CheckpointReader
 
 
 class Statistics(Struct, frozen=True):
@@ -98,13 +96,6 @@ class StateBefore:
         self.weights[info.name][rows] = optimizer.weights_read(self._spec, info, arrays)
         if optimizer.has_quanta(self._spec, info):
             self.quanta[info.name][rows] = arrays[-1][:, 0]
-
-    def read(self, log: RunLog) -> None:
-        """From a run's last checkpoint, a parameter at a time."""
-        reader = CheckpointReader(log.store, self._spec, log.checkpoint())
-        for blocks in blocks_of(self._spec.graph).values():
-            for block, arrays in zip(blocks, reader.read(blocks), strict=True):
-                self.put(block, arrays)
 
 
 Visit = Callable[[int, Leaf, list[Array]], None]  # gets a leaf's number, itself and its gradients

@@ -21,6 +21,7 @@ from samebits.audit import replay
 from samebits.audit.computers import Computers
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
+from samebits.audit.recomputing import Recomputer, compare_steps
 from samebits.audit.rows import Row, own_step, rows_of, tokenizer_for
 from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
@@ -34,7 +35,6 @@ from samebits.store import RunLog
 from samebits.store.log import committed
 from samebits.system import machine, shared
 from samebits.text import count, duration
-from samebits.training.local import Start
 
 
 class ScoredRow(Row, frozen=True):
@@ -229,24 +229,17 @@ def inspect(
     stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))
     on_event(Notice(_cost(stretch, ranks, (min_hosts or 1) if meeting else 1)))
     before = StateBefore(log.spec_after(stretch.amendments))
-    if computers.hosts:
-        computers.hosts.on_done = before.read
-    found: list[jobs.Job] = []
-
-    def compute(job: jobs.Job, last: int, start: Start, each: Callable[[StepRecord], None]) -> None:
-        found.append(job)
-        computers.compute(job, last, start, each, before.put)
-
     try:
         inputs = replay.brought_inputs(log, job, data, computers.overrides)
-        replay.recompute(stretch, inputs, False, compute, on_step)
+        recomputer = Recomputer(log, inputs, computers.compute, on_step, on_event)
+        stored = recomputer.recompute(stretch, before.put)
         selftest.check()
         cores = ranks * (computers.wishes.threads or max(1, machine.core_count() // ranks))
-        parts = Dissection(found[-1], before.weights, step, before.quanta)
+        parts = Dissection(stored, before.weights, step, before.quanta)
         seen = Inspection(parts, loaded, min(cores, machine.core_count()), on_progress)
         if record := logged.get(step):
             ours = StepRecord(step, seen.loss, seen.grad_norm, seen.tokens, 0.0, record.digest)
-            replay.compare_steps(record, ours)
+            compare_steps(record, ours)
             seen.logged = True
     except Mismatch as error:
         raise error.difference.error() from None
@@ -255,7 +248,8 @@ def inspect(
 
 def _cost(stretch: Stretch, ranks: int, machines: int) -> str:
     """A projection from the logged times, as if a rank here were as fast as one of the run's."""
-    checkpoint, step, current = stretch.start(), stretch.first, stretch.log.state.current
+    step, current = stretch.first, stretch.log.state.current
+    checkpoint = next(iter(stretch.starts()), None)
     first = checkpoint.step if checkpoint else 0
     start = f"the checkpoint of step {first}" if checkpoint else "the start"
     words = f"This redoes {count(step - 1 - first, 'step')} from {start}, and then step {step}."

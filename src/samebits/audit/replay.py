@@ -12,10 +12,10 @@ from samebits import job as jobs
 from samebits.audit.computers import Computers
 from samebits.audit.inputs import Inputs, Mismatch, compare_specs
 from samebits.audit.receipts import Replay, spans
+from samebits.audit.recomputing import Recomputer
 from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
 from samebits.audit.stretches import (
-    Stretch,
     forget_passing_checkpoints,
     go_back,
     sample_of,
@@ -23,18 +23,13 @@ from samebits.audit.stretches import (
 )
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
-from samebits.errors import Damaged, Refused
+from samebits.errors import Refused
 from samebits.job.amended import spec_once_had
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.store import RunLog, open_store, read_manifest
-from samebits.store.reading import was_retired
+from samebits.store import RunLog, open_store
 from samebits.system import machine
 from samebits.text import printable
-from samebits.training.local import Start
-
-# Computes a job's steps up to the given one, from a start, and reports each.
-_Compute = Callable[[jobs.Job, int, Start, Callable[[StepRecord], None]], None]
 
 
 def replay(
@@ -97,19 +92,17 @@ def replay(
     equal: dict[int, StepRecord] = {}
 
     def matched(record: StepRecord) -> None:
-        equal[record.step] = record
-        if on_step:
+        if on_step and record.step not in equal:
             on_step(record)
+        equal[record.step] = record
 
     difference = None
     try:
         inputs = brought_inputs(log, job, data, computers.overrides)
+        recomputer = Recomputer(log, inputs, computers.compute, matched, on_event or _ignore)
         for stretch in stretches:
-            if stretch.last not in stretch.steps:
-                raise Refused(
-                    f"The record of step {stretch.last} was lost. Replay up to a later step."
-                )
-            recompute(stretch, inputs, stretch.log is not log, computers.compute, matched)
+            stretch.require_digest(stretch.last)
+            recomputer.recompute(stretch)
     except Mismatch as found:
         difference = found.difference
     return Replay(
@@ -120,7 +113,7 @@ def replay(
         last=last,
         result="differs" if difference else "equal",
         equal=len(equal),
-        steps=spans(equal.values()),
+        steps=spans(equal[step] for step in sorted(equal)),
         difference=difference,
         sample=len(stretches) if sample else None,
         stretches=among,
@@ -130,6 +123,10 @@ def replay(
         samebits=samebits.__version__,
         time=int(time.time()),
     )
+
+
+def _ignore(notice: Notice) -> None:
+    pass
 
 
 def _require_sample(sample: int | None, seed: str | None) -> None:
@@ -166,65 +163,3 @@ def brought_inputs(
     if not spec_once_had(given, log):
         compare_specs(stored, given.resuming(stored, log.sources).spec)
     return Inputs(given.data, given.weights)
-
-
-def recompute(
-    stretch: Stretch,
-    inputs: Inputs,
-    ancestor: bool,
-    compute: _Compute,
-    matched: Callable[[StepRecord], None],
-) -> None:
-    """Computes from the last checkpoint before the stretch to its end. Raises `Mismatch`."""
-    log, steps, first, last, amendments = stretch
-    state = log.state
-    checkpoint = stretch.start()
-    if checkpoint is None and state.origin:
-        raise Damaged(
-            f"The fork in {log.store.url} has no checkpoint left before step {first}. "
-            "Replay from a later step, with --from."
-        )
-    if amendments and (checkpoint.step if checkpoint else 0) < (amendments[-1].after or 0):
-        raise Damaged(
-            f"{log.store.url} has no checkpoint between its amendment after step "
-            f"{amendments[-1].after} and step {first}. Replay from a later step, with --from."
-        )
-    job = inputs.job(log, log.spec_after(amendments), checkpoint is None, ancestor, amendments)
-
-    def compare(found: StepRecord) -> None:
-        # A step whose entry was lost has nothing to be compared with, but the next one covers it.
-        if logged := steps.get(found.step):
-            compare_steps(logged, found)
-            matched(found)
-
-    try:
-        start = (log.store.url, read_manifest(log.store, checkpoint)) if checkpoint else None
-        compute(job, last, start, compare)
-    except Damaged as error:
-        if not (checkpoint and was_retired(log.store, checkpoint)):
-            raise Mismatch("state", f"{error} An earlier --from avoids this checkpoint.") from None
-        # The run is live. No step was computed, so begin again from a checkpoint that it still has.
-        recompute(stretch._replace(log=RunLog(log.store)), inputs, ancestor, compute, matched)
-
-
-def compare_steps(logged: StepRecord, found: StepRecord) -> None:
-    """Data and model are known to be the run's by now, so only the computed state can differ."""
-    for field, stage in (
-        ("tokens", "the batch"),
-        ("loss", "the forward pass"),
-        ("grad_norm", "the backward pass"),
-        ("digest", "the update, or by less than the loss and the norm show"),
-    ):
-        if (ours := getattr(found, field)) != (theirs := getattr(logged, field)):
-            raise Mismatch(
-                "state",
-                f"Its {field} is {ours} here, and {theirs} in the log, so they part in {stage}. "
-                "The data has the run's fingerprint and the model is the run's own, so this "
-                "machine or the run's computed wrongly, or the log was edited. A replay on a third "
-                "machine shows which. If only a plain replay differs, samebits has a bug.",
-                found.step,
-            )
-    for name, ours in found.metrics.items():
-        if (theirs := logged.metrics.get(name)) != ours:
-            detail = f"Its {name} is {ours} here, and {theirs} in the log. All else is the same."
-            raise Mismatch("state", detail, found.step)

@@ -24,26 +24,51 @@ class Stretch(NamedTuple):
     first: int
     last: int
     amendments: tuple[Amended, ...] = ()
+    parents: Sequence[Run] = ()  # where its run's ancestors are, if they have moved
+
+    @property
+    def floor(self) -> int:
+        """The step after which its run, or its spec, begins."""
+        amended = self.amendments[-1].after if self.amendments else None
+        return max(amended or 0, self.log.state.first_step)
+
+    def digest_of(self, step: int) -> str | None:
+        """That of a step's record, or if that was lost, of its checkpoint."""
+        if step in self.steps:
+            return self.steps[step].digest
+        state = self.log.state
+        saved = [c.digest for c in (state.origin, *state.checkpoints) if c and c.step == step]
+        return saved[-1] if saved else None
+
+    def require_digest(self, step: int) -> str:
+        if (digest := self.digest_of(step)) is None:
+            raise Refused(f"The record of step {step} was lost. Replay up to a later step.")
+        return digest
 
     def checkpoints(self) -> list[Checkpoint]:
-        """Those of the run's checkpoints that hold a state of this history."""
+        """Those of the run's checkpoints that hold a state of this history, the voided first."""
         state, size = self.log.state, self.log.store.size
         # The user may have deleted a voided checkpoint, which is no damage.
         voided = [c for c in state.voided if c in state.stored]
         voided = [c for c in voided if size(manifest_name(c)) is not None]
-        return [
-            c
-            for c in (*voided, *state.checkpoints)
-            if c == state.origin or (c.step in self.steps and c.digest == self.steps[c.step].digest)
-        ]
+        return [c for c in (*voided, *state.checkpoints) if c.digest == self.digest_of(c.step)]
 
-    def start(self) -> Checkpoint | None:
-        """The last of those before the first step."""
-        usable = [checkpoint for checkpoint in self.checkpoints() if checkpoint.step < self.first]
-        return max(reversed(usable), key=lambda c: c.step, default=None)
+    def starts(self) -> list[Checkpoint]:
+        """Those from which its spec leads to its first step, the best first."""
+        usable = [c for c in self.checkpoints() if self.floor <= c.step < self.first]
+        return sorted(usable, key=lambda checkpoint: checkpoint.step)[::-1]
+
+    def before(self) -> "Stretch":
+        """The step at its `floor`, which has an earlier spec or lies in the parent."""
+        step, state = self.floor, self.log.state
+        if step == state.first_step:
+            return next(stretches_of(self.log, [], step, step, self.parents))
+        earlier = tuple(each for each in self.amendments if (each.after or 0) < step)
+        return self._replace(first=step, last=step, amendments=earlier)
 
     def between_checkpoints(self) -> list["Stretch"]:
         cuts = {c.step for c in self.checkpoints() if self.first <= c.step < self.last}
+        cuts &= self.steps.keys()
         ends = pairwise([self.first - 1, *sorted(cuts), self.last])
         return [self._replace(first=before + 1, last=last) for before, last in ends]
 
@@ -88,7 +113,7 @@ def stretches_of(
         state, first = last_good_state(records), max(first, log.state.first_step + 1)
         while first <= last:
             end = min(last, state.boundary(first - 1) or last)
-            yield Stretch(log, steps, first, end, state.amendments_before(first))
+            yield Stretch(log, steps, first, end, state.amendments_before(first), parents)
             first = end + 1
 
 

@@ -1,0 +1,113 @@
+"""Computes a stretch again, from the nearest state that is whole, and compares it with the log."""
+
+import tempfile
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from samebits.audit.computers import OnStep
+from samebits.audit.inputs import Inputs, Mismatch
+from samebits.audit.stretches import Stretch
+from samebits.cluster.events import Notice
+from samebits.errors import Damaged, Refused
+from samebits.graph.blocks import Block
+from samebits.job import Job
+from samebits.optim.optimizer import Floats
+from samebits.results.record import StepRecord
+from samebits.store import Manifest, RunLog, Shard, open_store, read_manifest, write_shards
+from samebits.store.commit import write_manifest
+from samebits.store.reading import was_retired
+from samebits.training.local import OnBlock, Start
+
+# Computes a job's steps up to the given one, from a start. It reports each, and then the state.
+Compute = Callable[[Job, int, Start, OnStep, OnBlock | None], None]
+
+
+@dataclass(frozen=True)
+class Recomputer:
+    """`log` is the audited run's, and `matched` gets each step that has the log's bits."""
+
+    log: RunLog
+    inputs: Inputs
+    compute: Compute
+    matched: OnStep
+    on_event: Callable[[Notice], None]
+
+    def recompute(self, stretch: Stretch, on_block: OnBlock | None = None) -> Job:
+        """Raises `Mismatch` at a difference. `on_block` gets the state after the last step."""
+        store, damage = stretch.log.store, []
+        for checkpoint in stretch.starts():
+            job = self._job(stretch, from_start=False)
+            try:
+                start = store.url, read_manifest(store, checkpoint)
+                return self._from(start, job, stretch, on_block)
+            except Damaged as error:
+                if was_retired(store, checkpoint):  # The run is live, and has newer ones by now.
+                    return self.recompute(stretch._replace(log=RunLog(store)), on_block)
+                damage.append(str(error))
+                self.on_event(Notice(f"{error} Starting from an earlier state."))
+        if not stretch.floor:
+            return self._from(None, self._job(stretch, from_start=True), stretch, on_block)
+        try:
+            before = stretch.before()
+        except Refused as error:
+            lacking = f"{store.url} has no whole checkpoint before step {stretch.first}."
+            raise Damaged(" ".join([*damage, lacking, str(error)])) from None
+        job = self._job(stretch, from_start=False)
+        with tempfile.TemporaryDirectory(prefix="samebits-replay-") as folder:
+            return self._from(self._carried(before, job, folder), job, stretch, on_block)
+
+    def _job(self, stretch: Stretch, from_start: bool) -> Job:
+        log, amendments = stretch.log, stretch.amendments
+        ancestor = log.state.start != self.log.state.start
+        return self.inputs.job(log, log.spec_after(amendments), from_start, ancestor, amendments)
+
+    def _from(self, start: Start, job: Job, stretch: Stretch, on_block: OnBlock | None) -> Job:
+        self.compute(job, stretch.last, start, partial(self._compare, stretch), on_block)
+        return job
+
+    def _carried(self, before: Stretch, job: Job, folder: str) -> Start:
+        """The state after the steps `before`, computed again, as a checkpoint for `job`."""
+        store, step = open_store(folder), before.last
+        shards: list[Shard] = []
+
+        # A shard for each block gives the same manifest on every host, whatever its layout.
+        def write(block: Block, arrays: list[Floats]) -> None:
+            shards.extend(write_shards(store, step, 0, block.id, [(block.id, arrays)]))
+
+        digest = before.require_digest(step)
+        self.recompute(before, write)
+        checkpoint = write_manifest(store, Manifest(job.spec.hash, step, 0, digest, tuple(shards)))
+        return store.url, read_manifest(store, checkpoint)
+
+    def _compare(self, stretch: Stretch, found: StepRecord) -> None:
+        if logged := stretch.steps.get(found.step):
+            compare_steps(logged, found)
+            self.matched(found)
+        # Its entry was lost. The next step covers it, unless that starts from a checkpoint.
+        elif (saved := stretch.digest_of(found.step)) not in (None, found.digest):
+            detail = f"Its digest is {found.digest} here, and {saved} in the run's checkpoint."
+            raise Mismatch("state", detail, found.step)
+
+
+def compare_steps(logged: StepRecord, found: StepRecord) -> None:
+    """Data and model are known to be the run's by now, so only the computed state can differ."""
+    for field, stage in (
+        ("tokens", "the batch"),
+        ("loss", "the forward pass"),
+        ("grad_norm", "the backward pass"),
+        ("digest", "the update, or by less than the loss and the norm show"),
+    ):
+        if (ours := getattr(found, field)) != (theirs := getattr(logged, field)):
+            raise Mismatch(
+                "state",
+                f"Its {field} is {ours} here, and {theirs} in the log, so they part in {stage}. "
+                "The data has the run's fingerprint and the model is the run's own, so this "
+                "machine or the run's computed wrongly, or the log was edited. A replay on a third "
+                "machine shows which. If only a plain replay differs, samebits has a bug.",
+                found.step,
+            )
+    for name, ours in found.metrics.items():
+        if (theirs := logged.metrics.get(name)) != ours:
+            detail = f"Its {name} is {ours} here, and {theirs} in the log. All else is the same."
+            raise Mismatch("state", detail, found.step)

@@ -1,0 +1,95 @@
+"""A replay gets past a bad checkpoint whenever an earlier state would do, and accuses nobody."""
+
+import shutil
+
+import pytest
+
+import samebits
+from samebits.errors import Damaged
+from samebits.store import RunLog, Steps
+from samebits.store.records import entry_name
+from tests.audit.runs import make_run, rewrite, with_step
+from tests.store.writer import flip
+
+LAYOUTS = [{"ranks": 1}, {"ranks": 2, "tp": 2}, {"plain": True}, {"ranks": 2, "hosts": 2}]
+
+
+def damage(run, *steps):
+    for step in steps:
+        flip(min(run.glob(f"checkpoints/step-{step:09d}-*/*.shard")), 99)
+
+
+def recomputed(run, *steps, **layout):
+    seen = []
+    assert samebits.replay(run, *steps, on_step=seen.append, **layout).ok
+    return [record.step for record in seen]
+
+
+@pytest.fixture
+def amended(tmp_path):
+    """With checkpoints of steps 4, 8, 12, 14 and 16, and amendments after 12 and 14."""
+    run = make_run(tmp_path)
+    for rate, until in ((0.01, 14), (0.02, 16)):
+        samebits.amend(run, [f"optimizer.lr={rate}"])
+        samebits.train_reference(None, run, until=until, overrides=["checkpoint.keep=9"])
+    return run
+
+
+def test_a_damaged_checkpoint_is_named_and_passed_over(run):
+    damage(run, 8)
+    notices = []
+    assert recomputed(run, 9, 9, ranks=1, on_event=notices.append) == [5, 6, 7, 8, 9]
+    assert "step-000000008" in notices[0].text
+    damage(run, 4)
+    assert recomputed(run, 9, 9, ranks=1) == list(range(1, 10))
+    assert samebits.inspect(run, 9, ranks=1).logged
+
+
+def test_a_voided_checkpoint_accuses_no_run(tmp_path):
+    run = make_run(tmp_path)
+    damage(run, 4, 8, 12)
+    samebits.rewind(run, 0)
+    samebits.train_reference(tmp_path / "job.toml", run, until=14, overrides=["checkpoint.every=7"])
+    assert recomputed(run, 13, 13, ranks=1) == list(range(8, 14))
+    sample = samebits.replay(run, sample=9, seed="words", ranks=1)
+    assert sample.ok and sample.stretches == 5  # The voided ones still cut, as seeds expect.
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_replay_computes_through_amendments_whose_checkpoints_are_bad(amended, layout):
+    damage(amended, 12, 14)
+    assert recomputed(amended, 16, **layout) == list(range(9, 17))
+
+
+def test_a_whole_replay_reports_each_step_once(amended):
+    damage(amended, 12)
+    assert recomputed(amended, ranks=1) == list(range(1, 17))
+
+
+def test_the_way_round_is_checked_too(amended):
+    rewrite(amended, with_step(10, loss=1.0))
+    damage(amended, 12)
+    assert samebits.replay(amended, 13, ranks=1).difference.step == 10
+
+
+def test_a_lost_entry_at_an_amendment_blocks_no_replay(amended):
+    last = next(
+        each.index
+        for each in RunLog.open(amended).history()
+        if isinstance(each.entry, Steps) and each.entry.records[-1].step == 14
+    )
+    (amended / entry_name(last)).write_bytes(b"\0" * 99)
+    samebits.skip_damaged(amended)
+    assert recomputed(amended, 15, ranks=1) == [15, 16]
+    assert recomputed(amended, ranks=1)[-2:] == [15, 16]
+
+
+def test_a_forks_damaged_origin_is_computed_in_its_parent(tmp_path):
+    run, fork, config = make_run(tmp_path), tmp_path / "fork", tmp_path / "job.toml"
+    samebits.fork(run, config, fork, overrides=["train.seed=1"])
+    samebits.train_reference(config, fork, until=14, overrides=["train.seed=1"])
+    damage(fork, 12)
+    assert recomputed(fork, ranks=1) == list(range(9, 15))
+    shutil.rmtree(run)
+    with pytest.raises(Damaged, match="--parent"):
+        samebits.replay(fork, ranks=1)
