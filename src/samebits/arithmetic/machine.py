@@ -8,7 +8,7 @@ from functools import cache
 
 import numpy as np
 
-from samebits.arithmetic import _native
+from samebits.arithmetic import _native, float_mode
 from samebits.arithmetic.precision import Format
 from samebits.errors import Refused
 
@@ -86,7 +86,12 @@ def configure(isa: str | None = None, threads: int = 1) -> None:
     running = {thread.name for thread in threading.enumerate()}
     for index in range(1, threads):
         if (name := f"samebits-kernels-{index}") not in running:
-            threading.Thread(target=_native.serve, args=(index,), name=name, daemon=True).start()
+            threading.Thread(target=_serve, args=(index,), name=name, daemon=True).start()
+
+
+def _serve(index: int) -> None:
+    float_mode.reset()  # This thread outlasts whatever mode its starter had.
+    _native.serve(index)
 
 
 @contextmanager

@@ -6,7 +6,7 @@ from math import prod
 import numpy as np
 from blake3 import blake3
 
-from samebits.arithmetic import elementary, kernels, random
+from samebits.arithmetic import elementary, float_mode, kernels, random
 from samebits.arithmetic.floats import BF16, F32, Array
 from samebits.arithmetic.precision import Format
 from samebits.errors import Diverged
@@ -115,15 +115,10 @@ def wrong_answers() -> list[str]:
 
 def check() -> None:
     """Raises Diverged unless this thread, with the kernels now chosen, computes the known bits."""
-    smallest = np.ones(1, np.uint32).view(F32)
-    if (smallest + smallest).view(np.uint32)[0] != 2:
-        raise Diverged(
-            "This process flushes subnormal numbers to zero, which changes bits. Something it "
-            "loaded set that mode: torch.set_flush_denormal, or a library built with -ffast-math."
-        )
+    float_mode.require_standard()
     if wrong := wrong_answers():
         raise Diverged(
             f"The self-test got wrong bits in {', '.join(wrong)} with the "
-            f"{kernels.instruction_set()} kernels. The cause is a changed rounding mode, a bad "
-            "build or a faulty processor. Reinstall samebits, or try another layout.isa."
+            f"{kernels.instruction_set()} kernels. The cause is a bad build or a faulty "
+            "processor. Reinstall samebits, or try another layout.isa."
         )

@@ -4,7 +4,7 @@ import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any
 
 import numpy as np
 from blake3 import blake3
@@ -14,18 +14,10 @@ from xxhash import xxh3_64_intdigest
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
+from samebits.data.own_items import Indexable, OwnItems
 from samebits.errors import Refused
 from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
-
-
-class Indexable(Protocol):
-    """A dataset as PyTorch has them. A row is a dict of arrays, or a pair (inputs, targets)."""
-
-    def __len__(self) -> int: ...
-
-    def __getitem__(self, index: int, /) -> Any: ...
-
 
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
 
@@ -121,9 +113,9 @@ class _MapStyle(Dataset):
     """
 
     def __init__(self, items: Indexable) -> None:
-        self._items = items
+        self._items = OwnItems(items)
         self._name = type(items).__name__
-        self._rows = len(items)
+        self._rows = self._items.rows
         if not self._rows:
             raise Refused(f"The dataset {self._name} has no rows.")
         self.fields = _fields_of(self._row(0))
@@ -137,7 +129,7 @@ class _MapStyle(Dataset):
         return {name: np.stack([row[name] for row in rows]) for name in self.fields}
 
     def seal(self, memo: Memo | None = None) -> str:
-        stated = getattr(self._items, "fingerprint", None)
+        stated = self._items.fingerprint()
         if not isinstance(stated, str):
             if self._hashes is None:
                 hashes = (_hash_row(self._checked_row(index)) for index in range(self._rows))
@@ -146,7 +138,7 @@ class _MapStyle(Dataset):
         return fingerprint_of("items", self._rows, _describe(self.fields), stated)
 
     def _row(self, index: int) -> Batch:
-        row = self._items[index]
+        row = self._items.get(index)
         if isinstance(row, tuple | list) and len(row) == 2:
             row = {"inputs": row[0], "targets": row[1]}
         if not isinstance(row, Mapping):

@@ -10,8 +10,9 @@ from samebits.config import PrecisionName
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import evaluation, generation, prediction, scoring
-from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange, load_weights
+from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange
 from samebits.inference.runner import Runner, StrPath
+from samebits.inference.weights import load_weights
 
 
 class LoadedModel(Runner):

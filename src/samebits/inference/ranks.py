@@ -1,8 +1,6 @@
 """Loads a model's weights once, and forks ranks that all read that one copy."""
 
-import math
 from collections.abc import Callable, Hashable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -12,18 +10,14 @@ from samebits.arithmetic import kernels, selftest
 from samebits.calls.group import Alone, Group
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.runtime.program import private_arena
+from samebits.inference.weights import Weights, load_apart
 from samebits.runtime.scoring import Scorer
-from samebits.runtime.weights import copy_bytes, lay_out
-from samebits.system import machine, processes, shared
+from samebits.system import machine, processes
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
 from samebits.trained_model.model import WeightReader
 from samebits.training.spawn import RankProcess, run_ranks
 
 Result = TypeVar("Result")
-_Weights = dict[str, NDArray[Any]]
-_LOAD_ELEMENTS = 1 << 20  # so that a part's temporary arrays are reused, and stay in cache
-_LOAD_THREADS = 4
 _MICRO_BATCH_TARGETS = 512
 _PROGRAMS = 4  # each holds its activations, or its cached keys and values
 
@@ -103,12 +97,12 @@ def run_on_ranks(
     """What `work` returns for each replica."""
     count = layout.replicas * layout.tp
 
-    def prepare(host: int) -> tuple[_Weights, list[GroupMemory]]:
+    def prepare(host: int) -> tuple[Weights, list[GroupMemory]]:
         groups = [GroupMemory(layout.tp) for _ in range(layout.replicas)]
-        return load_weights(graph, source, count * layout.threads), groups
+        return load_apart(graph, source, count * layout.threads), groups
 
     def be_rank(
-        host: int, rank: int, memory: tuple[_Weights, list[GroupMemory]], process: RankProcess
+        host: int, rank: int, memory: tuple[Weights, list[GroupMemory]], process: RankProcess
     ) -> Result:
         weights, groups = memory
         kernels.configure(threads=layout.threads)
@@ -120,21 +114,3 @@ def run_on_ranks(
 
     results = run_ranks([count], prepare, be_rank, threads=layout.threads, on_message=on_message)
     return results[:: layout.tp]
-
-
-def load_weights(graph: Graph, source: WeightReader, threads: int) -> _Weights:
-    """The working copies, in private memory, which gets huge pages where shared memory doesn't."""
-    nbytes = copy_bytes(graph.parameters)
-    shared.require_memory(nbytes, "Loading the model")
-    weights, parts = lay_out(graph.parameters, private_arena(nbytes)), []
-    for info in graph.parameters:
-        most = max(1, _LOAD_ELEMENTS // math.prod(info.shape[1:]))
-        parts += [(info.name, at, min(at + most, info.rows)) for at in range(0, info.rows, most)]
-
-    def read(part: tuple[str, int, int]) -> None:
-        name, start, stop = part
-        kernels.convert(weights[name][start:stop].reshape(-1), source.read(*part).reshape(-1))
-
-    with ThreadPoolExecutor(min(threads, _LOAD_THREADS)) as pool:
-        list(pool.map(read, parts))
-    return weights

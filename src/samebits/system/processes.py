@@ -18,8 +18,10 @@ from typing import Any, NoReturn
 
 import cloudpickle
 
+from samebits.arithmetic import float_mode
 from samebits.errors import Refused, SamebitsError
 from samebits.system import machine
+from samebits.system.inherited import Inherited, separate
 from samebits.system.limits import out_of_files, raise_file_limit
 from samebits.system.loop import Callback, Loop
 from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
@@ -127,11 +129,12 @@ class Guard:
     def __init__(self, callback: Tell, stop: Callback) -> None:
         self._callback, self._stop = callback, stop
         self._error: BaseException | None = None
+        self._mode = float_mode.OwnMode()
 
     def __call__(self, message: object) -> None:
         if self._error is None:
             try:
-                self._callback(message)
+                self._mode.call(self._callback, message)
             except BaseException as error:
                 self._error = error
                 self._stop()
@@ -149,13 +152,24 @@ def end_all(children: list[Child]) -> None:
         child.end()
 
 
-def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
+def fork(
+    name: str, main: Callable[[socket.socket], object], inherited: Inherited | None = None
+) -> Child:
     """Run `main` in a child, with its end of the pipe. `name` is what `ps` and `top` show.
+
+    The child has the standard floating-point mode. Of what is `inherited`, by default all that is
+    open now, it shares no file's offset and no connection.
 
     The child starts with the stop signals blocked. Terminals and schedulers send them to every
     process of a job, and they are meant for the one that knows how to stop it well.
     """
-    parent = os.getpid()
+    parent, offsets = os.getpid(), (inherited or Inherited()).offsets()
+
+    def run() -> None:
+        float_mode.reset()
+        separate(offsets)
+        main(theirs)
+
     ours, theirs = socket.socketpair()
     _flush_output()
     with theirs, stop_signals_blocked():
@@ -167,7 +181,7 @@ def fork(name: str, main: Callable[[socket.socket], object]) -> Child:
             ) from None
         if pid == 0:
             ours.close()
-            _be_child(name, parent, lambda: main(theirs))
+            _be_child(name, parent, run)
     return Child(pid, ours)
 
 

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from samebits.errors import SamebitsError
 from samebits.system import machine, processes
+from samebits.system.inherited import Inherited
 from samebits.system.limits import require_files
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, Tell
@@ -60,6 +61,7 @@ def fork_rank(
     connect: Callable[..., Mesh],
     work: Callable[[RankProcess], None],
     report_of: Callable[[BaseException], object],
+    inherited: Inherited,
 ) -> Child:
     """A process that runs `work`, and reports any error.
 
@@ -88,7 +90,7 @@ def fork_rank(
             fail(error)
         threading.Event().wait()
 
-    return processes.fork(f"sb-rank-{rank}", main)
+    return processes.fork(f"sb-rank-{rank}", main, inherited)
 
 
 def run_ranks(
@@ -117,6 +119,7 @@ def _run_ranks(
 ) -> list[Result]:
     require_files(sum(ranks_per_host))
     hosts = [host for host, count in enumerate(ranks_per_host) for _ in range(count)]
+    inherited = Inherited()
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
     secret = os.urandom(32)
     load = len(hosts) * threads / machine.core_count()
@@ -137,7 +140,7 @@ def _run_ranks(
         def report_of(error: BaseException) -> _Raised:
             return _Raised(processes.portable(error, f"Rank {rank}"))
 
-        return fork_rank(rank, take_cores, connect, run, report_of)
+        return fork_rank(rank, take_cores, connect, run, report_of, inherited)
 
     def receive(rank: int, message: object) -> None:
         match message:

@@ -39,6 +39,7 @@ from samebits.store.held import HeldFiles
 from samebits.store.loading import Loading
 from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
+from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
 from samebits.system.stacks import SILENT
@@ -92,6 +93,7 @@ class ForkServer:
         sock: socket.socket,
     ) -> None:
         self.closed = False
+        self._inherited = Inherited()  # before the hosts' memory and held shards are opened
         self._loop, self._job, self._store, self._cluster = loop, job, store, cluster
         self._listeners = listeners
         self._agent = Pipe(loop, sock, self._obey, self._close)
@@ -158,7 +160,7 @@ class ForkServer:
         ranks = layout.ranks_on(start.host)
         self._stacks = dict.fromkeys(ranks, "")
         for rank, listener in zip(ranks, self._listeners, strict=False):
-            child = Rank(context, rank, listener).fork()
+            child = Rank(context, rank, listener).fork(self._inherited)
             lost = partial(self._lost, plan.generation, rank, child)
             self._children.append(child)
             self._pipes.append(Pipe(loop, child.sock, partial(self._collect, rank, len(ranks))))

@@ -31,6 +31,7 @@ from samebits.store import Checkpoint, Store
 from samebits.store.loading import Loading
 from samebits.store.snapshot import Snapshot
 from samebits.system import machine, processes
+from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.system.shared import Counters
@@ -98,8 +99,10 @@ class Rank:
         self._step = context.plan.step
         self._writer: threading.Thread | None = None
 
-    def fork(self) -> Child:
-        return fork_rank(self._rank, self._take_cores, self._connect, self._train, self._trouble)
+    def fork(self, inherited: Inherited) -> Child:
+        return fork_rank(
+            self._rank, self._take_cores, self._connect, self._train, self._trouble, inherited
+        )
 
     def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
         context, plan = self._context, self._context.plan

@@ -1,0 +1,241 @@
+"""Nothing that ranks inherit from the caller, or share with each other, reaches a result."""
+
+import ctypes
+import os
+import platform
+import socket
+import subprocess
+import sys
+import threading
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import nn
+from samebits.data import as_dataset
+
+ROWS, WIDTH = 4096, 20
+TABLE = np.random.default_rng(0).normal(size=(ROWS, 5)).astype("<f4")
+LIBM = ctypes.CDLL(None)
+UPWARD = 0x800 if platform.machine() == "x86_64" else 0x400000
+
+
+class Line(nn.Module):
+    def __init__(self):
+        self.line = nn.Linear(4, 1)
+
+    def forward(self, batch):
+        return nn.mse_loss(self.line(batch["x"]), batch["y"])
+
+
+class Rows:
+    """A stated fingerprint means that no row is checked."""
+
+    fingerprint = "the table"
+
+    def __len__(self):
+        return ROWS
+
+    def __getitem__(self, index):
+        row = np.frombuffer(self.read(index), "<f4")
+        return {"x": row[:4], "y": row[4:]}
+
+    def read(self, index):
+        return TABLE[index].tobytes()
+
+
+class FromFile(Rows):
+    """Seeks only if it isn't there already, so a shared offset shows without any race."""
+
+    def __init__(self, path):
+        self.__setstate__(path)
+
+    def __getstate__(self):
+        return self.path
+
+    def __setstate__(self, path):
+        self.path, self.file, self.at = path, open(path, "r+b", buffering=0), 0  # noqa: SIM115
+
+    def __del__(self):
+        self.file.close()
+
+    def read(self, index):
+        self.file.seek(index * WIDTH - self.at, os.SEEK_CUR)
+        self.at = (index + 1) * WIDTH
+        return self.file.read(WIDTH)
+
+
+SERVER = """
+import socketserver, sys
+table = open(sys.argv[1], "rb").read()
+
+class Session(socketserver.StreamRequestHandler):
+    def handle(self):
+        at = 0
+        for line in self.rfile:
+            at += int(line)
+            self.wfile.write(table[at % len(table) :][:20])
+
+server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Session)
+print(server.server_address[1], flush=True)
+server.serve_forever()
+"""
+
+
+class FromServer(Rows):
+    """Its session has a cursor, as a database's has."""
+
+    def __init__(self, port):
+        self.__setstate__({"port": port, "held": [np.zeros(9), list(range(5000))]})
+
+    def __getstate__(self):
+        return {"port": self.port, "held": self.held, "ids": [id(each) for each in self.held]}
+
+    def __setstate__(self, state):
+        vars(self).update(state)
+        self.sock, self.at = socket.create_connection(("127.0.0.1", self.port)), 0
+        if Path("/proc/self/comm").read_text().startswith("sb-rank"):
+            assert self.ids == [id(each) for each in self.held], "the rank has a copy of the data"
+
+    def __del__(self):
+        self.sock.close()
+
+    def read(self, index):
+        self.sock.sendall(b"%d\n" % (index * WIDTH - self.at))
+        self.at = index * WIDTH
+        return self.sock.recv(WIDTH, socket.MSG_WAITALL)
+
+
+class RoundsUpward(Rows):
+    """As one that sets a decoder up at its first use in each process."""
+
+    ready_in = None
+
+    def read(self, index):
+        if self.ready_in != os.getpid():
+            self.ready_in = os.getpid()
+            LIBM.fesetround(UPWARD)
+        return super().read(index)
+
+
+@pytest.fixture
+def path(tmp_path):
+    TABLE.tofile(tmp_path / "rows")
+    yield tmp_path / "rows"
+    LIBM.fesetround(0)
+
+
+@pytest.fixture
+def port(path):
+    with subprocess.Popen([sys.executable, "-c", SERVER, path], stdout=subprocess.PIPE) as server:
+        yield int(server.stdout.readline())
+        server.kill()
+
+
+@contextmanager
+def a_thread():
+    """So that the job is pickled for a new interpreter."""
+    over = threading.Event()
+    threading.Thread(target=over.wait).start()
+    try:
+        yield
+    finally:
+        over.set()
+
+
+def job_on(data):
+    return samebits.Job(Line(), data, samebits.Train(steps=6, batch=12), held_out=data)
+
+
+def results(data, run, ranks):
+    samebits.train(job_on(data), run, ranks=ranks, tp=1)
+    steps = [(each.digest, each.eval_loss) for each in samebits.committed_steps(run)]
+    score = samebits.evaluate(run, data, ranks=ranks, tp=1)
+    return steps, score.loss, samebits.predict(run, data, ranks=ranks, tp=1).tobytes()
+
+
+@pytest.fixture(scope="module")
+def wanted(tmp_path_factory):
+    return results(Rows(), tmp_path_factory.mktemp("plain") / "run", ranks=1)
+
+
+@pytest.mark.parametrize("kind", [FromFile, FromServer, RoundsUpward])
+def test_a_dataset_that_is_pickled_gives_the_bits_of_one_rank(kind, path, port, tmp_path, wanted):
+    data = kind(*{FromFile: [path], FromServer: [port]}.get(kind, []))
+    with a_thread():
+        assert results(data, tmp_path / "run", ranks=3) == wanted
+    assert LIBM.fegetround() == 0
+
+
+FORKED = """
+import sys
+from tests.training.test_inherited import *
+from samebits.transport import pipes
+run, path, port = sys.argv[1:]
+data = {data}
+assert pipes._may_fork()
+print(results(data, run, ranks=3))
+"""
+
+
+def forked(data, *arguments):
+    line = [sys.executable, "-c", FORKED.format(data=data), *map(str, arguments)]
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    return subprocess.run(line, env=environment, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("data", ["FromFile(path)", "FromServer(int(port))"])
+def test_a_dataset_that_is_only_forked_gives_the_bits_of_one_rank(
+    data, path, port, tmp_path, wanted
+):
+    done = forked(data, tmp_path / "run", path, port)
+    assert done.stdout == f"{wanted}\n", done.stderr
+
+
+def test_a_connection_that_a_rank_cant_make_again_is_an_error(path, port, tmp_path):
+    data = "FromServer(int(port)); del FromServer.__getstate__"
+    assert "Ranks don't share connections" in forked(data, tmp_path / "run", path, port).stderr
+    assert not samebits.committed_steps(tmp_path / "run")
+
+
+@pytest.mark.usefixtures("path")
+def test_the_reference_keeps_its_mode_whatever_a_dataset_or_a_callback_sets(tmp_path, wanted):
+    samebits.train_reference(
+        job_on(RoundsUpward()),
+        tmp_path / "run",
+        overrides={"checkpoint.every": 1},
+        on_step=lambda _: LIBM.fesetround(UPWARD),
+    )
+    found = samebits.committed_steps(tmp_path / "run")
+    assert [(each.digest, each.eval_loss) for each in found] == wanted[0]
+
+
+@pytest.mark.usefixtures("path")
+def test_a_dataset_computes_every_row_in_the_mode_that_it_set():
+    class Sixths(RoundsUpward):
+        def read(self, index):
+            super().read(index)
+            return (np.full(5, 5, "f4") / np.float32(6)).tobytes()
+
+    rows = as_dataset(Sixths()).read(np.arange(3))["x"]
+    assert (rows > np.float32(5) / np.float32(6)).all()
+
+
+def test_the_kernels_threads_dont_keep_the_mode_that_they_were_started_in():
+    script = f"""
+import ctypes, numpy as np
+from samebits.arithmetic import kernels
+a = np.random.default_rng(0).normal(size=(1024, 1024)).astype("f4")
+alone, together = np.empty_like(a), np.empty_like(a)
+kernels.matmul(alone, a, a)
+ctypes.CDLL(None).fesetround({UPWARD})
+kernels.configure(threads=4)
+ctypes.CDLL(None).fesetround(0)
+for _ in range(5):
+    kernels.matmul(together, a, a)
+    assert together.tobytes() == alone.tobytes()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
