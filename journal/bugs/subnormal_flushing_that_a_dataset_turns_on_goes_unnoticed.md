@@ -9,9 +9,8 @@ digests that no sound process gives.
 **Cause:** The mode was tested once, before the first read. A callback of `train_reference` could change it in the same
 way, and the kernels' threads kept for ever the mode that they were started in.
 
-**Fix:** `arithmetic/float_mode.py`. A dataset and a training callback each run in a mode of their own, which is swapped
-in and out around every call. Forked processes and the kernels' threads begin by setting the standard mode. Every
-forward pass checks it, for code that isn't wrapped. Resetting the mode after each read would have been simpler, but
+**Fix:** `arithmetic/float_mode.py`. A dataset and a callback each run in a mode of their own, which is swapped
+in and out around every call. Forked processes and the kernels' threads begin by setting the standard mode. A rank's every pass checks it, for code that isn't wrapped. Resetting the mode after each read would have been simpler, but
 then a rank's first row would be computed in another mode than its others.
 
 **Test:** `tests/training/test_inherited.py`, which sets the rounding mode, since that shows in any model.

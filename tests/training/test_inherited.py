@@ -170,6 +170,20 @@ def test_a_dataset_that_is_pickled_gives_the_bits_of_one_rank(kind, path, port, 
     assert LIBM.fegetround() == 0
 
 
+class Shifted(Rows):
+    by = 0
+
+    def read(self, index):
+        return super().read(index - self.by)
+
+
+def test_a_setting_that_the_ranks_would_lose_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(Shifted, "by", 1)
+    with a_thread(), pytest.raises(samebits.Refused, match="Keep such settings in the object"):
+        samebits.train(job_on(Shifted()), tmp_path, ranks=2)
+    assert not samebits.committed_steps(tmp_path)
+
+
 FORKED = """
 import sys
 from tests.training.test_inherited import *

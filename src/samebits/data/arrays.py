@@ -20,6 +20,7 @@ from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
 
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
+_SAMPLED = 16  # rows
 
 
 def as_dataset(source: Source) -> Dataset:
@@ -109,7 +110,8 @@ class _Mapped:
 class _MapStyle(Dataset):
     """A user's class. Every row is read once to be hashed, and checked when it is read again.
 
-    A class with a `fingerprint` string skips both, and answers for its own content.
+    A class with a `fingerprint` string skips both, and answers for its own content. But it may
+    be another in a process that has unpickled it, so there a few rows are compared.
     """
 
     def __init__(self, items: Indexable) -> None:
@@ -120,11 +122,23 @@ class _MapStyle(Dataset):
             raise Refused(f"The dataset {self._name} has no rows.")
         self.fields = _fields_of(self._row(0))
         self._hashes: NDArray[np.uint64] | None = None
+        self._when_pickled: str | None = None  # a `_sample`, until a read has compared it
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_when_pickled": self._when_pickled or self._sample()}
 
     def __len__(self) -> int:
         return self._rows
 
     def read(self, indices: Indices) -> Batch:
+        if self._when_pickled and self._sample() != self._when_pickled:
+            raise Refused(
+                f"The dataset {self._name} has other rows or another fingerprint in a rank than in "
+                "your script. Ranks import its module afresh, without what the script set on a "
+                "class or a module. Keep such settings in the object, as arguments of __init__. "
+                "A row must depend on nothing else but its index."
+            )
+        self._when_pickled = None
         rows = [self._checked_row(index) for index in indices.tolist()]
         return {name: np.stack([row[name] for row in rows]) for name in self.fields}
 
@@ -136,6 +150,13 @@ class _MapStyle(Dataset):
                 self._hashes = np.fromiter(hashes, np.uint64, self._rows)
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
         return fingerprint_of("items", self._rows, _describe(self.fields), stated)
+
+    def _sample(self) -> str:
+        """A fingerprint of the stated one, and of rows from the first to the last."""
+        spread = {(self._rows - 1) * place // (_SAMPLED - 1) for place in range(_SAMPLED)}
+        stated = self._items.fingerprint()
+        hashes = [_hash_row(self._row(index)) for index in sorted(spread)]
+        return fingerprint_of(stated if isinstance(stated, str) else "", *hashes)
 
     def _row(self, index: int) -> Batch:
         row = self._items.get(index)

@@ -43,7 +43,7 @@ class OwnItems:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
-        self._process = os.getpid()
+        self._process, self._own = os.getpid(), None
         self._has_connections = inherited.has_connections() or threading.active_count() > 1
 
     def fingerprint(self) -> object:

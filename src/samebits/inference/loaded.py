@@ -1,9 +1,10 @@
 """A model that stays loaded between calls."""
 
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any, Self
 
-from samebits.arithmetic import selftest
+from samebits.arithmetic import float_mode, selftest
 from samebits.arithmetic.machine import using_threads
 from samebits.calls.group import Alone
 from samebits.config import PrecisionName
@@ -59,7 +60,8 @@ class LoadedModel(Runner):
             weights, programs = self._held
             self._busy = True
             try:
-                return [work(RankState(0, Alone(), weights, on_message, programs))]
+                tell = partial(float_mode.OwnMode().call, on_message)
+                return [work(RankState(0, Alone(), weights, tell, programs))]
             finally:
                 self._busy = False
 

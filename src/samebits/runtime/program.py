@@ -8,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits import text
-from samebits.arithmetic import float_mode
 from samebits.arithmetic.floats import Array
 from samebits.calls.builder import Builder
 from samebits.calls.gradients import Accumulator
@@ -52,7 +51,6 @@ class Bound:
 
     def __call__(self, calls: Iterable[Callable[[], object]] | None = None) -> list[Array]:
         """Make all the calls, or else the first of them."""
-        float_mode.require_standard()  # A user's code may have run since the last pass.
         self.run.results, self.run.metrics = [], []
         _make(self.calls if calls is None else calls)
         return self.run.results

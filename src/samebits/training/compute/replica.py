@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from samebits.arithmetic import float_mode
 from samebits.arithmetic.tree import Span
 from samebits.calls.gradients import Accumulator
 from samebits.calls.group import Alone, Group
@@ -86,6 +87,7 @@ class Replica:
 
     def forward(self, program: Program, step: int, leaves: Span) -> None:
         batch, first_row = self._job.batch(step, leaves), leaves.lo * self._job.spec.graph.leaf_rows
+        float_mode.require_standard()
         self._checks.work_on(step)
         self._checks.enter("forward")
         with self._span("forward", step=step):
