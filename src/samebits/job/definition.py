@@ -2,8 +2,9 @@
 
 import copy
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from fnmatch import fnmatchcase
+from functools import partial
 from os import PathLike, fspath
 from pathlib import Path
 from typing import Any
@@ -23,18 +24,24 @@ from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.job import recapture
+from samebits.job.comparison import ROWS_SEARCHED, most_rows, rows_with_a_target
+from samebits.job.earlier import Earlier
 from samebits.models.architecture import built_in_part, table_of
-from samebits.models.arrays import FromArrays, Placed, kept_in_the_run, source_places
+from samebits.models.arrays import FromArrays, kept_in_the_run, source_places
 from samebits.models.hf.load import PublishedWeights
-from samebits.models.lora import chosen, with_adapters
+from samebits.models.lora import chosen, thawed, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.pytorch.model import Imported
+from samebits.nn.mending import mended
+from samebits.nn.tracing import trace_with_flaw
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 from samebits.text import first_few
 from samebits.trained_model.naming import starting_arrays
 
 _SOURCES_EDITION = 2  # Sources without it are those of release 0.1.0, and are read by its rules.
+_MENDED = "mended"  # in the sources of a run whose graph has the fixes of nn/mending.py
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
 Recorded = Callable[[], config.Table]
@@ -51,7 +58,7 @@ class Unchecked:
 
 
 class Job:
-    """What to train, on what, and how. The model is traced at once, and its code isn't kept.
+    """What to train, on what, and how. The model is traced at once, and ranks get only its graph.
 
     `model(batch)` returns an `nn.Loss`. `data` is a `Dataset`, a dict of arrays, or any object
     with `__len__` and `__getitem__`. `weights` come from `pretrained` or `from_torch`, or are a
@@ -63,6 +70,7 @@ class Job:
     # Why this release refuses a job that an earlier one took. Only a stored run can still use it.
     outdated: str | None = None
     _frozen_graph: Graph | None = None  # of a stored run, in which LoRA left new tokens frozen
+    _earlier: "Earlier[Job] | None" = None
 
     def __init__(
         self,
@@ -90,16 +98,26 @@ class Job:
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
         train = config.convert(train, Train, "train")
-        captured = model.prepare(self.data.fields, train.batch) if isinstance(model, Placed) else {}
+        again = partial(
+            Job, data=self.data, train=train, optimizer=optimizer, weights=weights, lora=lora
+        )
+        with thawed(() if lora is None else _parameters_of(model)) as frozen:
+            captured = {}
+            if isinstance(model, Imported):
+                captured = model.prepare(self.data.fields, train.batch, train.precision)
+            graph, flaw = trace_with_flaw(model, self.data.fields, train)
+        self._earlier = Earlier(again, model, frozen)
         weights = weights and weights.meant_for(model)
         sources = sources or ({"model": weights.origin} if weights else {})
         self.sources: dict[str, Any] = sources | captured | {"edition": _SOURCES_EDITION}
+        if mended():
+            self.sources[_MENDED] = 1
         self._spec = Spec(
             ARITHMETIC,
             train,
             config.convert(optimizer or {}, Optimizer, "optimizer"),
             config.convert(schedule or {}, Schedule, "schedule"),
-            nn.trace(model, self.data.fields, train),
+            graph,
             data="",
             model=model_table(model),
             mixture=self.data.shares,
@@ -110,13 +128,13 @@ class Job:
         if self._spec.model is None and (part := built_in_part(model)):
             self.sources["architecture"] = {"prefix": part[0], "model": table_of(part[1])}
         if lora is not None:
-            self._adapt(model, config.convert(lora, models.LoRA, "lora"))
+            self._adapt(model, config.convert(lora, models.LoRA, "lora"), frozen)
         if isinstance(self.weights, FromAdapter):
             self.sources["adapter_base"] = self.weights.base
             self.weights = self.weights.placed(self.graph, self._spec.lora)
         self._check(model)
         self.hold_out(held_out_sets or {})
-        self.outdated = unread_boundaries(self.data, self._held_out().values())
+        self.outdated = flaw or unread_boundaries(self.data, self._held_out().values())
         self.outdated = self.outdated or mispaired_masks([self.data, *self._held_out().values()])
         if isinstance(self.weights, PublishedWeights):
             self.outdated = self.outdated or self.weights.ambiguity
@@ -128,15 +146,20 @@ class Job:
                 stacklevel=2,
             )
 
-    def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
+    def _adapt(self, model: nn.Module, lora: models.LoRA, frozen: Collection[str]) -> None:
         names = {name: part.tensor for name, part in source_places(model).items()}
         weights, plain = self.weights, self.graph
-        absent = chosen(self.graph, lora, names, lambda n: weights is not None and n not in weights)
+
+        def is_frozen(name: str) -> bool:
+            return name in frozen or names.get(name) in frozen
+
+        def layers_with(is_new: Callable[[str], bool]) -> tuple[list[str], list[str]]:
+            return chosen(plain, lora, names, lambda n: is_new(n) and not is_frozen(n))
+
+        absent = layers_with(lambda n: weights is not None and n not in weights)
         # A layer that lora.layers names learns its new values through its adapter.
         named = absent[0] if lora.layers else ()
-        layers = chosen(
-            self.graph, lora, names, lambda n: bool(weights and weights.lacks(n)) and n not in named
-        )
+        layers = layers_with(lambda n: bool(weights and weights.lacks(n)) and n not in named)
         if layers != absent:
             self._frozen_graph = with_adapters(plain, lora, *absent)
         graph = with_adapters(plain, lora, *layers)
@@ -167,17 +190,60 @@ class Job:
 
         It takes the run's place in the data. The caller compares the specs.
         """
-        spec = msgspec.structs.replace(self.seal(), start=stored.start, amends=stored.amends)
-        same = stored.graph in (self.graph, self._frozen_graph)
-        if not same and self.graph.parameters == stored.graph.parameters:
-            # Another PyTorch captures other operations, and an edit can't be told from that.
-            libraries = sources().get("captured_with")
-            same = bool(libraries) and libraries != self.sources.get("captured_with", libraries)
-        if not same:
-            return self.with_spec(spec)
-        job = self.with_spec(msgspec.structs.replace(spec, graph=stored.graph))
-        job.outdated = None
+        self.seal()
+        own = self if stored.graph == self.graph else self._with_graph(stored.graph, sources())
+        job = own or self
+        spec = msgspec.structs.replace(job.seal(), start=stored.start, amends=stored.amends)
+        job = job.with_spec(spec)
+        if own:
+            job.outdated = None
         return job
+
+    def _with_graph(self, stored: Graph, sources: Mapping[str, Any]) -> "Job | None":
+        """This job with a run's graph, unless its model has been edited since."""
+        for job in self._tracings(sources):
+            if job.graph == stored:
+                return job
+        if recapture.libraries_differ(sources, self.sources):
+            for job in self._tracings(sources):
+                if recapture.alike(stored, job.graph) and job._computes_as(stored):
+                    return job.with_spec(msgspec.structs.replace(job._spec, graph=stored))
+        return None
+
+    def _computes_as(self, stored: Graph) -> bool:
+        count = most_rows(stored)
+        order = self._spec.order(self.data, Span(0, ROWS_SEARCHED + count))
+        batch = rows_with_a_target(stored, self.data.read, order, count)
+        return recapture.same_results(
+            stored, self.graph, lambda info: self.initial_rows(info, 0, info.rows), batch
+        )
+
+    def _tracings(self, sources: Mapping[str, Any]) -> Iterator["Job"]:
+        """This job, and as the release of a run with these sources may have traced it."""
+        yield from self._with_either_adapters()
+        if _MENDED in sources or self._earlier is None or not (earlier := self._earlier.job):
+            return
+        traced = {"graph": earlier.graph, "model": earlier._spec.model}
+        job = self.with_spec(msgspec.structs.replace(self.seal(), **traced))
+        job.sources = {key: each for key, each in self.sources.items() if key != _MENDED}
+        job._frozen_graph = earlier._frozen_graph
+        if isinstance(earlier.weights, FromArrays):  # Its splits may have been others.
+            job.weights = earlier.weights
+            job._spec = msgspec.structs.replace(job._spec, weights=earlier.weights.seal())
+        yield from job._with_either_adapters()
+
+    def _with_either_adapters(self) -> Iterator["Job"]:
+        for graph in filter(None, (self.graph, self._frozen_graph)):
+            yield self.with_spec(msgspec.structs.replace(self._spec, graph=graph))
+
+    def forking(self, parent: Spec, sources: Mapping[str, Any]) -> "Job":
+        """This job, or as the parent's release traced it if only that trains the same weights."""
+
+        def trained(graph: Graph) -> list[tuple[str, bool]]:
+            return [(info.name, info.trainable) for info in graph.parameters]
+
+        wanted = trained(parent.graph)
+        return next((job for job in self._tracings(sources) if trained(job.graph) == wanted), self)
 
     def hold_out(self, sets: Mapping[str, Any]) -> None:
         """Take these as the named held-out sets."""
@@ -317,6 +383,10 @@ class Job:
         if self._spec.optimizer.kind == "muon":
             _check_muon(self.graph, model)
         check_recipe(self._spec)
+
+
+def _parameters_of(model: nn.Module) -> Iterable[tuple[str, Any]]:
+    return model.source_parameters() if isinstance(model, Imported) else model.named_parameters()
 
 
 def _check_muon(graph: Graph, model: nn.Module) -> None:

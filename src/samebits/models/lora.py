@@ -1,9 +1,11 @@
 """Low-rank adapters (LoRA), added to a traced graph, so that they work for any model."""
 
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from fnmatch import fnmatchcase
 from itertools import count
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -11,8 +13,9 @@ from samebits import nn
 from samebits.config import Count, Decay, Positive, Section
 from samebits.errors import Refused
 from samebits.graph import ops
-from samebits.graph.graph import LINEAR, Graph, parameter_type, stored_parameters
+from samebits.graph.graph import LINEAR, Graph, needed_nodes, parameter_type, stored_parameters
 from samebits.graph.nodes import Init, Node, ParameterInfo
+from samebits.nn.mending import mended
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import record
 
@@ -46,6 +49,23 @@ def adapted(graph: Graph) -> list[str]:
     return [name for name in _linear_weights(graph) if factors(name)[0] in names]
 
 
+@contextmanager
+def thawed(parameters: Iterable[tuple[str, Any]]) -> Iterator[set[str]]:
+    """Lets frozen parameters train while a model is traced for LoRA, and gives their names.
+
+    A trace leaves out what only a gradient needs, such as a `no_grad`, wherever nothing learns.
+    With adapters, frozen layers do.
+    """
+    frozen = {name: each for name, each in parameters if not each.requires_grad and mended()}
+    try:
+        for parameter in frozen.values():
+            parameter.requires_grad = True
+        yield set(frozen)
+    finally:
+        for parameter in frozen.values():
+            parameter.requires_grad = False
+
+
 def chosen(
     graph: Graph, lora: LoRA, other_names: Mapping[str, str], is_new: Callable[[str], bool]
 ) -> tuple[list[str], list[str]]:
@@ -53,7 +73,10 @@ def chosen(
     linear, every = _linear_weights(graph), [info.name for info in graph.parameters]
     full = _matching("train", lora.train, every, other_names)
     full += [info.name for info in graph.parameters if info.trainable and is_new(info.name)]
-    readers = [(node, graph.nodes[i]) for node in graph.nodes for i in node.inputs]
+    # A metric that reads a weight gets the frozen one, and must not change what trains.
+    trained = needed_nodes(graph.nodes, [graph.loss, graph.mask] if mended() else graph.results)
+    nodes = [graph.nodes[index] for index in trained]
+    readers = [(node, graph.nodes[i]) for node in nodes for i in node.inputs]
     tied = {read.name for node, read in readers if read.op == "parameter" and node.op not in LINEAR}
     if lora.layers:
         weights = _matching("layers", lora.layers, linear, other_names)

@@ -10,6 +10,7 @@ from samebits.errors import Refused
 from samebits.graph.nodes import MAX_CONSTANT_BYTES, Constant, Metric, Node, ParameterInfo, Type
 from samebits.graph.ops import OPS
 from samebits.graph.ops.elementwise import Elementwise
+from samebits.nn import ambient
 
 
 class Tape:
@@ -23,6 +24,7 @@ class Tape:
         self.output: int | None = None
         self.metrics: list[Metric] = []
         self.overwritten: dict[int, object] = {}  # what `+=` and its like changed, by id()
+        self.flaw: str | None = None  # see `Trace`
         self._streams = 0
 
     def append(self, node: Node, kind: Type) -> int:
@@ -69,7 +71,8 @@ class Tape:
     def recording(self) -> Iterator[None]:
         token = _CURRENT.set(self)
         try:
-            yield
+            with ambient.as_in_training():
+                yield
         except Refused as error:
             if self.layer:
                 error.args = (f"In {self.layer}: {error}",)

@@ -1,10 +1,10 @@
-"""Runs a model's forward method once, on tensors without values, and keeps the tape."""
+"""Runs a model's forward method on tensors without values, and keeps the tape."""
 
 import math
 from collections import Counter
 from collections.abc import Mapping
-from functools import partial
-from typing import NoReturn
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
@@ -14,15 +14,27 @@ from samebits.graph.graph import Graph, degrees_of, input_type, needed_nodes, st
 from samebits.graph.nodes import Field, Node
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
-from samebits.nn import ambient
 from samebits.nn.functional import constant, gather
 from samebits.nn.loss import Loss, WeightedLoss
 from samebits.nn.metrics import metric
 from samebits.nn.modules import Module
+from samebits.nn.state import Watch
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor, where
 
 _WEIGHTS = "loss_weight"  # the metric that a weighted loss is divided by
+_UNSTEADY = (
+    "forward records other operations or constants each time that it runs, as when it reads a "
+    "clock or a counter. Every step would get those of the first time. Put what changes in the "
+    "dataset."
+)
+
+
+class Trace(NamedTuple):
+    """With a `flaw`, the graph isn't what the code says. Only a run that has it may go on."""
+
+    graph: Graph
+    flaw: str | None
 
 
 class _Batch(dict[str, Tensor]):
@@ -32,6 +44,13 @@ class _Batch(dict[str, Tensor]):
 
 def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
     """The graph of `model(batch)`, where the batch has `train.batch` rows of each field."""
+    graph, flaw = trace_with_flaw(model, fields, train)
+    if flaw:
+        raise Refused(flaw)
+    return graph
+
+
+def trace_with_flaw(model: Module, fields: Mapping[str, Field], train: Train) -> Trace:
     require(
         isinstance(model, Module),
         f"The model must be an instance of samebits.nn.Module, not of {type(model)}.",
@@ -48,9 +67,24 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
             "they are moved or copied, so put new layers under an attribute of their own.",
         )
     modules = [model, *(part for _, part in model.named_parts() if isinstance(part, Module))]
-    forward = partial(_forward, model, fields, train.batch)
-    with ambient.without_counters(modules, forward), ambient.without_draws(modules):
-        tape, loss, mask = forward()
+    watch = Watch([(type(module).__name__, module) for module in modules], any_growth=False)
+    with watch.first_pass():
+        tape, loss, mask = _forward(model, fields, train.batch)
+    graph = _graph_of(tape, loss, mask, fields, train)
+    if tape.flaw or not watch.ran_users_code:
+        return Trace(graph, tape.flaw)
+    again = graph
+
+    def second_pass() -> None:
+        nonlocal again
+        with suppress(Refused):  # as when a cache holds tensors of the first pass
+            again = _graph_of(*_forward(model, fields, train.batch), fields, train)
+
+    flaw = watch.flaw(second_pass)
+    return Trace(graph, flaw or (None if again == graph else _UNSTEADY))
+
+
+def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], train: Train) -> Graph:
     for_loss = needed_nodes(tape.nodes, [loss, mask])
     _require_only_reading(tape, for_loss, train.max_tp)
     kept = needed_nodes(tape.nodes, [loss, mask, *(each.node for each in tape.metrics)])
@@ -107,7 +141,7 @@ def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:
 def _forward(model: Module, fields: Mapping[str, Field], rows: int) -> tuple[Tape, int, int]:
     """The tape of one forward pass, and the nodes of its losses and its mask."""
     tape = Tape({id(part): name for name, part in model.named_parts()})
-    with tape.recording(), ambient.as_in_training():
+    with tape.recording():
         batch = _Batch()
         for name in sorted(fields):
             index = tape.append(Node("input", name=name), input_type(fields[name], rows))

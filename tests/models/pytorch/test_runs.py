@@ -118,21 +118,6 @@ def test_a_module_trains_in_any_layout_resumes_without_pytorch_and_loads_back(tm
     assert shown.strip() == str(greedy(lambda ids: module.eval()(ids)[0], [7, 8, 9], 4))
 
 
-def test_a_run_keeps_its_graph_when_another_pytorch_captures_another(
-    tmp_path, counting, monkeypatch
-):
-    first = nanogpt_job(counting)[1]
-    samebits.train_reference(first, tmp_path / "whole")
-    samebits.train_reference(first, tmp_path / "run", until=3)
-    with pytest.raises(Refused, match="traced operations"):
-        samebits.train_reference(nanogpt_job(counting, fused=True)[1], tmp_path / "run")
-    monkeypatch.setattr(torch, "__version__", "99.0")
-    events, later = [], nanogpt_job(counting, fused=True)[1]
-    samebits.train_reference(later, tmp_path / "run", on_event=events.append)
-    assert digests(tmp_path / "run") == digests(tmp_path / "whole")
-    assert "stored graph" in events[0].text
-
-
 def test_a_published_model_without_native_code_trains_and_exports(tmp_path, counting):
     transformers = needs.module("transformers")
     keys = {"num_key_value_heads": 2, "tie_word_embeddings": True}

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any
 
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.nodes import DType, Shape
 
@@ -134,3 +135,12 @@ def readers(calls: Sequence[Call]) -> dict[Call, list[Call]]:
         for source in call.inputs():
             found[source].append(call)
     return found
+
+
+def sample(output: Array, part: int = 0, parts: int = 1) -> Array:
+    """Every element of a small output, and evenly spaced ones of a large one.
+
+    The samples of its equal `parts`, end to end, are that of the whole.
+    """
+    stride = (parts * output.size) >> 20 | 1
+    return output.reshape(-1)[-part * output.size % stride :: stride].copy()

@@ -207,7 +207,7 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     traceless = torch.fx.config.do_not_emit_stack_traces
     torch.fx.config.do_not_emit_stack_traces = True
     try:
-        with torch.enable_grad(), torch.fx.traceback.preserve_node_meta():
+        with torch.fx.traceback.preserve_node_meta():
             return torch.export.export(wrapped, (batch,), strict=False)
     except Refused:
         raise

@@ -17,23 +17,14 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
-from samebits.models.pytorch.calls import Call
+from samebits.models.pytorch.calls import Call, sample
 from samebits.models.pytorch.capture import WithLoss, current_line
-from samebits.models.pytorch.guards import without_state
+from samebits.nn.state import Watch
 from samebits.system import machine
 
 _SHORT_FLOATS = (torch.float16, torch.bfloat16)
 _PRODUCTS = ("mm", "addmm", "bmm", "baddbmm", "convolution")
 _JITTER = 1e-6  # relative: about what another order of a long float32 sum changes
-
-
-def sample(output: Array, part: int = 0, parts: int = 1) -> Array:
-    """Every element of a small output, and evenly spaced ones of a large one.
-
-    The samples of its equal `parts`, end to end, are that of the whole.
-    """
-    stride = (parts * output.size) >> 20 | 1
-    return output.reshape(-1)[-part * output.size % stride :: stride].copy()
 
 
 class _Plain(TorchDispatchMode):  # type: ignore[misc]
@@ -121,6 +112,12 @@ def _spilling(parameters: Iterable[Any]) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def _without_callers_modes() -> Iterator[None]:
+    with torch.inference_mode(False), torch.enable_grad(), torch.autocast("cpu", enabled=False):
+        yield
+
+
 def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
     """With copies of the containers, which hold the parameters, the buffers and the hooks."""
     return {k: copy.copy(v) if isinstance(v, dict | list) else v for k, v in attributes.items()}
@@ -148,7 +145,7 @@ class Eager:
                 p.grad, p.requires_grad = None, trains
             for config in caching:  # A transformers model would fill a cache that nothing reads.
                 config.use_cache = False
-            with warnings.catch_warnings(action="ignore"):
+            with warnings.catch_warnings(action="ignore"), _without_callers_modes():
                 yield
         finally:
             for config in caching:
@@ -185,15 +182,25 @@ class Eager:
             p.grad = None
 
         module = self._wrapped.module
-        with ExitStack() as undo, torch.enable_grad(), _spilling(self._trains):
+        watch = Watch(list(module.named_modules(prefix=type(module).__name__)), any_growth=True)
+        with ExitStack() as undo, _spilling(self._trains):
             for name, p in module.named_parameters():
                 if p.requires_grad:
                     undo.enter_context(p.register_post_accumulate_grad_hook(partial(pass_on, name)))
             with _Plain(True, self._ignored, jitter):
-                results = without_state(module, partial(self._results, batch))
+                with watch.first_pass():
+                    results = self._results(batch)
                 if results["loss"].requires_grad:
                     results["loss"].backward()
+        if not jitter and (flaw := watch.flaw(partial(self._forward_only, batch))):
+            raise Refused(flaw)
         return {name: np.array(x.item(), float) for name, x in results.items()}
+
+    def _forward_only(self, batch: Mapping[str, Array]) -> None:
+        """A pass as in training, which keeps nothing for a backward pass."""
+        keeping_nothing = saved_tensors_hooks(lambda _: None, lambda _: None)
+        with keeping_nothing, _Plain(True, self._ignored, jitter=False):
+            self._results(batch)
 
     def evaluate(
         self, batch: Mapping[str, Array], predicted: tuple[Call, int] | None, jitter: bool

@@ -2,7 +2,8 @@
 
 import json
 import sys
-from collections.abc import Mapping
+from collections.abc import Container, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
@@ -75,10 +76,13 @@ class Imported(Placed):
         width = max(map(len, self.splits), default=0)
         return "\n".join([title, *(f"  {k:{width}}  {split}" for k, split in self.splits.items())])
 
-    def prepare(self, fields: Mapping[str, Field], batch: int) -> dict[str, Any]:
+    def prepare(
+        self, fields: Mapping[str, Field], batch: int, precision: str = "fp32"
+    ) -> dict[str, Any]:
         from samebits.models.pytorch.capture import Capture, WithLoss
         from samebits.models.pytorch.eager import Eager
 
+        self._rounds = precision != "fp32"
         wrapped = WithLoss(self._module, fields, self._arguments)
         self.eager = Eager(wrapped)
         with self.eager.as_captured():
@@ -93,6 +97,21 @@ class Imported(Placed):
             "architectures": [type(self._module).__name__]
         }
         return {"captured_with": versions, "transformers": keys}
+
+    def source_parameters(self) -> list[tuple[str, Any]]:
+        """Those of the module's parameters that can have a gradient."""
+        return [(name, p) for name, p in self._module.named_parameters() if p.is_floating_point()]
+
+    @contextmanager
+    def afresh(self, frozen: Container[str]) -> Iterator["Imported"]:
+        """Another import of the module as it was given, for use inside the context.
+
+        The parameters that were `frozen` may have been thawed for its capture.
+        """
+        with self.eager.as_captured():
+            for name, parameter in self.source_parameters():
+                parameter.requires_grad &= name not in frozen
+            yield Imported(self._module, self._wishes, self._arguments)
 
     def read(self, batch: int) -> None:
         """Takes the captured calls, for a batch of this size."""

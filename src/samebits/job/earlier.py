@@ -1,0 +1,40 @@
+"""A job's model as an earlier release traced it, which only that release's runs need."""
+
+import copy
+import warnings
+from collections.abc import Callable, Collection
+from contextlib import ExitStack, suppress
+from functools import cached_property
+from typing import Generic, TypeVar
+
+from samebits import nn
+from samebits.errors import Refused
+from samebits.models.pytorch.model import Imported
+from samebits.nn.mending import unmended
+
+AnyJob = TypeVar("AnyJob")
+
+
+class Earlier(Generic[AnyJob]):
+    """`make` gives the job of a model. Other processes get None in its place."""
+
+    def __init__(
+        self, make: Callable[[nn.Module], AnyJob], model: nn.Module, frozen: Collection[str]
+    ) -> None:
+        self._make, self._frozen = make, frozen
+        self._model = copy.copy(model) if isinstance(model, Imported) else model
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return type(None), ()
+
+    @cached_property
+    def job(self) -> AnyJob | None:
+        """None if that release refused it."""
+        with ExitStack() as stack, suppress(Refused):
+            stack.enter_context(unmended())
+            stack.enter_context(warnings.catch_warnings(action="ignore"))
+            model = self._model
+            if isinstance(model, Imported):
+                model = stack.enter_context(model.afresh(self._frozen))
+            return self._make(model)
+        return None

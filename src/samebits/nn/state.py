@@ -1,0 +1,276 @@
+"""Finds counters and random generators that a model's forward pass changes each time.
+
+A first pass shows which code runs. Whatever that code can reach by the names that it uses is then
+compared before and after a second pass. So a cache passes, and so does another thread's state.
+"""
+
+import dis
+import logging
+import os
+import random
+import re
+import sys
+import traceback
+import zlib
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from functools import partial
+from itertools import count, islice
+from types import (
+    BuiltinMethodType,
+    CodeType,
+    FrameType,
+    FunctionType,
+    GeneratorType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+)
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from samebits.nn.tape import Tape
+from samebits.nn.traced import Aliased
+
+_DRAWN_ONCE = (
+    "The model drew random numbers from {} in forward. forward is recorded once, so every step "
+    "would get the same draw. Use dropout, or put the noise in the dataset, seeded with the row's "
+    "index. If one draw for the whole run is what you want, make it in __init__."
+)
+_COUNTED_ONCE = (
+    "{} changes each time that forward runs. But forward is recorded once, so every step would "
+    "see its first value. Put what depends on the step in the dataset, and report what you log "
+    "as metrics."
+)
+_LIBRARIES = frozenset({"samebits", "torch", "numpy", *sys.stdlib_module_names})
+_TORCH_DRAWS = re.compile(
+    r"(rand|randn|randint|randperm|random|normal|uniform|bernoulli|multinomial|poisson|"
+    r"exponential|r?sample)(_|_like)?"
+)
+_DEEPEST, _MOST_ITEMS, _MOST_VALUES = 8, 1000, 20_000  # of a container, and behind one name
+_LARGEST_ARRAY = 1 << 26
+
+
+class _Value(NamedTuple):
+    name: str  # for a message
+    summary: object  # plain data that changes if the value does
+    draws: bool = False
+
+
+class Watch:
+    """Watches the `parts` of a model, by their names in messages.
+
+    A list that grows is a counter if the code takes a `len`, or always with `any_growth`.
+    """
+
+    def __init__(self, parts: list[tuple[str, object]], any_growth: bool) -> None:
+        self._parts, self._any_growth = parts, any_growth
+        self._code: dict[CodeType, dict[str, Any]] = {}  # the user's, with its globals
+        self._unseeded = False
+
+    @property
+    def ran_users_code(self) -> bool:
+        return bool(self._code)
+
+    @contextmanager
+    def first_pass(self) -> Iterator[None]:
+        if sys.getprofile() is not None:  # A thread has one profiler, and the user's stays.
+            self._guess_code()
+            yield
+            return
+        sys.setprofile(self._notice)
+        try:
+            yield
+        finally:
+            sys.setprofile(None)
+
+    def _notice(self, frame: FrameType, event: str, called: object) -> None:
+        if event == "call":
+            self._note(frame.f_code, frame.f_globals)
+            if frame.f_code is random.Random.seed.__code__ and frame.f_locals["a"] is None:
+                self._unseeded |= not _importing(frame)
+        elif called is os.urandom:
+            self._unseeded |= not _importing(frame)
+
+    def _note(self, code: CodeType, variables: dict[str, Any]) -> None:
+        if not _is_library(variables.get("__name__")):
+            self._code[code] = variables
+
+    def _guess_code(self) -> None:
+        for _, part in self._parts:
+            for function in (*vars(type(part)).values(), *vars(part).values()):
+                if isinstance(function, FunctionType):
+                    self._note(function.__code__, function.__globals__)
+
+    def flaw(self, second_pass: Callable[[], object]) -> str | None:
+        """Why one pass can't stand for every step, if it can't."""
+        if self._unseeded:
+            return _DRAWN_ONCE.format("a generator without a seed")
+        before = self._state()
+        second_pass()
+        after = self._state()
+        for place, value in before.items():
+            if place in after and after[place].summary != value.summary:
+                return (_DRAWN_ONCE if value.draws else _COUNTED_ONCE).format(value.name)
+        return None
+
+    def _state(self) -> dict[str, _Value]:
+        names = {name for code in self._code for name in (code.co_name, *code.co_names)}
+        walker = _Walker(names, self._any_growth or "len" in names)
+        walker.seen.update((id(part), part) for _, part in self._parts)
+        state: dict[str, _Value] = {}
+        for place, name, value in self._roots(names):
+            state.update(islice(walker.values(place, name, value, _DEEPEST), _MOST_VALUES))
+        return state
+
+    def _roots(self, names: set[str]) -> Iterator[tuple[str, str, object]]:
+        for number, (owner, part) in enumerate(self._parts):
+            attributes = dict(vars(part))
+            for kind in ("_buffers", "_parameters"):  # where PyTorch keeps some attributes
+                attributes |= attributes.pop(kind, {})
+            for name, value in attributes.items():
+                yield f"{number}.{name}", f"{owner}.{name}", value
+            yield f"{number}:class", type(part).__name__, type(part)
+        for number, (code, variables) in enumerate(self._code.items()):
+            for instruction in dis.get_instructions(code):
+                name = instruction.argval
+                if instruction.opname in ("LOAD_GLOBAL", "STORE_GLOBAL"):
+                    yield f"{number}:{name}", name, variables.get(name)
+                elif instruction.opname == "IMPORT_NAME":
+                    yield f"{number}:import {name}", name, sys.modules.get(name)
+        if (torch := sys.modules.get("torch")) and any(map(_TORCH_DRAWS.fullmatch, names)):
+            yield "torch", "torch", torch.default_generator
+
+
+def _importing(frame: FrameType) -> bool:
+    """A library that is first imported in forward may seed generators of its own."""
+    names = (each.f_code.co_filename for each, _ in traceback.walk_stack(frame))
+    return "<frozen importlib._bootstrap>" in names
+
+
+class _Walker:
+    """Follows containers, enclosed variables, and the attributes that have one of the `names`."""
+
+    def __init__(self, names: set[str], lengths: bool) -> None:
+        self._names, self._lengths = names, lengths
+        self.seen: dict[int, object] = {}  # It keeps them alive, so that no id comes again.
+
+    def values(
+        self, place: str, name: str, value: object, depth: int
+    ) -> Iterator[tuple[str, _Value]]:
+        if (state := _generator_state(value)) is not None:
+            yield place, _Value(_generator_name(value, name), state, draws=True)
+            return
+        if (summary := _summary(value)) is not None:
+            yield place, _Value(name, summary)
+            return
+        if not depth or id(value) in self.seen or _is_opaque(value):
+            return
+        self.seen[id(value)] = value
+        items = _items(value)
+        if self._lengths and items is not None:
+            yield place, _Value(name, len(items))
+        for number, item in enumerate(list(islice(items or (), _MOST_ITEMS))):
+            yield from self.values(f"{place}[{number}]", name, item, depth - 1)
+        for key, item in _enclosed(value).items():
+            yield from self.values(f"{place}({key})", key or name, item, depth - 1)
+        for key, item in self._attributes(value).items():
+            yield from self.values(f"{place}.{key}", f"{name}.{key}", item, depth - 1)
+
+    def _attributes(self, value: object) -> dict[str, object]:
+        """They are read where they are stored, so that no code of the value's own runs."""
+        kind = value if _is(value, type) else type(value)
+        stored: dict[str, Any] = {}
+        for base in reversed(kind.__mro__):  # type: ignore[attr-defined]
+            stored.update(vars(base))
+        if kind is not value:
+            with suppress(AttributeError):
+                stored.update(object.__getattribute__(value, "__dict__"))
+        found = {}
+        for key in sorted(self._names.intersection(stored)):
+            found[key] = stored[key]
+            if type(stored[key]) is MemberDescriptorType and kind is not value:  # a slot
+                with suppress(AttributeError):
+                    found[key] = stored[key].__get__(value)
+        return found
+
+
+def _is(value: object, *kinds: type) -> bool:
+    """Unlike `isinstance`, it doesn't ask a proxy for its class."""
+    return issubclass(type(value), kinds)
+
+
+def _is_library(module: object) -> bool:
+    return str(module).partition(".")[0] in _LIBRARIES
+
+
+def _is_opaque(value: object) -> bool:
+    """Whether what it holds is a library's own business."""
+    if _is(value, type, FunctionType):
+        return _is_library(value.__module__)
+    return _is(value, Aliased, Tape, logging.Logger)
+
+
+def _items(value: Any) -> Any:
+    if _is(value, dict):
+        return dict.values(value)
+    return value if _is(value, list, tuple, set, deque) else None
+
+
+def _enclosed(value: Any) -> Mapping[str, object]:
+    """What a function or an iterator keeps between its calls."""
+    if _is(value, MethodType, BuiltinMethodType):
+        return {"": None if _is(value.__self__, ModuleType) else value.__self__}
+    if _is(value, partial):
+        return {"": [value.func, value.args, value.keywords]}
+    if _is(value, staticmethod, classmethod):
+        return {"": value.__func__}
+    if _is(value, GeneratorType):
+        return dict(value.gi_frame.f_locals) if value.gi_frame else {}
+    if not _is(value, FunctionType):
+        return {}
+    variables = {"": [value.__defaults__, value.__kwdefaults__]}
+    for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
+        with suppress(ValueError):  # The variable has no value yet.
+            variables[name] = cell.cell_contents
+    return variables
+
+
+def _summary(value: Any) -> object:
+    """None for a value that only holds others."""
+    torch = sys.modules.get("torch")
+    if torch and _is(value, torch.nn.Parameter):
+        return value._version
+    if torch and type(value) is torch.Tensor and value.layout is torch.strided and value.is_cpu:
+        dense = value.detach().clone(memory_format=torch.contiguous_format).view(-1)
+        value = dense.view(torch.uint8).numpy()
+    if _is(value, np.ndarray):
+        return zlib.crc32(np.asarray(value).tobytes()) if value.nbytes < _LARGEST_ARRAY else 0
+    if _is(value, int, float, str, np.generic, count):
+        return repr(value)
+    if type(value).__module__ == "builtins" and hasattr(type(value), "__length_hint__"):
+        return value.__length_hint__()
+    return None
+
+
+def _generator_state(value: Any) -> object:
+    torch = sys.modules.get("torch")
+    if _is(value, random.Random) and not _is(value, random.SystemRandom):
+        return value.getstate()
+    if _is(value, np.random.Generator):
+        return str(value.bit_generator.state)
+    if _is(value, np.random.RandomState):
+        return str(value.get_state(legacy=False))
+    if torch and _is(value, torch.Generator):
+        return value.get_state().numpy().tobytes()
+    return None
+
+
+def _generator_name(generator: object, path: str) -> str:
+    if generator is getattr(random.random, "__self__", None):
+        return "Python's random module"
+    if generator is getattr(np.random.random, "__self__", None):
+        return "np.random"
+    return path.rpartition(".")[2]

@@ -1,0 +1,57 @@
+"""After an upgrade, an unedited module resumes and replays, and an edited one doesn't."""
+
+import pytest
+
+import samebits
+from samebits.errors import Refused
+from tests.models.pytorch.modules import torch
+from tests.models.pytorch.test_check import F, Net, job_of
+from tests.models.pytorch.test_runs import digests
+
+
+def module(rate=0.1, activation=torch.sin, after=lambda h: h, loss=F.mse_loss):
+    return Net(lambda m, h: after(F.dropout(activation(h), rate, m.training)), loss)
+
+
+def with_a_term(out, y):
+    return F.mse_loss(out, y) + 1e-7 * out.square().mean()
+
+
+EDITS = {
+    "the loss": {"loss": F.l1_loss},
+    "an activation": {"activation": torch.cos},
+    "a dropout's rate": {"rate": 0.1001},
+    "a dropout's place": {"activation": lambda h: h, "after": torch.sin},
+    "a clamp that no row reaches": {"after": lambda h: h.clamp(-9, 9)},
+    "a tiny term": {"loss": with_a_term},
+    "a gradient alone": {"after": lambda h: h.detach()},
+}
+
+
+@pytest.fixture(params=[torch, samebits], ids=["torch", "samebits"])
+def upgraded_run(request, tmp_path, monkeypatch):
+    samebits.train_reference(job_of(module(), steps=2), tmp_path, until=1)
+    monkeypatch.setattr(request.param, "__version__", "99.0")
+    return tmp_path
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_an_upgrade_excuses_no_edit(upgraded_run, edit):
+    job = job_of(module(**EDITS[edit]), steps=2)
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(job, upgraded_run)
+    assert samebits.replay(upgraded_run, job=job, ranks=1).difference.kind == "model code"
+
+
+def test_other_operations_with_the_same_results_keep_the_runs_bits(tmp_path):
+    run, events = tmp_path / "run", []
+    samebits.train_reference(job_of(module(), steps=2), tmp_path / "whole")
+    samebits.train_reference(job_of(module(), steps=2), run, until=1)
+    recaptured = job_of(module(after=lambda h: h.neg().neg()), steps=2)
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(recaptured, run)
+    recaptured.sources["captured_with"] |= {"torch": "99.0"}
+    samebits.train_reference(recaptured, run, on_event=events.append)
+    assert digests(run) == digests(tmp_path / "whole")
+    assert "stored graph" in events[0].text
+    assert samebits.replay(run, job=recaptured, ranks=1).equal == 2

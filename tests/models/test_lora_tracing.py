@@ -1,0 +1,89 @@
+"""What LoRA trains depends on neither a metric, nor the caller's modes, nor earlier freezing."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, LoRA, Train, nn
+from samebits.data import Zipf
+from samebits.models.llama import Llama, LlamaConfig
+from tests import needs
+
+DATA = dict(zip("xy", np.random.default_rng(0).normal(size=(2, 8, 4)), strict=True))
+
+
+def trained(job):
+    return [info.name for info in job.graph.parameters if info.trainable]
+
+
+def llama_job():
+    model = Llama(LlamaConfig(8, 1, 2, 8, 11))
+    return Job(model, Zipf(seq=5, vocab=11), Train(1, 2), lora=LoRA(train=("norm",)))
+
+
+@pytest.mark.parametrize("mode", ["no_grad", "inference_mode"])
+def test_the_callers_mode_changes_neither_a_job_nor_its_export(tmp_path, mode):
+    job = llama_job()
+    samebits.train_reference(job, tmp_path / "run")
+    with getattr(needs.module("torch"), mode)():
+        assert llama_job().graph == job.graph
+        samebits.export(tmp_path / "run", tmp_path / "out")
+    assert (tmp_path / "out" / "config.json").exists()
+
+
+class Own(nn.Module):
+    def __init__(self, logs=False, target=lambda net, y: y):
+        self.net = nn.Sequential(nn.ColumnLinear(4, 8), nn.Tanh(), nn.RowLinear(8, 4))
+        self.logs, self.target = logs, target
+
+    def forward(self, batch):
+        if self.logs:
+            nn.metric("size", self.net[0].weight.square().mean())
+        return nn.mse_loss(self.net(batch["x"]), self.target(self.net, batch["y"]))
+
+
+def job_of(model, weights=None):
+    return Job(model, DATA, Train(1, 4), weights=weights, lora=LoRA(2, layers=("net.0",)))
+
+
+def test_a_metric_that_reads_a_weight_leaves_its_adapter():
+    plain, logging = (Job(Own(logs), DATA, Train(1, 4), lora=LoRA(2)) for logs in (False, True))
+    assert trained(logging) == trained(plain) != []
+
+
+def test_a_frozen_model_keeps_its_no_grad():
+    target = needs.module("torch").no_grad()(lambda net, y: net(y))
+    frozen = Own(target=target).requires_grad_(False)
+    assert job_of(frozen).graph == job_of(Own(target=target)).graph
+    assert not any(parameter.requires_grad for parameter in frozen.parameters())
+
+
+def imported(trains=True):
+    torch = needs.module("torch")
+
+    class Module(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.net = torch.nn.Sequential(torch.nn.Linear(4, 8), torch.nn.Linear(8, 4))
+
+        def forward(self, x, y):
+            later = self.net(y)
+            with torch.no_grad():
+                target = y + later
+            return torch.nn.functional.mse_loss(self.net(x), target)
+
+    return Module().requires_grad_(trains)
+
+
+def test_a_frozen_import_keeps_its_no_grad():
+    frozen, plain = (job_of(*samebits.from_torch(imported(trains))) for trains in (False, True))
+    assert frozen.graph == plain.graph
+
+
+@pytest.mark.parametrize("mode", ["no_grad", "inference_mode"])
+def test_an_import_is_the_same_in_the_callers_mode(tmp_path, mode):
+    torch, module = needs.module("torch"), imported()
+    with getattr(torch, mode)(), torch.autocast("cpu"):
+        job = job_of(*samebits.from_torch(module))
+        samebits.train_reference(job, tmp_path)
+    assert job.graph == job_of(*samebits.from_torch(module)).graph

@@ -1,0 +1,167 @@
+"""A model whose forward pass counts or draws is refused, and nothing else changes a trace."""
+
+import itertools
+import random
+import threading
+import time
+import types
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import nn
+from samebits.errors import Refused
+from samebits.models.llama import Llama, LlamaConfig
+from tests.nn import harness
+
+BATCH = {"x": np.ones((4, 3), np.float32)}
+ARGUMENTS = types.SimpleNamespace(step=0)
+_calls = 0
+
+
+class Warmup:
+    __slots__ = ("generator", "step")
+
+    def __init__(self):
+        self.step, self.generator = 0, np.random.default_rng(0)
+
+    def next(self):
+        self.step += 1
+        return self.step
+
+
+class Model(nn.Module):
+    """Its graph doesn't show `number` until that has passed 1,000."""
+
+    calls = 0
+
+    def __init__(self, number):
+        self.layer, self.number = nn.Linear(3, 3), number
+        self.warmup, self.notes, self.seen = Warmup(), {"step": 0}, np.zeros(1)
+        self.generators, self.history = {"noise": random.Random(0)}, []
+        self.steps, self.rates = itertools.count(), iter(range(5000))
+
+    def forward(self, batch):
+        y = self.layer(batch["x"])
+        return (y.tanh() if self.number(self) > 1000 else y).mean()
+
+
+def in_a_dict(model):
+    model.notes["step"] += 1
+    return model.notes["step"]
+
+
+def in_an_array(model):
+    model.seen += 1
+    return model.seen[0]
+
+
+def in_a_global(model):
+    global _calls
+    _calls += 1
+    return _calls
+
+
+def in_a_global_object(model):
+    ARGUMENTS.step += 1
+    return ARGUMENTS.step
+
+
+def in_the_class(model):
+    Model.calls += 1
+    return Model.calls
+
+
+def in_a_default(model, calls=[0]):  # noqa: B006
+    calls[0] += 1
+    return calls[0]
+
+
+def in_a_closure():
+    calls = 0
+
+    def number(model):
+        nonlocal calls
+        calls += 1
+        return calls
+
+    return number
+
+
+def after_an_import(model):
+    from random import random as draw
+
+    return draw()
+
+
+@pytest.mark.parametrize(
+    ("number", "message"),
+    [
+        (lambda model: model.warmup.next(), "Model.warmup.step changes"),
+        (lambda model: next(model.steps), "Model.steps changes"),
+        (lambda model: next(model.rates), "Model.rates changes"),
+        (lambda model: model.history.append(0) or len(model.history), "Model.history changes"),
+        (in_a_dict, "Model.notes changes"),
+        (in_an_array, "Model.seen changes"),
+        (in_a_global, "_calls changes"),
+        (in_a_global_object, "ARGUMENTS.step changes"),
+        (in_the_class, "Model.calls changes"),
+        (in_a_default, "Model.number changes"),
+        (in_a_closure(), "calls changes"),
+        (lambda model: model.warmup.generator.random(), "from generator"),
+        (lambda model: model.generators["noise"].random(), "from generators"),
+        (lambda model: random.Random().random(), "without a seed"),
+        (after_an_import, "Python's random module"),
+    ],
+)
+def test_what_changes_from_pass_to_pass_is_refused_before_it_shows(number, message):
+    with pytest.raises(Refused, match=message):
+        harness.trace(Model(number), BATCH)
+
+
+def test_a_clock_is_refused_by_its_graphs():
+    class Timed(nn.Linear):
+        def forward(self, batch):
+            return (super().forward(batch["x"]) * (time.monotonic_ns() % 2**23)).mean()
+
+    with pytest.raises(Refused, match="other operations or constants each time"):
+        harness.trace(Timed(3, 3), BATCH)
+
+
+def test_a_run_that_began_with_a_counter_still_resumes(tmp_path):
+    def job():
+        return samebits.Job(Model(in_a_dict), BATCH, samebits.Train(2, 4))
+
+    with pytest.raises(Refused, match="changes each time"):
+        samebits.train_reference(job(), tmp_path)
+    accepted = job()
+    accepted.outdated = None
+    samebits.train_reference(accepted, tmp_path, until=1)
+    samebits.train_reference(job(), tmp_path)
+    assert len(samebits.committed_steps(tmp_path)) == 2
+
+
+def draw_in_another_thread():
+    thread = threading.Thread(target=_draw)
+    thread.start()
+    thread.join()
+    return 0
+
+
+def _draw():
+    return random.random(), np.random.rand()
+
+
+def test_another_threads_draws_change_nothing(monkeypatch):
+    harness.trace(Model(lambda model: draw_in_another_thread()), BATCH)
+    tokens = dict.fromkeys(("inputs", "targets"), np.zeros((2, 4), np.int32))
+    model = Llama(LlamaConfig(8, 1, 2, 8, 11))
+    alone = harness.trace(model, tokens)
+
+    def attention(*args, real=nn.attention, **options):
+        draw_in_another_thread()
+        return real(*args, **options)
+
+    monkeypatch.setattr(nn, "attention", attention)
+    assert harness.trace(model, tokens) == alone
