@@ -245,10 +245,12 @@ def override(tables: Table, overrides: Overrides) -> Table:
     for key, value in (
         overrides.items() if isinstance(overrides, Mapping) else map(_pair, overrides)
     ):
-        *parents, last = key.split(".")
-        table = tables
-        for parent in parents:
-            table = table.setdefault(parent, {})
+        table, last = tables, key
+        while "." in last:
+            # A name that is there already, such as a source's, may have dots.
+            names = [name for name in table if last.startswith(f"{name}.")]
+            parent = max(names, key=len, default=last.partition(".")[0])
+            table, last = table.setdefault(parent, {}), last[len(parent) + 1 :]
             if not isinstance(table, dict):
                 raise Refused(f"Can't set {key}: {parent} is a value, not a section.")
         table[last] = value

@@ -8,9 +8,10 @@ from typing import Any, Literal
 import numpy as np
 from msgspec.structs import asdict, replace
 
+from samebits.arithmetic.tree import Span
 from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
-from samebits.data.dataset import Dataset, split_off
+from samebits.data.dataset import Dataset, Rows, split_off
 from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.masks import find_masks
@@ -22,6 +23,7 @@ from samebits.errors import Refused, SamebitsError
 MAX_TEXT = 64 << 20
 TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]
 Patterns = str | tuple[str, ...]
+_MASK_NEEDS_FILES = "data.held_out_mask needs data.held_out to name token files."
 _MASK_KEYS = {"files": "mask", "held_out": "held_out_mask"}
 
 
@@ -115,6 +117,43 @@ def from_record(table: Table, vocab: int, held_out: bool = True) -> tuple[Datase
     return _datasets(resolve(table, Path()), vocab, new=False)
 
 
+def held_out_files(table: Table, vocab: int) -> Dataset | None:
+    """The held-out files of a recorded table, if it has any. Its training files need not exist."""
+    data = _checked(table)
+    if isinstance(data.held_out, int):
+        return None
+    if isinstance(data, MixtureTable):
+        return _held_out_files(data.held_out, data, vocab, new=False)
+    own = {key: value for key, value in table.items() if not key.startswith("held_out")}
+    own["files"] = data.held_out
+    if isinstance(data, TokensTable):
+        own["mask"] = data.held_out_mask
+    return from_record(own, vocab)[0]
+
+
+def with_held_out_files(table: Table, keys: Table, base: Path) -> Table:
+    """A recorded table with other `held_out` or `held_out_mask`. No training file need exist."""
+    table = table | keys
+    if isinstance(patterns := _checked(table).held_out, int):
+        raise Refused(_MASK_NEEDS_FILES)
+    files = find_anywhere(patterns, base)
+    table["held_out"] = list(map(str, files))
+    if masks := table.get("held_out_mask"):
+        table["held_out_mask"] = list(map(str, find_masks(masks, files, base)))
+    return table
+
+
+def held_out_rows(training: Dataset) -> Dataset | None:
+    """The last rows of its files, which a table's training set leaves out, if there are any."""
+    if isinstance(training, Mixture):
+        rows = {name: held_out_rows(source) for name, source in training.sources.items()}
+        kept = {name: each for name, each in rows.items() if each is not None}
+        return InTurns(kept) if kept else None
+    if isinstance(training, Rows) and len(training) < len(training.whole):
+        return Rows(training.whole, Span(len(training), len(training.whole)))
+    return None
+
+
 def _datasets(table: Table, vocab: int, new: bool) -> tuple[Dataset, Dataset | None]:
     data = _checked(table)
     train: Dataset
@@ -143,7 +182,7 @@ def _datasets(table: Table, vocab: int, new: bool) -> tuple[Dataset, Dataset | N
                     require_apart(train.paths, held_out.paths)
                 return train, held_out
             if data.held_out_mask is not None:
-                raise Refused("data.held_out_mask needs data.held_out to name token files.")
+                raise Refused(_MASK_NEEDS_FILES)
     rows = data.held_out
     return split_off(train, rows) if rows and isinstance(rows, int) else (train, None)
 
@@ -239,14 +278,14 @@ def named_sets(
             keys = _checked({"seq": training["seq"]} | own).__struct_fields__
             table = {key: training[key] for key in _INHERITED if key in keys and key in training}
             table = resolved[name] = resolve(table | own, base)
-            require_apart(_files(training), _files(table))
+            require_apart(files_of(training), files_of(table))
             sets[name] = from_table(table, base, vocab)[0]
         except Refused as problem:
             raise Refused(f"In held_out.{name}: {problem}") from None
     return sets, resolved
 
 
-def _files(table: Table) -> list[Path]:
+def files_of(table: Table) -> list[Path]:
     """Those of a resolved table, and of its sources."""
     tables = [table, *table.get("sources", {}).values()]
     return [
