@@ -26,6 +26,7 @@ from samebits.audit.status import status as status
 from samebits.audit.trace import trace as trace
 from samebits.audit.verify import verify as verify
 from samebits.cluster.host.launch import Interrupted as Interrupted
+from samebits.cluster.host.launch import Stopped as Stopped
 from samebits.config import DecayGroup as DecayGroup
 from samebits.config import Optimizer as Optimizer
 from samebits.config import ParameterGroup as ParameterGroup

@@ -71,18 +71,22 @@ try:
     print("returned", samebits.train(sys.argv[1], sys.argv[2], ranks=2).saved)
 except KeyboardInterrupt as interrupted:
     print("raised", interrupted.outcome.saved)
+except samebits.Stopped as stopped:
+    print("stopped", stopped.outcome.saved)
+    raise
 """
 
 
 @pytest.mark.parametrize("caller", ["alone", "with threads"])
 @pytest.mark.parametrize(
-    ("number", "end"), [(signal.SIGINT, "raised"), (signal.SIGTERM, "returned")]
+    ("number", "end", "code"),
+    [(signal.SIGINT, "raised", 0), (signal.SIGTERM, "stopped", 75), (signal.SIGHUP, "stopped", 75)],
 )
-def test_the_api_saves_and_then_raises_after_ctrl_c(run, caller, number, end):
+def test_the_api_saves_and_then_raises_after_a_signal(run, caller, number, end, code):
     script = run.adopt([sys.executable, "-c", CALLER, str(CONFIG), run.url, caller])
     run.wait(lambda: run.state.step, "a step")
     script.send_signal(number)
-    assert script.ends_with(0) == f"{end} {run.state.step}\n"
+    assert script.ends_with(code) == f"{end} {run.state.step}\n"
     assert run.state.latest.step == run.state.step
 
 

@@ -90,9 +90,7 @@ class Life:
     def train(self, job, run, until=None, crashes=0):
         layout, events = self.case.layout(self.degrees, self.settings), []
         print("train", until, layout, flush=True)
-        outcome = samebits.train(job, run, until=until, on_event=events.append, **layout)
-        if outcome.reason == "stopped":
-            sys.exit("Stopped by a signal.")
+        samebits.train(job, run, until=until, on_event=events.append, **layout)
         starts = [each for each in events if isinstance(each, Started)]
         assert len(starts) == 1 + crashes, starts  # A recovery would hide any other.
 

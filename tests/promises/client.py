@@ -30,6 +30,8 @@ def main(config, run, options):
         )
     except samebits.Interrupted as interrupted:
         outcome, raised = interrupted.outcome, True
+    except samebits.Stopped as stopped:
+        outcome = stopped.outcome
     except samebits.SamebitsError as error:
         say("Error", text=str(error))
         return error.exit_code

@@ -13,7 +13,7 @@ from samebits import config
 from samebits.audit.inputs import stored_job
 from samebits.audit.overlap import with_samples
 from samebits.cluster.events import Event, Notice
-from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
+from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread, unless_stopped
 from samebits.config import Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Refused
@@ -67,13 +67,13 @@ def train(
     `ranks` processes in all, by default one for each core, are spread over `hosts` agents on this
     machine. `on_step` gets each committed step, and again if a recovery redoes it. `on_event`
     also gets checkpoints, new generations and notices. Ctrl-C saves, and then raises `Interrupted`.
-    An exception from a callback saves too, and is then raised again.
+    So do SIGTERM and SIGHUP, with `Stopped`, and an exception from a callback, with itself.
     """
     require_counts(ranks=ranks, hosts=hosts, until=until)
     named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
-    return run_hosts(
+    outcome = run_hosts(
         job,
         settings,
         fspath(run),
@@ -82,6 +82,7 @@ def train(
         named=named,
         on_event=listener(on_step, on_event),
     )
+    return unless_stopped(outcome)
 
 
 @fatal_by_default()
@@ -112,7 +113,7 @@ def join(
     job, settings = _prepare(job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
-    return run_hosts(
+    outcome = run_hosts(
         job,
         settings,
         fspath(run),
@@ -125,6 +126,7 @@ def join(
         inherits=inherits,
         on_event=listener(on_step, on_event),
     )
+    return unless_stopped(outcome)
 
 
 def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Event], None]:

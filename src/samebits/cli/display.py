@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TextIO, cast
 
 from samebits.cli.output import Output
 from samebits.cluster.events import Event, Notice, Saved, Started, Voided
-from samebits.cluster.host.launch import Interrupted, Outcome
+from samebits.cluster.host.launch import Interrupted, Outcome, Stopped
 from samebits.errors import SamebitsError, Unavailable
 from samebits.results.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store import RunLog
@@ -39,8 +39,8 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None, run: st
                 display.on_void = on_step.void
             try:
                 outcome = start(on_event=display, on_step=on_step)
-            except Interrupted as interrupted:
-                outcome = interrupted.outcome
+            except (Interrupted, Stopped) as stop:
+                outcome = stop.outcome
         saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
         if outcome.reason == "finished":
             with suppress(SamebitsError):  # The run is done, whatever the store does now.

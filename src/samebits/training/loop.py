@@ -25,6 +25,12 @@ class StepPart(NamedTuple):
     spot_checks: Round | None = None  # of the step before
 
 
+def is_scored(job: Job, evaluation: Evaluation, step: int) -> bool:
+    """Whether a held-out pass follows the step."""
+    has_sets = job.held_out is not None or bool(job.held_out_sets)
+    return has_sets and held_out.is_due(evaluation, step, job.spec.train.steps)
+
+
 def take_steps(
     job: Job,
     steps: range,
@@ -41,7 +47,7 @@ def take_steps(
     began, spec = time.perf_counter(), job.spec
     for step in steps:
         part, found = take_step(step), Metrics()
-        if evaluation and held_out.is_due(evaluation, step, spec.train.steps):
+        if evaluation and is_scored(job, evaluation, step):
             for prefix, dataset in sets.items():
                 scores = evaluate(dataset, evaluation.batches)
                 found |= {f"{prefix}/{name}": value for name, value in scores.items()}

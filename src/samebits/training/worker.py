@@ -111,16 +111,19 @@ class Worker:
             ours = self.optimizer.finish_loading()
             return self._start(manifest.step, ours, manifest.digest)
 
-    def step(self, step: int, flags: int = 0, norms: bool = False) -> StepPart:
+    def step(
+        self, step: int, flags: int = 0, norms: bool = False, scored: bool = False
+    ) -> StepPart:
         """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together.
 
-        With `norms`, the record has each layer's.
+        With `norms`, the record has each layer's. If the step will be `scored` on held-out data, no
+        work is done ahead: a pass that failed would leave its TP group unable to run another.
         """
         began, compute = time.perf_counter(), self.compute
 
         # 1. Forward and backward, with the reduce-scatter behind them. With a delay, this step's
         # began in the last call, and the next step's go on through the rest of this one.
-        self._allow_through(step + self._delay)
+        self._allow_through(step if scored else step + self._delay)
         self._checks.work_on(step)
         ours = compute.passes(step)
         ours = replace(ours, checks=self._checks.redo(step))

@@ -33,7 +33,15 @@ from samebits.system.signals import stop_signals_blocked
 from samebits.transport.addresses import LOOPBACK, resolve
 from samebits.transport.pipes import Pipe, run_clean
 
-__all__ = ["Interrupted", "Outcome", "require_counts", "run_hosts", "spread"]
+__all__ = [
+    "Interrupted",
+    "Outcome",
+    "Stopped",
+    "require_counts",
+    "run_hosts",
+    "spread",
+    "unless_stopped",
+]
 
 STRAGGLER_SECONDS = 3.0
 ECHO_SECONDS = 0.3  # one Ctrl-C can arrive twice: from the terminal, and passed on by a parent
@@ -45,6 +53,27 @@ class Interrupted(KeyboardInterrupt):
     def __init__(self, outcome: Outcome) -> None:
         super().__init__(outcome)
         self.outcome = outcome
+
+
+class Stopped(SystemExit):
+    """SIGTERM or SIGHUP, raised once training has stopped. `outcome` says what is saved.
+
+    Unless it is caught, the script ends with the code that tells a scheduler to start it again.
+    """
+
+    def __init__(self, outcome: Outcome) -> None:
+        super().__init__(Unavailable.exit_code)
+        self.outcome = outcome
+
+    def __reduce__(self) -> tuple[type, tuple[Outcome]]:
+        return Stopped, (self.outcome,)
+
+
+def unless_stopped(outcome: Outcome) -> Outcome:
+    """What follows a call that trains may take the training to be done."""
+    if outcome.reason == "stopped":
+        raise Stopped(outcome)
+    return outcome
 
 
 def require_counts(**counts: int | None) -> None:

@@ -36,7 +36,7 @@ from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.system.shared import Counters
 from samebits.training.host_memory import HostMemory
-from samebits.training.loop import StepPart, take_steps
+from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.worker import Worker, WrongDigest
 from samebits.transport.addresses import Address
@@ -160,7 +160,8 @@ class Rank:
         def take_step(step: int) -> StepPart:
             with span("step", step=step):
                 flags = context.orders.flags_for(step, last_saved)
-                return worker.step(step, flags, plan.evaluation.has_norms(step))
+                scored = is_scored(context.job, plan.evaluation, step)
+                return worker.step(step, flags, plan.evaluation.has_norms(step), scored)
 
         steps = range(plan.step + 1, plan.until + 1)
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):

@@ -44,9 +44,10 @@ def operands(b: Builder, calls: Sequence[Call]) -> list[Call]:
             continue
         shape = panels.shape(count, depths, x.leaves, x.format)
         settings = x.lines, x.right, x.leaves, x.format
-        if b.decoding and x.format is Format.INT8 and x.right and (x.leaves == 1 or not x.common):
+        if b.decoding and _is_int8_weight(x) and (x.leaves == 1 or not x.common):
             # A decoder's weights never change, so its programs share their panels for good.
-            name = [(each.buffer.outside, each.offset, each.shape) for each in x.lines]
+            places = [(at.buffer.outside, at.offset, at.shape, at.strides) for at in x.lines]
+            name = places, x.leaves
             out = b.outside(f"panels/{name}", shape, "f4")
             done = b.outside(f"packed/{name}", (1,), bool)
             packer = call(_once, done, call(kernels.pack, out.written, *settings))
@@ -64,6 +65,12 @@ def operands(b: Builder, calls: Sequence[Call]) -> list[Call]:
         for product in x.products:
             product.options["right_panels" if x.right else "left_panels"] = out
     return [each for index, last in enumerate(calls) for each in (*packing[index], last)]
+
+
+def _is_int8_weight(x: _Operand) -> bool:
+    keys = [each.buffer.outside for each in x.lines]
+    is_weight = all(isinstance(key, str) and key.startswith("weight/") for key in keys)
+    return is_weight and x.right and x.format is Format.INT8
 
 
 def _earliest(calls: Sequence[Call], index: int, lines: Sequence[View]) -> int:

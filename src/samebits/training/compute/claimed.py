@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -62,12 +63,13 @@ class ClaimedCompute:
         self._shipping = ThreadPoolExecutor(1, "gradients")
         self._shipping.submit(sums.sums[mesh.rank].will_use)
         self._running: dict[int, Future[Totals]] = {}
+        self._failure: BaseException | None = None
         self._pace = _Pace()
         self._unreported = 0.0  # the last pass's seconds, until a claim has told rank 0
         self._halted, self._idle_since = threading.Event(), time.perf_counter()
 
     def allow(self, step: int) -> None:
-        self._running[step] = self._computing.submit(self._claim_and_compute, step)
+        self._running[step] = self._submit(partial(self._claim_and_compute, step))
         self._shipping.submit(self._ship, step)
 
     def passes(self, step: int) -> Totals:
@@ -82,7 +84,7 @@ class ClaimedCompute:
         return self._totals.all_reduce(part)
 
     def between_passes(self, function: Callable[[], Result]) -> Result:
-        return self._computing.submit(function).result()
+        return self._submit(function).result()
 
     def halt(self) -> None:
         self._halted.set()
@@ -95,6 +97,21 @@ class ClaimedCompute:
         replica.forward(program, 1, leaf)
         replica.backward(program, 1, leaf, finder)
         return finder.peaks
+
+    def _submit(self, work: Callable[[], Result]) -> Future[Result]:
+        """After a failure nothing more runs. Its collectives would pair with those that the TP
+        group's other ranks are still in, and their error would hide the cause."""
+
+        def unless_failed() -> Result:
+            if self._failure:
+                raise self._failure
+            try:
+                return work()
+            except BaseException as error:
+                self._failure = error
+                raise
+
+        return self._computing.submit(unless_failed)
 
     def _begin_thread(self) -> None:
         self._replica.start_stealing()
