@@ -115,10 +115,10 @@ def test_every_flipped_byte_of_an_entry_is_named(local):
 
 def test_an_unknown_format_is_refused_and_not_called_damage(local):
     Writer(local)
-    rest = b'"format":3,"anything":"else"}\n'
+    rest = b'"format":99,"anything":"else"}\n'
     path_of(local, 1).write_bytes(b'{"hash":"%s",%s' % (blake3(rest).hexdigest().encode(), rest))
     for call in RunLog, skip_damage:
-        with pytest.raises(Refused, match="store format 3"):
+        with pytest.raises(Refused, match="store format 99"):
             call(local)
 
 

@@ -6,8 +6,6 @@ import time
 from functools import partial
 from os import PathLike
 
-from msgspec.structs import replace
-
 from samebits import store
 from samebits.api.training import OnEvent, OnStep, job_for, listener, resolve_for
 from samebits.arithmetic import kernels, selftest
@@ -21,8 +19,9 @@ from samebits.job.amended import change_for
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
-from samebits.store.checkpoints import none_whole
+from samebits.store.folders import last_generation
 from samebits.store.lease import require_idle
+from samebits.store.spares import Spares, best_first, find_spares, none_whole
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
 from samebits.training.loop import StepPart, take_steps
@@ -108,7 +107,8 @@ class _Generation:
             )
         state = log.state
         self.steps = state.amendments[-1].steps if state.amendments else job.spec.train.steps
-        self._settings, self._number = with_given(settings, state.settings), state.generation + 1
+        self._settings = with_given(settings, state.settings)
+        self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}
         self.reference, self._checkpoint = self._resume(job, plain)
         self._pending: list[StepRecord] = []
@@ -155,11 +155,23 @@ class _Generation:
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
-        retention = store.retention_for(self._log.state, self._settings.checkpoint, last)
-        entry = store.Generation(self._number, host.name, (host,), self._checkpoint, cause=cause)
-        self._append(replace(entry, retention=retention, settings=not_default(self._settings)))
-        if damage:
-            self._append(store.Retired(tuple(self._damaged), damage))
+        state = self._log.state
+        retention = store.retention_for(state, self._settings.checkpoint, last)
+        entry = store.Generation(
+            self._number,
+            host.name,
+            (host,),
+            self._checkpoint,
+            cause=cause,
+            retention=retention,
+            settings=not_default(self._settings),
+            skipped=self._number - state.generation - 1,
+            revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
+        )
+        self._append(entry)
+        if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
+            self._append(store.Retired(damaged, damage))
+        store.collect_garbage(self._log.store, self._log.state)
         tell(events.Started(self._number, self.reference.steps, last, "one process", cause))
         return store.in_force(self._settings.checkpoint, retention)
 
@@ -185,15 +197,18 @@ class _Generation:
             change = change_for(job, log, log.state.amendments_through(step))
             return Reference(change.applied(job), plain)
 
-        for checkpoint in reversed(log.state.checkpoints):
+        spares = Spares()
+        while untried := [c for c in best_first(log.state, spares) if c not in self._damaged]:
+            checkpoint = untried[0]
             reference = after(checkpoint.step)
             try:
                 reference.load(log.store, store.read_manifest(log.store, checkpoint))
                 return reference, checkpoint
             except Damaged as error:
                 self._damaged[checkpoint] = str(error)
+                spares = find_spares(log)
         if self._damaged:
-            raise none_whole(self._damaged.values())
+            raise none_whole(self._damaged.values(), log.state, spares)
         return after(0), None
 
     def _append(self, entry: store.Entry) -> None:

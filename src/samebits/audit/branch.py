@@ -232,8 +232,8 @@ def _require_no_orphans(store: Store) -> None:
     for found in map(FOLDER_NAME.fullmatch, store.list("checkpoints")):
         if found and int(found[2]) and store.files(f"checkpoints/{found[0]}"):
             raise Refused(
-                f"{store.url} has checkpoints but no log, and training a fork there would delete "
-                "them. Fork into a new place."
+                f"{store.url} has checkpoints but no log, so they are another run's. "
+                "Fork into a new place."
             )
 
 
@@ -290,11 +290,7 @@ def _copy(reader: CheckpointReader, store: Store, spec: str) -> Manifest:
         with _remains(store):
             shards.extend(write_shards(store, step, 0, number, blocks))
 
-    try:
-        reader.check(write)
-    except Damaged:  # Shards left in a place with no log would block every later start there.
-        store.each(store.delete, [shard.name for shard in shards])
-        raise
+    reader.check(write)  # If it fails, the shards stay: the same fork may be running twice.
     return Manifest(spec, step, 0, digest, tuple(shards))
 
 

@@ -1,6 +1,6 @@
 """Checkpoints: a manifest that names every shard, and reading blocks through it."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
@@ -9,6 +9,10 @@ from samebits.store.entries import Checkpoint, Number, checkpoint_folder
 from samebits.store.files import Buffer, Store, in_threads
 from samebits.store.hashed import decode_hashed
 from samebits.store.shards import Shard, read_shard
+
+MANIFEST = "manifest.json"
+# Beside a manifest until the log has committed it. Only this shows a whole save to have failed.
+PENDING = "pending"
 
 
 class Manifest(Struct, frozen=True):
@@ -47,15 +51,8 @@ def read_blocks(store: Store, manifest: Manifest, wanted: Mapping[int, Sequence[
     in_threads(lambda shard: read_shard(store, shard, wanted), needed)
 
 
-def none_whole(problems: Iterable[str]) -> Damaged:
-    return Damaged(
-        f"No whole checkpoint is left. {' '.join(problems)} Restore one from a copy, or train "
-        "again from the start after `samebits rewind RUN --to 0`."
-    )
-
-
 def manifest_name(checkpoint: Checkpoint) -> str:
-    return f"{checkpoint.folder}/manifest.json"
+    return f"{checkpoint.folder}/{MANIFEST}"
 
 
 def problem_with(manifest: Manifest, blocks: int | None) -> str | None:

@@ -4,15 +4,16 @@ Shards and manifests count for nothing until a log entry names them, so a crash 
 either the old checkpoint or the new one, and at worst garbage, which is collected later.
 """
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Collection, Generator
+from functools import cache
+from itertools import compress
 from typing import Any
 
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store.checkpoints import Manifest, manifest_name, problem_with
+from samebits.store.checkpoints import MANIFEST, PENDING, Manifest, manifest_name, problem_with
 from samebits.store.entries import (
-    FOLDER_NAME,
     Checkpoint,
     Retired,
     RunState,
@@ -20,9 +21,11 @@ from samebits.store.entries import (
     checkpoint_folder,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
+from samebits.store.folders import Folder, has_all_files, list_folders, was_saved
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
+from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
-from samebits.store.records import entry_name, pack_folders
+from samebits.store.records import entry_name, pack_folders, parse
 from samebits.store.retention import is_garbage, to_retire
 from samebits.store.shards import Shard
 
@@ -47,14 +50,14 @@ def commit_protocol(manifest: Manifest, final: bool = False) -> Commit:
     state = yield Saved(checkpoint)  # Append to the log. This is the commit point, and the fence.
     while old := to_retire(state, final):
         state = yield Retired(old)  # Retire, so that nothing is deleted while the log names it.
-    yield state  # Delete what this state shows to be garbage.
+    yield state  # Delete what was retired, and what failed saves have left.
 
 
 def commit_checkpoint(
     log: RunLog, manifest: Manifest, append: Callable[[Saved | Retired], None]
 ) -> None:
     """Runs the protocol to its end. `append` adds an entry to `log`, or raises."""
-    protocol = commit_protocol(manifest)
+    protocol, before = commit_protocol(manifest), log.state
     write = next(protocol)
     while not isinstance(write, RunState):
         if isinstance(write, Manifest):
@@ -62,7 +65,7 @@ def commit_checkpoint(
         else:
             append(write)
             write = protocol.send(log.state)
-    collect_garbage(log.store, write)
+    collect_garbage(log.store, write, retired_between(before, write))
 
 
 def write_manifest(store: Store, manifest: Manifest, blocks: int | None = None) -> Checkpoint:
@@ -75,6 +78,7 @@ def write_manifest(store: Store, manifest: Manifest, blocks: int | None = None) 
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
     checkpoint = Checkpoint(step, manifest.generation, manifest.digest, hash)
+    store.create(f"{checkpoint.folder}/{PENDING}", [b"\n"])
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
     if lost := _missing(store, manifest):
@@ -94,17 +98,52 @@ def _missing(store: Store, manifest: Manifest) -> list[Shard]:
     ]
 
 
-def collect_garbage(store: Store, state: RunState) -> None:
-    """Deletes retired checkpoints and the remains of failed saves, and nothing else.
+def retired_between(before: RunState, after: RunState) -> frozenset[str]:
+    """The folders that the entries between two states have allowed to be deleted."""
+    return frozenset(c.folder for c in set(before.stored).difference(after.stored))
 
-    It also packs the log, which is the other chore that no commit should wait for.
+
+def collect_garbage(store: Store, state: RunState, retired: Collection[str] | None = None) -> None:
+    """Deletes the remains of failed saves, and the folders that were just `retired`.
+
+    With None it deletes all that the log has ever retired. That is for when a checkpoint has just
+    loaded, and not for every save, which would delete a backup as fast as it was restored.
+
+    That the log doesn't name a folder proves nothing, since the log may be the older of the two.
+    This also packs the log, which is the other chore that no commit should wait for.
     """
-    garbage = [
-        f"checkpoints/{found[0]}"
-        for found in map(FOLDER_NAME.fullmatch, store.list("checkpoints"))
-        if found and is_garbage(state, int(found[1]), int(found[2]))
-    ]
-    # A folder that was restored since has a shorter log, which may keep what `state` has retired.
-    if garbage and store.size(entry_name(state.entries - 1)) is not None:
-        store.each(store.delete, garbage)
+    shared, latest = claim_checkpoints(store), state.latest
+    has_newest = cache(lambda: latest is not None and has_all_files(store, latest))
+
+    def may_delete(folder: Folder) -> bool:
+        if state.checks.discarded(*folder) or folder.name in (retired or ()):
+            return True
+        files = store.files(folder.name)
+        if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
+            return True
+        failed = MANIFEST not in files or PENDING in files
+        if retired is not None:
+            return failed and not was_saved(store, state, folder)
+        if not was_saved(store, state, folder):
+            return failed
+        return MANIFEST not in files or (folder.step <= state.saved and has_newest())
+
+    def delete(folder: Folder) -> None:
+        store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
+        store.delete(folder.name)
+
+    unkept = [f for f in list_folders(store) if is_garbage(state, *f) and f.name not in shared]
+    garbage = list(compress(unkept, store.each(may_delete, unkept)))
+    if not _is_in_the_log(store, state):
+        return
+    store.each(delete, garbage)
+    if retired is None and latest:  # Its writer may have died just after the commit.
+        store.delete(f"{latest.folder}/{PENDING}")
     pack_folders(store, state.entries)
+
+
+def _is_in_the_log(store: Store, state: RunState) -> bool:
+    """A folder that was restored since has another log, which may keep what `state` has retired."""
+    index = state.entries - 1
+    data = store.read(entry_name(index))
+    return data is not None and parse(store, index, data).state in (None, state)

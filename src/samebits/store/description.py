@@ -19,7 +19,7 @@ def write_by_hash(store: Store, folder: str, data: bytes) -> str:
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Refused(f"A file in {folder} would have {len(data):,} bytes. The limit is 64 MiB.")
     hash = blake3(data).hexdigest()
-    store.claim(f"{folder}/{hash}.json", data)
+    store.ensure(f"{folder}/{hash}.json", data)
     return hash
 
 

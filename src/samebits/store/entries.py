@@ -103,6 +103,9 @@ class Generation(Struct, frozen=True, tag="generation"):
 
     `streaks` has the steps that were trained between the latest failures, and since the last.
     `settings` has those that are not at their defaults, by dotted key.
+
+    After a restore, folders may have numbers that the log doesn't know, which are `skipped`. If no
+    kept checkpoint is whole, the log keeps a `revived` one again, which has its step's digest.
     """
 
     number: Number
@@ -116,6 +119,8 @@ class Generation(Struct, frozen=True, tag="generation"):
     quarantined: tuple[Quarantined, ...] = ()
     streaks: tuple[Number, ...] = ()
     settings: dict[str, Any] = {}
+    skipped: Number = 0
+    revived: bool = False
 
     @property
     def hostnames(self) -> dict[str, None]:
@@ -362,9 +367,15 @@ def logged_steps(newest_first: Iterable[Entry], after: int, last: int) -> dict[i
 
 def _begin(state: RunState, entry: Generation) -> RunState:
     _require(
-        entry.number == state.generation + 1,
+        entry.number == state.generation + entry.skipped + 1,
         f"generation {entry.number} can't follow generation {state.generation}",
     )
+    if entry.revived and (revived := entry.checkpoint):
+        _require(
+            revived not in state.stored and state.first_step <= revived.step <= state.step,
+            f"the checkpoint of step {revived.step} can't be revived",
+        )
+        state = replace(state, checkpoints=(*state.checkpoints, revived))
     _require(
         entry.checkpoint in state.checkpoints if entry.checkpoint else not state.checkpoints,
         f"generation {entry.number} doesn't start from a kept checkpoint",

@@ -94,6 +94,13 @@ class Store:
 
         return self.retry("write", name, attempt)
 
+    def ensure(self, name: str, data: bytes) -> None:
+        """`claim` for a file that is named by its hash, so that any other bytes are damage."""
+        if self.claim(name, data) != data:
+            self.delete(name)
+            if self.claim(name, data) != data:
+                raise Damaged(f"{self.path(name)} doesn't hold what was just written to it.")
+
     def settled(self, name: str) -> bytes | None:
         """Like `read`, but what it returns will outlast a loss of power, whoever wrote it."""
         return self.retry("write", name, lambda: self._settled(name))

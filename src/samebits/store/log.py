@@ -11,28 +11,34 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
+from samebits.store.checkpoints import MANIFEST, PENDING
 from samebits.store.description import read_sources, read_spec, spec_after, write_by_hash
 from samebits.store.entries import (
-    FOLDER_NAME,
     Amended,
     Checkpoint,
     Entry,
+    Generation,
     Lost,
     Parent,
     Retired,
     Rewound,
     RunState,
+    Saved,
     Start,
     Steps,
     fold,
     logged_steps,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
+from samebits.store.folders import has_all_files, list_folders
 from samebits.store.hashed import encode_hashed
+from samebits.store.holes import missing_entries, take_back
+from samebits.store.links import claim_checkpoints
 from samebits.store.records import (
+    STATE_EVERY,
     Flaw,
     Record,
     entry_name,
@@ -44,7 +50,7 @@ from samebits.store.records import (
     scan,
 )
 
-STATE_EVERY = 64
+_LIST_EVERY = 16  # entries
 
 
 class NoCheckpoint(Refused):
@@ -89,11 +95,29 @@ class RunLog:
         if not _stands(self.store, self.state, self.head, durable=self.head == self._written):
             self._read_tail()
             return False
+        if isinstance(entry, Start | Generation | Retired):
+            claim_checkpoints(self.store)
+        due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
+        if due or isinstance(entry, Generation | Saved):
+            self._require_whole()
         record = _claim(self.store, self.state, self.head, self._writer, entry)
-        if record is not None:
-            self._accept(record)
-            self._written = record.hash
-        return record is not None
+        if record is None:
+            return False
+        match entry:
+            case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
+                with suppress(Refused, Unavailable):  # A store that can't delete can still train.
+                    self.store.delete(f"{saved.folder}/{PENDING}")
+        self._accept(record)
+        self._written = record.hash
+        return True
+
+    def _require_whole(self) -> None:
+        if not (missing := missing_entries(self.store, self.state)):
+            return
+        if self._written:
+            take_back(self.store, self.state, self._writer)
+        with _way_past(self.store):
+            raise Damaged(f"The log entry {self.store.path(entry_name(missing[0]))} is missing.")
 
     def pass_harmless(self, head: str) -> bool:
         """Folds the entry after `head`, if it is no fence: a prune, a readmit or an amendment.
@@ -125,8 +149,8 @@ class RunLog:
             return False
         if orphans:
             raise Damaged(
-                f"{self.store.url} has checkpoints but no log, and starting again would delete "
-                "them. Restore its log folder, or use another place."
+                f"{self.store.url} has checkpoints but no log. Restore its log folder from the "
+                "newest backup, or use another place."
             )
         hint = (
             write_by_hash(self.store, "sources", msgspec.json.encode(sources)) if sources else None
@@ -137,8 +161,9 @@ class RunLog:
         return False
 
     def _has_checkpoint_files(self) -> bool:
-        folders = filter(FOLDER_NAME.fullmatch, self.store.list("checkpoints"))
-        return any(self.store.files(f"checkpoints/{name}") for name in folders)
+        """Shards of generation 0 with no manifest are a failed fork's, and don't count."""
+        listed = ((f.generation, self.store.files(f.name)) for f in list_folders(self.store))
+        return any(MANIFEST in files or (generation and files) for generation, files in listed)
 
     def spec(self) -> bytes:
         """The spec that the run began with, which names it."""
@@ -298,6 +323,10 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
     # Any of the unreadable entries may have begun a generation, and a number is never used twice.
     unknown = sum(flaw.count for flaw in flaws if flaw.index >= state.entries)
     state = replace(state, entries=entries, generation=state.generation + unknown)
+    if unknown:  # They may also have retired checkpoints.
+        gone = [c for c in state.checkpoints if c != state.origin and not has_all_files(store, c)]
+        kept = tuple(c for c in state.checkpoints if c not in gone)
+        state = replace(state, checkpoints=kept, damaged=(*state.damaged, *gone))
     gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)
     head = found[-1].hash if isinstance(found[-1], Record) else ""
     entry = Rewound(state.step, "damaged entries were skipped", gaps)

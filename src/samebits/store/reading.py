@@ -10,9 +10,10 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store.checkpoints import manifest_name
+from samebits.store.checkpoints import MANIFEST, manifest_name
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState
 from samebits.store.files import Store
+from samebits.store.folders import checkpoint_in
 from samebits.store.log import RunLog
 
 Result = TypeVar("Result")
@@ -21,20 +22,24 @@ ATTEMPTS = 20
 
 
 def open_named(name: str | os.PathLike[str], step: int | None) -> tuple[RunLog, Checkpoint | None]:
-    """The run that `name` is or is in, and the voided checkpoint if `name` is the folder of one.
+    """The run that `name` is or is in, and the checkpoint if `name` is the folder of one.
 
-    No step selects what a wrong result voided, so nobody reads that by accident.
+    That is for those that no step selects, so that nobody reads them by accident: voided ones,
+    and those that the log doesn't name, as when it was restored from an older backup.
     """
     run, inside, folder = os.fspath(name).rstrip("/").rpartition("checkpoints/")
     if not (inside and FOLDER_NAME.fullmatch(folder)):
         return RunLog.open(name), None
     log = RunLog.open(run or ".")
     found = [each for each in log.state.voided if each.folder == inside + folder]
-    if not found or step is not None:
+    kept = any(each.folder == inside + folder for each in log.state.checkpoints)
+    if kept or step is not None:
         raise Refused(
-            f"Name the run, {log.store.url}, and a step. Only a voided checkpoint is named by its "
-            "folder, and then with no step."
+            f"Name the run, {log.store.url}, and a step. Only a voided checkpoint, or one that the "
+            "log doesn't keep, is named by its folder, and then with no step."
         )
+    if not found:
+        return log, _unnamed(log.store, inside + folder)
     if log.store.size(manifest_name(found[0])) is None:
         raise Refused(f"The voided checkpoint {name} has been deleted.")
     warnings.warn(
@@ -43,6 +48,18 @@ def open_named(name: str | os.PathLike[str], step: int | None) -> tuple[RunLog, 
         stacklevel=3,
     )
     return log, found[0]
+
+
+def _unnamed(store: Store, folder: str) -> Checkpoint:
+    if store.size(f"{folder}/{MANIFEST}") is None:
+        raise Refused(f"There is no checkpoint in {store.path(folder)}.")
+    checkpoint, _ = checkpoint_in(store, folder)
+    warnings.warn(
+        f"The log doesn't keep this checkpoint of step {checkpoint.step}, and so can't vouch for "
+        "it. If the run was amended in entries that are lost, those changes are not known.",
+        stacklevel=4,
+    )
+    return checkpoint
 
 
 def when_kept(log: RunLog, voided: Checkpoint) -> tuple[str, RunState]:

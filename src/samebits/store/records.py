@@ -18,6 +18,7 @@ from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
 
 FOLDER_ENTRIES = 1000
+STATE_EVERY = 64
 PACKS = "log-packs"
 MOST_DAMAGED = 1000  # A row of missing entries counts once.
 MOST_MISSING = 10**7  # in a row: a month of training writes about as many
@@ -66,7 +67,7 @@ def last_index(store: Store) -> int:
     log, and the next writer would then start a second history in the gap.
     """
     for folder in reversed(_folders(store)):
-        if taken := _taken_in(store, folder):
+        if taken := taken_in(store, folder):
             return taken[-1]
     return -1
 
@@ -75,7 +76,7 @@ def _folders(store: Store) -> list[str]:
     return [folder for folder in store.list("log") if re.fullmatch(r"[0-9]{6}", folder)]
 
 
-def _taken_in(store: Store, folder: str) -> list[int]:
+def taken_in(store: Store, folder: str) -> list[int]:
     names = (re.fullmatch(r"([0-9]{9})\.json", name) for name in store.files(f"log/{folder}"))
     indices = [int(found[1]) for found in names if found]
     return [index for index in indices if index // FOLDER_ENTRIES == int(folder)]
@@ -85,7 +86,7 @@ def _empty_from(store: Store, first: int) -> int:
     """How many slots are empty from `first` on, before one that is taken."""
     for folder in _folders(store):
         if int(folder) >= first // FOLDER_ENTRIES:
-            for index in _taken_in(store, folder):
+            for index in taken_in(store, folder):
                 if index >= first:
                     return index - first
     return 0
@@ -204,7 +205,7 @@ def pack_folders(store: Store, entries: int) -> None:
     packs = set(store.files(PACKS)) if full else set()
     for folder in full:
         if f"{folder:06d}" not in packs:
-            names = map(entry_name, _slots_of(folder))
+            names = map(entry_name, slots_of(folder))
             data = b"".join(entry or b"" for entry in store.ahead(store.read, names))
             fits = len(data) <= MAX_DOCUMENT_BYTES
             store.create(f"{PACKS}/{folder:06d}", [data if fits else b""])
@@ -216,7 +217,7 @@ def _read_packed(store: Store, slots: range) -> Iterator[tuple[int, Record | Dam
     def fetch(folder: int) -> tuple[bytes | None, bytes | None]:
         with suppress(Damaged):
             if pack := store.read(f"{PACKS}/{folder:06d}"):
-                return pack, store.read(entry_name(_slots_of(folder)[-1]))
+                return pack, store.read(entry_name(slots_of(folder)[-1]))
         return None, None
 
     at = slots.start
@@ -231,7 +232,7 @@ def _read_packed(store: Store, slots: range) -> Iterator[tuple[int, Record | Dam
 
 def _unpacked(store: Store, folder: int, pack: bytes, last: bytes) -> list[Record]:
     """A pack counts only if its chain of hashes ends in the folder's own `last` entry."""
-    slots, lines = _slots_of(folder), pack.splitlines(keepends=True)
+    slots, lines = slots_of(folder), pack.splitlines(keepends=True)
     if len(lines) == len(slots) and lines[-1] == last:
         with suppress(Damaged):
             records = [parse(store, *each) for each in zip(slots, lines, strict=True)]
@@ -240,7 +241,7 @@ def _unpacked(store: Store, folder: int, pack: bytes, last: bytes) -> list[Recor
     return []
 
 
-def _slots_of(folder: int) -> range:
+def slots_of(folder: int) -> range:
     return range(folder * FOLDER_ENTRIES, (folder + 1) * FOLDER_ENTRIES)
 
 

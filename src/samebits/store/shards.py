@@ -77,7 +77,10 @@ class Draft:
         shard = Shard(step, generation, rank, part, _table_checksum(stored), stored)
         self._bytes[: _HEADER.size] = shard.header
         if not store.create(shard.name, [self._bytes]):
-            check_header(store, shard)  # It can only be this rank's own, after a lost reply.
+            # It should be this rank's own, after a lost reply.
+            check_header(store, shard)
+            if store.read(shard.name, shard.size) != bytes(self._bytes):
+                raise _damaged(store, shard, "was there already, with other bytes")
         return shard
 
 

@@ -16,7 +16,7 @@ from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
 from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex
-from samebits.store.files import THREADS, Buffer, Store, in_threads
+from samebits.store.files import THREADS, Buffer, Store, as_bytes, in_threads
 
 _MOST_BYTES = 1 << 32
 
@@ -108,9 +108,17 @@ def keep_weights(store: Store, weights: Weights | None) -> Weights | None:
     fingerprint = weights.seal()
     if store.size(f"weights/{fingerprint}") is None:
         there = set(store.files("weights"))
+
+        def keep(hash: str, data: Buffer) -> None:
+            name = f"weights/{hash}"
+            if hash in there:
+                if store.read(name, _MOST_BYTES) == bytes(as_bytes(data)):
+                    return
+                store.delete(name)
+            store.create(name, [data])
+
         pieces: Iterator[tuple[str, Buffer]] = weights.pieces()
         while some := dict(islice(pieces, THREADS)):
-            new = [(f"weights/{hash}", [data]) for hash, data in some.items() if hash not in there]
-            in_threads(lambda file: store.create(*file), new)
-        store.claim(f"weights/{fingerprint}", weights.index.encode())
+            in_threads(lambda piece: keep(*piece), list(some.items()))
+        store.ensure(f"weights/{fingerprint}", weights.index.encode())
     return StoredWeights(store, fingerprint)

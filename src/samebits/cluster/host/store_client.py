@@ -12,7 +12,9 @@ from samebits.errors import SamebitsError
 from samebits.store import Entry, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.downtime import times_at
+from samebits.store.folders import last_generation
 from samebits.store.lease import read_lease, write_lease
+from samebits.store.spares import find_spares
 
 PROOFS = "cluster/proofs"
 
@@ -58,6 +60,10 @@ class StoreClient:
             case requests.ReadDigests(after):
                 digests = {step: r.digest for step, r in self._log.steps_after(after).items()}
                 return digests, times_at(self._log, after, time.time())
+            case requests.ReadLastGeneration():
+                return last_generation(self._store)
+            case requests.FindSpares():
+                return find_spares(self._log)
             case requests.StartRun():
                 return self._log.state if self._log.start(self._spec, self._sources) else None
             case requests.Append(slot, entry):
@@ -66,8 +72,8 @@ class StoreClient:
                 return write_manifest(self._store, manifest, self._blocks)
             case requests.ChooseLayout(choose):
                 return choose()
-            case requests.CollectGarbage(state):
-                collect_garbage(self._store, state)
+            case requests.CollectGarbage(state, retired):
+                collect_garbage(self._store, state, retired)
         return None
 
     def _append(self, entry: Entry) -> RunState | requests.Overtaken | None:

@@ -8,10 +8,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.requests import Reply, Request
+from samebits.cluster.protocol.requests import Append, ReadLog, Reply, Request
 from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
-from samebits.errors import Refused, Unavailable
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import Amended, RunState
 
 Event = (
@@ -141,18 +141,21 @@ class Context:
     def failure_in(self, state: RunState, other_spec: bytes | None) -> m.Failure | None:
         """Why the log bars this host, if it does. An earlier failure doesn't bar a new attempt."""
         if state.entries < self.entries:
-            return m.Failure(
-                f"The log in {self.setup.store} had {self.entries} entries, and now has"
-                f" {state.entries}. The run's folder was restored, deleted or unmounted while this"
-                " host was training. Run the same command again to go on from what it holds now.",
-                Unavailable.exit_code,
-            )
+            return self._log_changed(f"had {self.entries} entries, and now has {state.entries}")
         if other_spec is not None:
             return self.setup.refusal(other_spec, self.setup.spec)
         ended = state.ending
         if ended and ended.outcome == "failed" and ended.generation == self.generation:
             return m.Failure(ended.cause, ended.exit_code)
         return None
+
+    def _log_changed(self, how: str) -> m.Failure:
+        return m.Failure(
+            f"The log in {self.setup.store} {how}. The run's folder was restored, deleted or"
+            " unmounted while this host was training. Run the same command again to go on from"
+            " what it holds now.",
+            Unavailable.exit_code,
+        )
 
     def ask(self, request: Request, then: Then, otherwise: Then | None = None) -> None:
         """Have the store client do `request`, and pass its answer to `then`.
@@ -174,10 +177,13 @@ class Context:
             waited = min(self.now - queue.began, self.timeout)  # A silence counts as failing too.
             queue.failing_from = min(queue.failing_from, self.now - waited)
             return
-        _, then, otherwise = queue.waiting.popleft()
+        request, then, otherwise = queue.waiting.popleft()
         if queue.waiting:
             self._begin(queue)
-        if reply.failure:
+        damaged = reply.failure and reply.failure.exit_code == Damaged.exit_code
+        if damaged and self.entries and isinstance(request, ReadLog | Append):
+            otherwise(self._log_changed("can no longer be read whole"))
+        elif reply.failure:
             otherwise(reply.failure)
         else:
             then(reply.answer)

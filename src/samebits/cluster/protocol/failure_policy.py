@@ -16,8 +16,8 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.errors import Diverged, NonFinite, Unavailable
-from samebits.store.checkpoints import none_whole
 from samebits.store.entries import Checkpoint, RunState
+from samebits.store.spares import Spares, best_first
 
 
 class Rule(Struct, frozen=True):
@@ -89,6 +89,7 @@ class FailurePolicy:
         self._context, self._membership = context, membership
         self.quarantine = Quarantine(context)
         self.damaged: dict[Checkpoint, str] = {}
+        self.spares: Spares | None = Spares()  # None from each new damage until they are listed
         self._cases: dict[tuple[str, object], _Case] = {}
         self._proven: set[str] = set()  # the hosts that made the last checkpoint
         self._link_ends: set[str] = set()
@@ -96,11 +97,13 @@ class FailurePolicy:
 
     def on_saved(self, workers: Iterable[str]) -> None:
         self._proven, self._link_ends = set(workers), set()
+        self.spares = Spares()
         self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
 
     def checkpoint(self, state: RunState) -> Checkpoint | None:
-        """The last checkpoint that is not known to be damaged."""
-        return next((c for c in reversed(state.checkpoints) if c not in self.damaged), None)
+        """The best checkpoint that is not known to be damaged."""
+        order = best_first(state, self.spares or Spares())
+        return next((c for c in order if c not in self.damaged), None)
 
     def lineups(self, hosts: list[m.Peer]) -> list[tuple[m.Peer, ...]]:
         """The hosts to plan with, and then those to try if they can't hold the job.
@@ -202,9 +205,8 @@ class FailurePolicy:
         if trouble.kind != "damaged" or plan.checkpoint is None:
             return Verdict(end=_lasting(trouble, case.tries, state.step, cause))
         text = self.damaged[plan.checkpoint] = trouble.failure.text
-        if self.checkpoint(state):
-            return Verdict(f"the checkpoint of step {plan.step} is damaged: {text}")
-        return Verdict(end=m.Failure.of(none_whole(self.damaged.values())))
+        self.spares = None
+        return Verdict(f"the checkpoint of step {plan.step} is damaged: {text}")
 
     def _contain(
         self, case: _Case, plan: m.GenerationPlan, troubles: dict[str, m.Trouble], cause: str

@@ -20,7 +20,8 @@ from samebits.cluster.protocol.placement import Placement, choose, next_generati
 from samebits.errors import Diverged
 from samebits.results.times import Times
 from samebits.store import entries as log
-from samebits.store.checkpoints import Manifest, none_whole
+from samebits.store.checkpoints import Manifest
+from samebits.store.spares import Spares, none_whole
 
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 
@@ -51,7 +52,8 @@ class Leader:
         self._start_at = self._log_at = self._leave_at = 0.0
         self._dismissed: set[str] = set()
         self._waiting_for = ""
-        self._has_begun = False
+        self._has_begun = self._has_loaded = False
+        self._last_generation = 0  # that any folder had when this leader began
         self._log.ask(requests.ReadLog(), lambda answer: self._open(answer, deposed))
 
     @property
@@ -112,6 +114,9 @@ class Leader:
         membership.beat(*(monitor.heartbeat if monitor else m.HALT))
         if monitor and monitor.running:
             monitor.advance(self._log.state)
+        if monitor and monitor.tracker.ready and not self._has_loaded:
+            self._has_loaded = True
+            self._log.collect_later(all_retired=True)
         self._log.collect_if_due(self._on_collected)
         if self._log.busy or (self.holding_off and not self.result):
             return
@@ -150,10 +155,16 @@ class Leader:
             )
             self._policy.quarantine.restore(state.current.quarantined)
             self._cause = state.fault.cause if state.fault else self._cause or "resumed"
-            self._log.collect_later()  # If the last step is saved, no generation will collect.
+            # If the last step is saved, no generation will collect.
+            done = self._setup.release(state, self._setup.last_step)
+            self._log.collect_later(all_retired=done is not None)
         else:
             self._cause = "resumed" if state.generation else "started"
         self._admission.on_log(state)
+        self._log.ask(requests.ReadLastGeneration(), self._on_last_generation)
+
+    def _on_last_generation(self, number: int) -> None:
+        self._last_generation = number
 
     # Between generations.
 
@@ -192,6 +203,7 @@ class Leader:
             self._release_hosts()
             or context.name not in membership.members
             or self._admission.in_doubt
+            or self._lacks_checkpoint()
         ):
             return
         context.adopt(self._admission.given() | self._log.state.settings)
@@ -235,6 +247,21 @@ class Leader:
             request = requests.ChooseLayout(partial(choose, self._setup, lineups, resizing))
             self._log.ask(request, partial(self._start, pongs, resizing))
 
+    def _lacks_checkpoint(self) -> bool:
+        """After damage, look for spares. With no checkpoint left to try, end the job."""
+        policy, state = self._policy, self._log.state
+
+        def found(spares: Spares) -> None:
+            policy.spares = spares
+
+        if policy.spares is None:
+            self._log.ask(requests.FindSpares(), found)
+        elif state.checkpoints and not policy.checkpoint(state):
+            self._end(m.Failure.of(none_whole(policy.damaged.values(), state, policy.spares)))
+        else:
+            return False
+        return True
+
     def _on_disagreement(self, failure: m.Failure, needed: int) -> None:
         """A new run's hosts are all refused. A stale host must not end those of an existing run."""
         members, state = self.membership.members, self._log.state
@@ -274,14 +301,12 @@ class Leader:
             self._log.start_run(partial(self._start, pongs, resizing, placed))
             return
         checkpoint = self._policy.checkpoint(state)
-        if state.checkpoints and not checkpoint:  # The last whole one has been pruned.
-            self._end(m.Failure.of(none_whole(self._policy.damaged.values())))
-            return
         self._policy.on_placed((pong.host for pong in pongs), placed.hosts)
         until = min(pong.until for pong in pongs if pong.host in placed.hosts)
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])
+        skipped = max(0, self._last_generation - state.generation)
         plan, entry = next_generation(
-            self._setup, state, placed, checkpoint, until, self._cause, out
+            self._setup, state, placed, checkpoint, until, self._cause, out, skipped
         )
         begin = m.Begin(plan, self._admission.given(), state.settings)
         self._log.ask(
@@ -304,7 +329,7 @@ class Leader:
         tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
-        self._yielded, self._has_begun = False, True
+        self._yielded, self._has_begun, self._has_loaded = False, True, False
         self._log_at = 0.0
         self._waiting_for = ""
         self.membership.absent.clear()
@@ -338,6 +363,7 @@ class Leader:
         state, membership = self._log.state, self.membership
         fault = state.checks.faults[-1]
         self._cause = fault.cause
+        self._policy.spares = Spares()  # They may be of voided steps.
         self._log.collect_later()
         advice = f" {fault.advice}" if fault.hosts and not fault.stops else ""
         notice = m.Voided(fault.text + advice, fault.kept, state.saved)
@@ -426,7 +452,8 @@ class Leader:
         # Only once it has loaded is the one before known to be any better, and it may be pruned.
         if damaged and tracker.ready and self._policy.checkpoint(self._log.state):
             retired = log.Retired(tuple(damaged), " ".join(damaged.values()))
-            self._log.propose(retired, self._log.collect_later, afresh=self.advance)
+            collect = partial(self._log.collect_later, all_retired=True)
+            self._log.propose(retired, collect, afresh=self.advance)
         elif parts := tracker.whole_checkpoint():
             step, shards = parts[0].step, tuple(shard for part in parts for shard in part.shards)
             self._log.commit(

@@ -6,7 +6,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.context import Context, Then
 from samebits.store.checkpoints import Manifest
-from samebits.store.commit import commit_protocol
+from samebits.store.commit import commit_protocol, retired_between
 from samebits.store.entries import Ended, Entry, RunState, Saved, Steps
 
 
@@ -22,6 +22,7 @@ class LogWriter:
         self.state = RunState()
         self.busy = self.closed = self.collection_due = False
         self.collection_began = 0.0
+        self._retired: frozenset[str] | None = frozenset()  # None stands for all there ever were
 
     def append(self, entry: Steps | Saved | Ended, then: Callable[[], None]) -> None:
         """For entries that hold whichever older checkpoints are kept, and whoever is barred."""
@@ -57,7 +58,7 @@ class LogWriter:
                 case Manifest() as checked:
                     self.ask(requests.WriteManifest(checked), proceed)
                 case RunState():
-                    self.collect_later()
+                    self.collect_later(all_retired=final)
                 case Saved() as entry:
                     self.append(entry, committed)
                 case retired:
@@ -65,14 +66,23 @@ class LogWriter:
 
         proceed(None)
 
-    def collect_later(self) -> None:
+    def collect_later(self, all_retired: bool = False) -> None:
         self.collection_due = True
+        if all_retired:
+            self._retired = None
 
     def collect_if_due(self, then: Then) -> None:
         """Garbage has a queue of its own, so that deleting it never holds up the log."""
         if self.collection_due and not self._context.asking("garbage"):
             self.collection_due, self.collection_began = False, self._context.now
-            self._context.ask(requests.CollectGarbage(self.state), then)
+            request, self._retired = requests.CollectGarbage(self.state, self._retired), frozenset()
+
+            def collected(problem: str | None) -> None:
+                if problem:  # The next collection makes up for it.
+                    self._retired = None
+                then(problem)
+
+            self._context.ask(request, collected)
 
     def _write(
         self, request: requests.Request, then: Callable[[], None], afresh: Callable[[], object]
@@ -81,13 +91,19 @@ class LogWriter:
             if answer is None:
                 self._fenced()
             elif isinstance(answer, requests.Overtaken):
-                self.state = answer.state
+                self._move_to(answer.state)
                 afresh()
             else:
-                self.state, self._context.entries = answer, answer.entries
+                self._move_to(answer)
+                self._context.entries = answer.entries
                 then()
 
         self.ask(request, written)
+
+    def _move_to(self, state: RunState) -> None:
+        if self._retired is not None:
+            self._retired |= retired_between(self.state, state)
+        self.state = state
 
     def ask(self, request: requests.Request, then: Then) -> None:
         def answered(answer: object) -> None:

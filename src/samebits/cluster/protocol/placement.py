@@ -38,9 +38,12 @@ def next_generation(
     until: int,
     cause: str,
     quarantined: tuple[Quarantined, ...],
+    skipped: int = 0,
 ) -> tuple[m.GenerationPlan, Generation]:
     """The plan for its hosts, and the entry that must be in the log before they hear of it."""
-    (hosts, layout, ranks), settings, number = placed, setup.settings, state.generation + 1
+    hosts, layout, ranks = placed
+    settings = setup.settings
+    number = state.generation + skipped + 1
     step = checkpoint.step if checkpoint else 0
     until = min(until, state.boundary(step) or until, setup.steps_in(state))
     retention = retention_for(state, settings.checkpoint, until)
@@ -76,4 +79,6 @@ def next_generation(
         quarantined,
         streaks_after(state),
         not_default(settings),
+        skipped,
+        revived=checkpoint is not None and checkpoint not in state.checkpoints,
     )

@@ -55,6 +55,14 @@ class ReadDigests(Request, frozen=True):
     step: int
 
 
+class ReadLastGeneration(Request, frozen=True):
+    """Answers with the highest generation that has a checkpoint's folder."""
+
+
+class FindSpares(Request, frozen=True):
+    """Answers with the `Spares` of the log as it was last read."""
+
+
 class StartRun(Request, frozen=True):
     """Answers with the log's state, or None if another host started the run first."""
 
@@ -82,10 +90,11 @@ class WriteManifest(Request, frozen=True):
 
 
 class CollectGarbage(Request, frozen=True):
-    """Deletes what `state` shows to be garbage. Answers with what went wrong, if anything."""
+    """Calls `collect_garbage`. Answers with what went wrong, if anything."""
 
     queue = "garbage"
     state: RunState
+    retired: frozenset[str] | None = None
 
 
 class ChooseLayout(Request, frozen=True):

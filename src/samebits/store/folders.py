@@ -1,0 +1,94 @@
+"""What `checkpoints/` holds, which may be more or less than the log says.
+
+The two are not always of one moment: a backup of a live run takes one before the other, and a
+restore may bring back an older log.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import NamedTuple
+
+from samebits.errors import Damaged
+from samebits.store.checkpoints import MANIFEST, Manifest, read_manifest
+from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
+from samebits.store.files import Store
+from samebits.store.hashed import decode_hashed
+from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record
+from samebits.store.shards import check_header
+
+
+class Folder(NamedTuple):
+    step: int
+    generation: int
+
+    @property
+    def name(self) -> str:
+        return checkpoint_folder(self.step, self.generation)
+
+
+def list_folders(store: Store) -> list[Folder]:
+    names = map(FOLDER_NAME.fullmatch, store.list("checkpoints"))
+    return [Folder(int(name[1]), int(name[2])) for name in names if name]
+
+
+def last_generation(store: Store) -> int:
+    """The highest number that any folder has. A log that was restored may not know of it."""
+    return max((folder.generation for folder in list_folders(store)), default=0)
+
+
+def checkpoint_in(store: Store, folder: str) -> tuple[Checkpoint, Manifest]:
+    """What a folder's own manifest says, without the log's word for it."""
+    name = f"{folder}/{MANIFEST}"
+    manifest, hash = decode_hashed(store.read(name), Manifest, f"The manifest {store.path(name)}")
+    checkpoint = Checkpoint(manifest.step, manifest.generation, manifest.digest, hash)
+    if checkpoint.folder != folder:
+        raise Damaged(f"{store.path(name)} is the manifest of {checkpoint.folder}.")
+    return checkpoint, manifest
+
+
+def has_all_files(store: Store, checkpoint: Checkpoint) -> bool:
+    """Whether its manifest is intact, and each shard has the right length and header."""
+    try:
+        store.each(lambda s: check_header(store, s), read_manifest(store, checkpoint).shards)
+    except Damaged:
+        return False
+    return True
+
+
+def unkept_checkpoints(store: Store, state: RunState) -> Iterator[Checkpoint]:
+    """The run's checkpoints that have all their files, though the log doesn't keep them."""
+    stored = {checkpoint.folder for checkpoint in state.stored}
+    for folder in list_folders(store):
+        if folder.name in stored or state.checks.discarded(*folder):
+            continue
+        with suppress(Damaged):
+            checkpoint, manifest = checkpoint_in(store, folder.name)
+            of_this_run = state.start and manifest.spec == state.start.spec
+            if of_this_run and has_all_files(store, checkpoint):
+                yield checkpoint
+
+
+def was_saved(store: Store, state: RunState, folder: Folder) -> bool:
+    """Whether an intact entry of this log committed the folder. It reads about a hundred."""
+
+    def is_past(index: int) -> bool:
+        try:
+            then = read_record(store, index).state
+        except Damaged:
+            return True
+        if then is None or then.generation != folder.generation:
+            return then is None or then.generation > folder.generation
+        own = (c.step for c in then.checkpoints if c.generation == folder.generation)
+        return not then.live or max(own, default=-1) >= folder.step
+
+    slots = range(STATE_EVERY, state.entries, STATE_EVERY)
+    first = STATE_EVERY * bisect_left(slots, True, key=is_past)
+    return any(
+        isinstance(record, Record)
+        and isinstance(record.entry, Saved)
+        and record.entry.checkpoint.folder == folder.name
+        for _, record in read_ahead(
+            store, range(first, min(first + STATE_EVERY + 1, state.entries))
+        )
+    )

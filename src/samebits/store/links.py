@@ -1,0 +1,48 @@
+"""Whose a `checkpoints` folder is, if it is a symbolic link. A copy of a run keeps the link."""
+
+import os
+import shlex
+
+import msgspec
+from msgspec import Struct
+
+from samebits.errors import Refused
+from samebits.store.files import Store
+from samebits.store.records import entry_name
+
+OWNER = "checkpoints/.owner"
+
+
+class _Owner(Struct, frozen=True):
+    """The one run that writes to the folder. What it `found` there may be another run's too."""
+
+    run: str
+    found: tuple[str, ...]
+
+
+def claim_checkpoints(store: Store) -> frozenset[str]:
+    """Refuses a linked folder that another run writes to. Returns the folders not to be swept."""
+    link = store.path("checkpoints")
+    if not os.path.islink(link):
+        return frozenset()
+    run, target = os.path.realpath(store.url), os.path.realpath(link)
+    try:
+        owner = msgspec.json.decode(store.read(OWNER) or b"", type=_Owner)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        owner = _Owner(os.path.dirname(target), ())
+    if owner.run != run and _writes_to(owner.run, target):
+        place = shlex.quote(link)
+        raise Refused(
+            f"{link} is a link to the checkpoints of the run in {owner.run}, so each run would "
+            f"delete the other's. Give this one its own: `rm {place} && cp -a "
+            f"{shlex.quote(target)} {place}`."
+        )
+    if owner.run != run:
+        owner = _Owner(run, tuple(f"checkpoints/{name}" for name in store.list("checkpoints")))
+        store.replace(OWNER, msgspec.json.encode(owner))
+    return frozenset(owner.found)
+
+
+def _writes_to(run: str, target: str) -> bool:
+    has_log = os.path.exists(os.path.join(run, entry_name(0)))
+    return has_log and os.path.realpath(os.path.join(run, "checkpoints")) == target

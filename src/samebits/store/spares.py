@@ -1,0 +1,56 @@
+"""What a run can go on from once a checkpoint that its log keeps has turned out damaged."""
+
+import shlex
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from samebits.errors import Damaged
+from samebits.store.entries import Checkpoint, RunState
+from samebits.store.folders import unkept_checkpoints
+from samebits.store.log import RunLog
+
+
+class Spares(Struct, frozen=True):
+    """Checkpoints that have their files, though the log has retired them or never heard of them.
+
+    The `proven` ones have the digest that the log has for their step. `later` is the path of the
+    newest one past the log's last step, for which nothing vouches.
+    """
+
+    proven: tuple[Checkpoint, ...] = ()
+    later: str = ""
+
+
+def find_spares(log: RunLog) -> Spares:
+    state = log.state
+    found = sorted(unkept_checkpoints(log.store, state), key=lambda c: c.step)
+    within = [c for c in found if state.first_step < c.step <= state.step]
+    logged = log.steps_after(within[0].step - 1) if within else {}
+    proven = (c for c in within if c.step in logged and logged[c.step].digest == c.digest)
+    later = [log.store.path(c.folder) for c in found if c.step > state.step]
+    return Spares(tuple(proven), later[-1] if later else "")
+
+
+def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
+    """The checkpoints to resume from. A spare comes before the kept ones of earlier steps."""
+    order = list(reversed(state.checkpoints))
+    for spare in spares.proven:
+        if spare not in state.stored and spare.step <= state.step:
+            place = next((i for i, c in enumerate(order) if c.step < spare.step), len(order))
+            order.insert(place, spare)
+    return order
+
+
+def none_whole(problems: Iterable[str], state: RunState, spares: Spares) -> Damaged:
+    again = (
+        "fork its parent again" if state.origin else "start over with `samebits rewind RUN --to 0`"
+    )
+    text = f"No whole checkpoint is left. {' '.join(problems)} Restore one from a copy, or {again}."
+    if spares.later:
+        text += (
+            " The log ends before a checkpoint that is still there, so it may be from an older "
+            "backup. Restore a newer log, or go on from that checkpoint in a new run: "
+            f"`samebits fork {shlex.quote(spares.later)} CONFIG --run NEW`."
+        )
+    return Damaged(text)
