@@ -14,6 +14,7 @@ from blake3 import blake3
 
 from samebits.config import Table
 from samebits.data import auto_tokenizer, hub
+from samebits.userfiles import opened
 
 
 class Built(msgspec.Struct, frozen=True):
@@ -33,9 +34,15 @@ class Built(msgspec.Struct, frozen=True):
         return made
 
 
+def hash_of(path: Path, settings: Mapping[str, Table]) -> str:
+    """That of a `tokenizer.json` and its settings."""
+    with opened(path) as file:
+        return blake3(file.read() + msgspec.json.encode(settings, order="sorted")).hexdigest()
+
+
 def build(path: Path, backend: Any, settings: Mapping[str, Table], kept: str | None) -> Built:
     """For the `backend` read from `path`. What a run has `kept` stands, if it is of these files."""
-    files = blake3(path.read_bytes() + msgspec.json.encode(settings, order="sorted")).hexdigest()
+    files = hash_of(path, settings)
     if kept and (earlier := msgspec.json.decode(kept, type=Built)).files == files:
         return earlier
     if not settings:

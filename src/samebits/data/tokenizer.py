@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from samebits.config import Table
 from samebits.data import built, hub, vocabulary
+from samebits.data.byte_tokens import ByteTokens
 from samebits.data.chat import ChatTemplate, load_template
 from samebits.errors import Refused
 from samebits.userfiles import expanded
@@ -168,6 +169,7 @@ class PublishedTokenizer:
             raise Refused(
                 f"{path}, with the files beside it, is not a tokenizer: {error}."
             ) from None
+        self._byte_tokens = ByteTokens(self.backend)
         self.backend.no_truncation()
         self.backend.no_padding()
         self.vocab: int = max(self.backend.get_vocab().values()) + 1
@@ -196,7 +198,8 @@ class PublishedTokenizer:
         return [np.array(encoding.ids, np.uint32) for encoding in encodings]
 
     def decode(self, tokens: Sequence[int]) -> str:
-        return str(self.backend.decode(list(tokens), skip_special_tokens=False))
+        valid = self._byte_tokens.made_valid(tokens)
+        return str(self.backend.decode(valid, skip_special_tokens=False))
 
     def located(self, texts: Sequence[str]) -> list[tuple[NDArray[Any], NDArray[Any]]]:
         return [
@@ -205,9 +208,19 @@ class PublishedTokenizer:
         ]
 
     def chat_template(self) -> ChatTemplate:
+        if isinstance(self._template, Refused):
+            raise Refused(str(self._template))
+        return self._template
+
+    @cached_property
+    def _template(self) -> ChatTemplate | Refused:
+        """It is read once, so that a tokenizer that stays loaded doesn't follow its folder."""
         texts = (token.content for token in self.backend.get_added_tokens_decoder().values())
         added = filter(str.strip, texts)
-        return load_template(self._path.parent, self.keys, self._end_texts, tuple(added))
+        try:
+            return load_template(self._path.parent, self.keys, self._end_texts, tuple(added))
+        except Refused as refusal:
+            return refusal
 
     @cached_property
     def stops(self) -> frozenset[int]:

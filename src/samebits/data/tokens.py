@@ -68,7 +68,7 @@ class Tokens(Dataset):
         documents: bool | int = False,
     ) -> None:
         self.fields = token_fields(seq, documents is not False)
-        self._end = end_token(documents, vocab)
+        self.end = end_token(documents, vocab)
         self._seq = seq
         arrays = open_all(find_anywhere(files), dtype)
         self.paths = [array.extent.path for array in arrays]
@@ -94,8 +94,8 @@ class Tokens(Dataset):
         starts, width = indices * self._stride, self._seq + 1
         mask = self._mask.rows(starts, width) if self._mask else None
         rows = self._tokens.rows(starts, width)
-        if self._end is not None:
-            return _shifted(rows, mask, rows[:, :-1] == self._end)
+        if self.end is not None:
+            return _shifted(rows, mask, rows[:, :-1] == self.end)
         firsts = self._firsts.rows(starts, width)[:, 1:] > 0 if self._firsts else None
         return _shifted(rows, mask, firsts)
 
@@ -112,8 +112,8 @@ class Tokens(Dataset):
             streams.append(self._mask.seal(memo_for(memo, "mask")))
         if self._firsts:
             streams += ["documents", self._firsts.seal(memo_for(memo, "documents"))]
-        elif self._end is not None:
-            streams += ["end", str(self._end)]
+        elif self.end is not None:
+            streams += ["end", str(self.end)]
         return fingerprint_of("tokens", self._seq, self._stride, *streams)
 
 

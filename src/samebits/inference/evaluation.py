@@ -14,6 +14,7 @@ from samebits import data as datasets
 from samebits.arithmetic import elementary
 from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
+from samebits.data.document_ends import recorded_ends
 from samebits.data.documents import is_text
 from samebits.data.formats import Paths, documents_beside, find_anywhere
 from samebits.data.prepare import prepare
@@ -86,7 +87,7 @@ def evaluate(
             name = first_few([file.name for file in files], 3)
             if field is not None or all(map(is_text, files)):
                 out = Path(scratch, "text.npy")
-                pack = _own_documents(trained) is True
+                pack = "documents" in trained.graph.fields and _end_token(trained) is None
                 done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=pack)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
                 mask = done.mask or mask
@@ -95,9 +96,9 @@ def evaluate(
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
-        score = _score(runner, dataset, name, rows, on_progress)
+        score = _score(runner, dataset, name, rows, on_progress, own=data is None)
     named = _own_sets(trained, seq) if data is None else {}
-    sets = {key: _score(runner, *each, asked, on_progress) for key, each in named.items()}
+    sets = {key: _score(runner, *each, asked, on_progress, own=True) for key, each in named.items()}
     return msgspec.structs.replace(score, sets=sets)
 
 
@@ -107,9 +108,13 @@ def _score(
     name: str,
     rows: int | None,
     on_progress: Callable[[int, int], None],
+    own: bool,
 ) -> Score:
     dataset.seal()
-    graph = runner.graph_for(dataset.fields)
+    fields = dict(dataset.fields)
+    if own and "documents" not in runner.trained.graph.fields:
+        fields.pop("documents", None)  # The run's own data is read as the run read it.
+    graph = runner.graph_for(fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
     parts = runner.over_rows(graph, rows, partial(_totals, graph, dataset), on_progress)
     loss, *rest = map(metrics.add, zip(*parts, strict=True))
@@ -173,26 +178,26 @@ def _own_sets(trained: Trained, seq: int | None) -> dict[str, tuple[datasets.Dat
     return sets
 
 
-def _own_documents(trained: Trained) -> bool | int:
-    """The run's `data.documents`, which a mixture may give for each source instead."""
-    table = trained.sources.get("data", {})
-    tables = (table, *table.get("sources", {}).values())
-    packed = "documents" in trained.graph.fields  # all that a script's run says
-    return next((own["documents"] for own in tables if "documents" in own), packed)
+def _end_token(trained: Trained) -> int | None:
+    """The token at which the run cut all of its documents, if there is one."""
+    ends = recorded_ends(trained.sources)
+    return ends[0] if len(ends) == 1 and ends[0] is not True else None
 
 
 def _documents(trained: Trained, paths: list[str]) -> bool | int:
     """Files are cut at the token that the run cut at, or else at the boundaries beside them."""
-    if not isinstance(own := _own_documents(trained), bool):
-        return own
-    if not any(documents_beside(file).exists() for file in find_anywhere(paths)):
-        return False
-    if "documents" not in trained.graph.fields and trained.model() is None:
+    if (token := _end_token(trained)) is not None:
+        return token
+    if any(documents_beside(file).exists() for file in find_anywhere(paths)):
+        return True
+    ends = recorded_ends(trained.sources)
+    if "documents" in trained.graph.fields and len(ends) != 1:
         raise Refused(
-            f"These files hold packed documents, which the model of {trained.name} was not traced "
-            "to keep apart. Prepare them without --pack."
+            f"{trained.name} keeps documents apart, but has no one token on record that ends them, "
+            "and these files have no boundaries beside them. Prepare them with --pack, or in "
+            "Python evaluate samebits.Tokens(files, ..., documents=TOKEN)."
         )
-    return True
+    return False
 
 
 def _names_files(data: object) -> bool:

@@ -142,7 +142,7 @@ def _captured_limit(trained: Trained) -> int:
 
     Only a transformers model says if it has one. Its graph has the config's `sliding_window`.
     """
-    if "captured_with" not in trained.sources:
+    if not trained.imported:
         return MAX_POSITIONS
     keys = trained.sources.get("transformers", {"window_size": 1})
     graph = trained.graph

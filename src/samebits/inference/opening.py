@@ -49,8 +49,8 @@ def _published(source: str | os.PathLike[str]) -> Trained:
         job = jobs.Job(model, rows, _PUBLISHED_TRAIN, weights=weights)
         start = Trained.at_start(source, job.draft, job.sources, job.weights)
         return dataclasses.replace(start, step=None)
-    if isinstance(weights, PublishedWeights) and weights.ambiguity:
-        raise Refused(weights.ambiguity)
+    if isinstance(weights, PublishedWeights) and (flaw := weights.flaw or weights.ambiguity):
+        raise Refused(flaw)
     seq = min(_PUBLISHED_SEQ, getattr(model.config, "positions", _PUBLISHED_SEQ))
     return Trained(
         name=os.fspath(source),

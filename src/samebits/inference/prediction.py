@@ -1,6 +1,7 @@
 """What a trained model predicts for each row of a dataset."""
 
 import math
+from collections.abc import Mapping
 from functools import partial
 
 import numpy as np
@@ -10,10 +11,12 @@ from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
+from samebits.graph.nodes import Field
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.runtime.program import Forward
 from samebits.system import shared
+from samebits.trained_model.model import Trained
 
 
 def predict(
@@ -31,9 +34,7 @@ def predict(
     """
     runner = runner_for(source, step=step, ranks=ranks, tp=tp, threads=threads)
     trained, dataset = runner.trained, datasets.as_dataset(data)
-    graph = trained.graph
-    if trained.table and (inputs := dataset.fields.get("inputs")) and len(inputs.shape) == 1:
-        graph = runner.graph_for(datasets.token_fields(inputs.shape[0]))
+    graph = runner.graph_for(_as_in_training(trained, dataset.fields))
     if graph.output is None:
         raise Refused(f"{trained.name} predicts nothing: no nn.output(x) leads to its loss.")
     for node in map(graph.nodes.__getitem__, needed_nodes(graph.nodes, [graph.output])):
@@ -47,6 +48,14 @@ def predict(
     dataset.seal()
     work = partial(_outputs, graph, graph.output, dataset)
     return np.concatenate(runner.over_rows(graph, len(dataset), work))
+
+
+def _as_in_training(trained: Trained, fields: Mapping[str, Field]) -> Mapping[str, Field]:
+    """The fields that the data would have with its targets."""
+    documents = {name: fields[name] for name in fields.keys() & {"documents"}}
+    if trained.table and (inputs := fields.get("inputs")) and len(inputs.shape) == 1:
+        return {**datasets.token_fields(inputs.shape[0]), **documents}
+    return documents | trained.graph.fields
 
 
 def _outputs(

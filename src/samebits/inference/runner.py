@@ -2,9 +2,9 @@
 
 import dataclasses
 import os
+import threading
 from collections import ChainMap
 from collections.abc import Callable, Mapping
-from functools import cached_property
 from typing import Any
 
 from msgspec.structs import replace
@@ -13,7 +13,8 @@ from samebits.arithmetic import selftest
 from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.tokenizer import Tokenizer
-from samebits.errors import Refused, SamebitsError
+from samebits.data.unchanged import TokenizerChanged
+from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
 from samebits.inference.opening import open_model
@@ -50,25 +51,41 @@ class Runner:
             self.trained = dataclasses.replace(trained, train=train, graph=graph)
         self._chosen, self._asked = tokenizer, (ranks, tp, threads)
         self._graphs: dict[object, Graph] = {}
+        self._tokenizer: Tokenizer | Refused | None = None
+        self._filling = threading.Lock()
 
-    @cached_property
+    @property
     def tokenizer(self) -> Tokenizer:
-        return self.trained.load_tokenizer(self._chosen)
+        if isinstance(found := self.read_tokenizer(), Refused):
+            raise type(found)(str(found))
+        return found
 
-    @cached_property
+    @property
     def known_tokenizer(self) -> Tokenizer | None:
-        """For work that can do without one. The model's own may be unknown, or out of reach."""
-        try:
-            return self.tokenizer
-        except SamebitsError:
-            if self._chosen:
-                raise
+        """For work that can do without one. The model's own may be unknown, or gone."""
+        found = self.read_tokenizer()
+        if isinstance(found, Refused) and not (self._chosen or isinstance(found, TokenizerChanged)):
             return None
+        return self.tokenizer
+
+    def read_tokenizer(self) -> Tokenizer | Refused:
+        """The tokenizer, or why there is none. Its files are read at the first call alone."""
+        with self._filling:
+            if self._tokenizer is None:
+                try:
+                    tokenizer = self.trained.load_tokenizer(self._chosen)
+                    _ = tokenizer.stops  # They come from its chat template, which this reads.
+                    self._tokenizer = tokenizer
+                except Refused as refusal:
+                    self._tokenizer = refusal
+            return self._tokenizer
 
     def graph_for(self, fields: Mapping[str, Field]) -> Graph:
-        if (key := tuple(fields.items())) not in self._graphs:
-            self._graphs[key] = self.trained.graph_for(fields, None)
-        return self._graphs[key]
+        """Each graph is made once and kept, since programs are found by its identity."""
+        with self._filling:
+            if (key := tuple(fields.items())) not in self._graphs:
+                self._graphs[key] = self.trained.graph_for(fields, None)
+            return self._graphs[key]
 
     def arrange(self, graph: Graph, tasks: int) -> Arrangement:
         return arrange(graph, *self._asked, tasks)
