@@ -143,7 +143,10 @@ def test_what_is_missing_from_a_folder_is_named(llama, tmp_path):
 @given(at=st.integers(0, 150), data=st.binary(max_size=6), keep=st.none() | st.integers(0, 200))
 def test_a_damaged_header_is_refused_or_stays_inside_the_file(tmp_path, at, data, keep):
     path = tmp_path / "model.safetensors"
-    path.write_bytes(tensors.header({"a": (2, 3), "b": (4,)}, "float32") + bytes(40))
+    path.write_bytes(
+        tensors.header({"a": (2, 3), "b": (4,)}, dict.fromkeys("ab", tensors.TYPES["F32"]))
+        + bytes(40)
+    )
     patch(path, at, data)
     path.write_bytes(path.read_bytes()[:keep])
     try:

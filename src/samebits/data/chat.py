@@ -11,6 +11,7 @@ from typing import Any, NoReturn
 
 from samebits.config import Table
 from samebits.data import hub, vocabulary
+from samebits.data.links import require_inside
 from samebits.data.messages import ROLES, Chat, Messages, is_context, normalised
 from samebits.data.turns import CLOSE, OPEN, Span, answers
 from samebits.errors import Refused
@@ -173,6 +174,7 @@ def load_template(
     files = {path.stem: path for path in folder.glob("additional_chat_templates/*.jinja")}
     if (folder / "chat_template.jinja").exists():
         files["default"] = folder / "chat_template.jinja"
+    require_inside(folder, files.values())
     if files:
         templates = {name: read_text(path, 1) for name, path in files.items()}
     sources = {name: text for name, text in templates.items() if isinstance(text, str)}

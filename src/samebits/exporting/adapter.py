@@ -11,8 +11,8 @@ from samebits.config import Table
 from samebits.data import hub
 from samebits.errors import Refused
 from samebits.models import lora
-from samebits.models.arrays import SourceRows
 from samebits.models.peft import PREFIX
+from samebits.models.places import SourceRows
 from samebits.optim.optimizer import Floats
 from samebits.trained_model import naming
 from samebits.trained_model.combining import read_factors

@@ -4,18 +4,23 @@ import dataclasses
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 import numpy as np
 
 from samebits.config import Table
 from samebits.errors import Refused
+from samebits.exporting import first_edition
 from samebits.exporting.adapter import for_peft
 from samebits.models import LanguageModel
-from samebits.models.arrays import SourceRows, published_places
 from samebits.models.hf import tensors
+from samebits.models.places import SourceRows, published_places
+from samebits.text import first_few
 from samebits.trained_model import naming
 from samebits.trained_model.combining import combined
 from samebits.trained_model.model import Trained
+
+EDITION = 2  # of the rules for which tensors an export holds. Up to release 0.3.0 it was 1.
 
 
 @dataclass(frozen=True)
@@ -37,21 +42,37 @@ class ExportContents:
     def encoded(
         self, dtype: tensors.FloatName, on_progress: Callable[[int, int], None]
     ) -> Iterator[bytes | memoryview]:
-        """The safetensors file, a tensor at a time."""
-        yield tensors.header({name: each.shape for name, each in self.named.items()}, dtype)
-        for done, each in enumerate(self.named.values(), 1):
-            values = tensors.downcast(each.read().astype(np.float32, copy=False), dtype)
+        """The safetensors file, a tensor at a time. `dtype` is for those that hold floats."""
+        floats = tensors.TYPES["F32" if dtype == "float32" else "BF16"]
+        types = {
+            name: floats if x.dtype.kind == "f" else _held(x) for name, x in self.named.items()
+        }
+        # Larger types go first, so that each tensor's place in the file suits its type.
+        named = dict(sorted(self.named.items(), key=lambda item: -types[item[0]].itemsize))
+        yield tensors.header({name: each.shape for name, each in named.items()}, types)
+        for done, (name, each) in enumerate(named.items(), 1):
+            if each.dtype.kind == "f":
+                values = tensors.downcast(each.read().astype(np.float32, copy=False), dtype)
+            else:
+                values = each.read().astype(types[name], order="C")
             yield values.reshape(-1).view(np.uint8).data
             on_progress(done, len(self.named))
 
 
-def contents_of(checkpoints: Sequence[Trained], adapter: bool, notes: list[str]) -> ExportContents:
+def _held(integers: naming.LazyTensor) -> np.dtype[Any]:
+    wide_unsigned = integers.dtype.kind == "u" and integers.dtype.itemsize > 1
+    return np.dtype("<i8") if wide_unsigned else integers.dtype
+
+
+def contents_of(
+    checkpoints: Sequence[Trained], adapter: bool, notes: list[str], edition: int = EDITION
+) -> ExportContents:
     """The export of one checkpoint or of the mean of several. `notes` get what it lacks."""
     trained = checkpoints[-1] if adapter else combined(checkpoints)
-    found = trained.architecture()
+    found = trained.trained_architecture() if edition > 1 else trained.architecture()
     places = published_places(*found) if found else {}
     if found and (rest := [name for name in trained.base_parameters if name not in places]):
-        notes.append(f"Left out, since the logits don't depend on them: {', '.join(rest)}.")
+        notes.append(f"Left out, since the logits don't depend on them: {first_few(rest, 8)}.")
     if found and trained.graph.output is None:
         notes.append("The model marks no output, so this gives the logits of its output layer.")
     if adapter:
@@ -61,13 +82,15 @@ def contents_of(checkpoints: Sequence[Trained], adapter: bool, notes: list[str])
         return ExportContents(named, config=config | _task(trained, bool(found)))
     if found:
         return ExportContents(naming.tensors_at(trained, places), model=found[1])
-    if trained.starting:
+    if trained.starting and edition == 1:
+        return ExportContents(first_edition.source_tensors(trained))
+    if trained.imported:
         return ExportContents(
             naming.source_tensors(trained), config=trained.sources.get("transformers")
         )
     notes.append("This is a user's own model, so its tensors keep their names and shapes.")
     named = naming.tensors_at(trained, {name: SourceRows(name) for name in trained.base_parameters})
-    return ExportContents(named, by_inputs=tuple(sorted(trained.by_inputs & named.keys())))
+    return ExportContents(named, by_inputs=tuple(sorted(trained.named_by_inputs & named.keys())))
 
 
 def _task(trained: Trained, built_in: bool) -> Table:

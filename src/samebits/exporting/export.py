@@ -10,9 +10,10 @@ from blake3 import blake3
 from samebits import job as jobs
 from samebits.config import Table
 from samebits.data import hub
+from samebits.data.links import LinkOutside
 from samebits.data.tokenizer import TokenizerName
 from samebits.errors import Refused
-from samebits.exporting.contents import ExportContents, contents_of
+from samebits.exporting.contents import EDITION, ExportContents, contents_of
 from samebits.exporting.destination import published_folder, require_free
 from samebits.exporting.provenance import Provenance, Step
 from samebits.models import LanguageModel
@@ -80,6 +81,7 @@ def export(
             adapter=adapter,
             files={weights: hasher.hexdigest()} | hashes,
             by_inputs=contents.by_inputs,
+            edition=EDITION,
         )
         extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
         for name, content in extras.items():
@@ -146,7 +148,7 @@ def _tokenizer_files(
     try:
         return folder.tokenizer_files(named, config["model_type"], config.get("vocab_size", 0))
     except Refused as error:
-        if chosen:
+        if chosen or isinstance(error, LinkOutside):
             raise
         notes.append(f"The tokenizer is left out. {error}")
         return None

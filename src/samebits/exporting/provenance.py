@@ -8,7 +8,7 @@ from blake3 import blake3
 
 from samebits.data import hub
 from samebits.errors import Refused
-from samebits.exporting.contents import contents_of
+from samebits.exporting.contents import EDITION, contents_of
 from samebits.models.hf import folder, llama, tensors
 from samebits.models.hf.load import WEIGHTS
 from samebits.models.llama import Llama
@@ -34,6 +34,7 @@ class Provenance(msgspec.Struct, frozen=True):
     adapter: bool
     files: dict[str, str]
     by_inputs: tuple[str, ...] = ()
+    edition: int = 1
 
 
 class ExportCheck(msgspec.Struct, frozen=True):
@@ -100,6 +101,8 @@ def _read(export: Path) -> Provenance:
         provenance = msgspec.convert(hub.read_json(path), Provenance)
     except msgspec.ValidationError as error:
         raise Refused(f"{path} is malformed: {error}.") from None
+    if provenance.edition > EDITION:
+        raise Refused(f"{export} was written by a later release. Upgrade samebits to check it.")
     for name in provenance.files:
         if Path(name).is_absolute() or ".." in Path(name).parts:
             raise Refused(f"{path} names {name}, which is outside its folder.")
@@ -122,7 +125,7 @@ def _hash_from(log: RunLog, spec: Spec, provenance: Provenance, file: Path) -> s
         if each.step:
             CheckpointReader(log.store, spec, log.checkpoint(each.step)).check()
     checkpoints = [Trained.from_run(log.store.url, each.step) for each in provenance.steps]
-    contents = contents_of(checkpoints, provenance.adapter, notes=[])
+    contents = contents_of(checkpoints, provenance.adapter, [], provenance.edition)
     if isinstance(contents.model, Llama):  # The tokenizer decides whether an export has these.
         held, zeros = tensors.read_header(file)[1], llama.zero_biases(contents.model.config)
         contents = contents.with_zeros(

@@ -1,6 +1,6 @@
 """Recognizes a Llama or a GPT-2 inside a user's model, and in its graph."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 
 import msgspec
 
@@ -13,13 +13,17 @@ from samebits.models.llama import Llama
 _MOVES = ("gather", "split", "reshape", "slice", "transpose", "dropout")
 
 
-def built_in_part(model: nn.Module) -> tuple[str, Llama | GPT2] | None:
-    """The first Llama or GPT-2 in a model, unchanged, and the prefix of its parameters' names."""
+def built_in_parts(model: nn.Module) -> Iterator[tuple[str, Llama | GPT2]]:
+    """Each Llama or GPT-2 in a model, unchanged, and the prefix of its parameters' names."""
     parts = [("", model), *((f"{name}.", part) for name, part in model.named_parts())]
     for prefix, part in parts:
         if isinstance(part, Llama | GPT2) and "config" in vars(part):
-            return prefix, Llama(part.config) if isinstance(part, Llama) else GPT2(part.config)
-    return None
+            yield prefix, Llama(part.config) if isinstance(part, Llama) else GPT2(part.config)
+
+
+def built_in_part(model: nn.Module) -> tuple[str, Llama | GPT2] | None:
+    """The first of them, whose tensors may have transformers' names."""
+    return next(built_in_parts(model), None)
 
 
 def table_of(model: Llama | GPT2) -> Table:

@@ -17,23 +17,17 @@ from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo
 from samebits.errors import Refused
-from samebits.graph.nodes import Data, Field, ParameterInfo
+from samebits.graph.nodes import Data, ParameterInfo
 from samebits.models.architecture import built_in_part
-from samebits.models.gpt2 import GPT2
-from samebits.models.hf import gpt2, llama
-from samebits.models.llama import Llama
+from samebits.models.places import Placed as Placed
+from samebits.models.places import SourceRows as SourceRows
+from samebits.models.places import given_places
+from samebits.models.places import source_places as source_places
 from samebits.models.vocabulary import can_grow, grown
 from samebits.text import first_few
 
 _PIECE_BYTES = 4 << 20
-
-
-class SourceRows(Data, frozen=True):
-    """A parameter is the rows from `start` on of a source's tensor, or of its transpose."""
-
-    tensor: str
-    transposed: bool = False
-    start: int = 0
+QUANTIZED = "The weights are quantized: {}. Start from a copy of the model that isn't."
 
 
 class StoredArray(Data, frozen=True):
@@ -62,22 +56,11 @@ class WeightsIndex(Data, frozen=True):
         return msgspec.json.encode(self, order="sorted")
 
 
-class Placed(nn.Module):
-    """A model that came from elsewhere, and knows where its parameters lie in the source."""
-
-    places: dict[str, SourceRows]
-    aliases: dict[str, str]
-    buffers: set[str]
-
-    def prepare(self, fields: Mapping[str, Field], batch: int) -> Table:
-        """Gets ready to be traced for such a batch. Returns what the run should record of that."""
-        raise NotImplementedError
-
-
 def kept_in_the_run(sources: Table) -> bool:
     """Whether a run with these sources has its own copy of its starting weights."""
     model = sources.get("model", {})
-    return "captured_with" in sources or model == {"kind": "stored"} or "weights" in model
+    from_memory = "captured_with" in sources or model == {"kind": "stored"}
+    return from_memory or "weights" in model or "beside" in model
 
 
 def as_array(value: Any) -> NDArray[Any]:
@@ -91,30 +74,10 @@ def as_array(value: Any) -> NDArray[Any]:
     return np.array(array, np.float32 if array.dtype.kind == "f" else None, order="C")
 
 
-def published_places(prefix: str, model: Llama | GPT2) -> dict[str, SourceRows]:
-    """Where transformers has the parameters of a built-in model, whose names have a `prefix`."""
-    places = {}
-    for name, parameter in model.named_parameters():
-        place = (gpt2 if isinstance(model, GPT2) else llama).place(name)
-        start = place.part * parameter.shape[0]
-        places[prefix + name] = SourceRows(place.tensor, place.transposed, start)
-    return places
-
-
-def source_places(model: nn.Module) -> dict[str, SourceRows]:
-    """Where PyTorch or transformers has the parameters of a model, or of the Llama in it."""
-    if isinstance(model, Placed):
-        return model.places
-    found = built_in_part(model)
-    return published_places(*found) if found else {}
-
-
-def _places(model: nn.Module, given: Collection[str]) -> dict[str, SourceRows]:
-    rows = {id(part.weight) for _, part in model.named_parts() if isinstance(part, nn.RowLinear)}
-    own = {name: SourceRows(name, id(value) in rows) for name, value in model.named_parameters()}
-    theirs = source_places(model)
-    by_own_names = not isinstance(model, Placed) and any(name in given for name in theirs)
-    return own if by_own_names else own | theirs
+def _is_quantized(value: Any) -> bool:
+    """Numbers of 8 bits stand for weights only with their scales."""
+    dtype = getattr(value, "dtype", None)
+    return getattr(dtype, "itemsize", None) == 1 and "bool" not in str(dtype)
 
 
 def _pieces(array: NDArray[Any]) -> tuple[int, Iterator[NDArray[Any]]]:
@@ -130,7 +93,10 @@ def _entry(array: NDArray[Any]) -> StoredArray:
 
 
 class FromArrays:
-    """Arrays by name. A linear layer's weight is [outputs, inputs], as in PyTorch."""
+    """Arrays by name. A linear layer's weight is [outputs, inputs], as in PyTorch.
+
+    `flaw` says why no new run may start from them. A stored run that did can go on.
+    """
 
     def __init__(self, arrays: Mapping[str, Any], aliases: Mapping[str, str] | None = None) -> None:
         self.origin: Table = {"kind": "stored"}
@@ -139,7 +105,12 @@ class FromArrays:
         self._places: dict[str, SourceRows] = {}
         self._rows: dict[str, int] = {}
         self._buffers: Collection[str] = ()
+        self._quantized = {name for name, value in arrays.items() if _is_quantized(value)}
         self.new_tensors: set[str] = set()  # those that aren't as the base model has them
+        self.tied: dict[str, list[SourceRows]] = {}  # a parameter's other places in the source
+        self.flaw: str | None = None
+        self.ambiguity: str | None = None  # a flaw that doesn't concern the base of an adapter
+        self.by_any_holder = False  # see own_places
 
     def __contains__(self, name: str) -> bool:
         return name in self._rows
@@ -157,19 +128,46 @@ class FromArrays:
 
     def meant_for(self, model: nn.Module) -> "FromArrays":
         meant = self._copy()
-        meant._places = _places(model, self._arrays)
         if isinstance(model, Placed):
-            meant._aliases, meant._buffers = model.aliases, model.buffers
-            # A file may hold tied weights under any one of their names.
-            meant._arrays = {model.aliases.get(name, name): x for name, x in self._arrays.items()}
-        elif found := built_in_part(model):
+            meant._take_ties_of(model)
+            return meant
+        places = given_places(model, self._arrays, self.by_any_holder)
+        meant._places = {name: found[0] for name, found in places.items() if found}
+        meant.tied = {name: found[1:] for name, found in places.items() if found[1:]}
+        rows = {name: parameter.shape[0] for name, parameter in model.named_parameters()}
+        for name, others in meant.tied.items():
+            for other in others:
+                meant._require_equal(meant._places[name], other, rows[name])
+        if found := built_in_part(model):
             prefix, needed = found[0], found[1].embed.weight.shape
             for name in {f"{prefix}embed.weight", f"{prefix}head.weight"} & meant._places.keys():
-                rows = self._arrays.get(tensor := meant._places[name].tensor)
-                if rows is not None and can_grow(rows.shape, needed):
-                    meant._arrays = meant._arrays | {tensor: grown(rows, needed[0])}
+                known = self._arrays[tensor := meant._places[name].tensor]
+                if can_grow(known.shape, needed):
+                    meant._arrays = meant._arrays | {tensor: grown(known, needed[0])}
                     meant.new_tensors = meant.new_tensors | {tensor}
         return meant
+
+    def _take_ties_of(self, model: Placed) -> None:
+        """A file may hold tied weights under any one of their names, or under several."""
+        self._places, self._aliases, self._buffers = model.places, model.aliases, model.buffers
+        names: dict[str, str] = {}
+        for name in self._arrays:
+            if (first := names.setdefault(model.aliases.get(name, name), name)) != name:
+                self._require_equal(SourceRows(first), SourceRows(name))
+        self._arrays = {model.aliases.get(name, name): x for name, x in self._arrays.items()}
+
+    def _require_equal(self, first: SourceRows, other: SourceRows, rows: int | None = None) -> None:
+        a, b = (self._at(place)[:rows] for place in (first, other))
+        ignored = other.tensor in self.origin.get("ignore", ())
+        if not ignored and not np.array_equal(a, b, equal_nan=True):
+            self.flaw = self.flaw or (
+                f"{first.tensor} and {other.tensor} differ in the weights, but are one parameter "
+                "of the model. Untie the model to keep both, or leave one out of the weights."
+            )
+
+    def _at(self, place: SourceRows) -> NDArray[Any]:
+        array = np.atleast_1d(self._arrays[place.tensor])
+        return (array.T if place.transposed else array)[place.start :]
 
     def fitted(self, parameters: Sequence[ParameterInfo]) -> "FromArrays":
         fitted = self._copy()
@@ -192,6 +190,8 @@ class FromArrays:
                 f"initializers: {first_few(missing, 5)}",
                 stacklevel=3,
             )
+        if quantized := self._quantized & {part.tensor for part in fitted._places.values()}:
+            fitted.flaw = self.flaw or QUANTIZED.format(f"{min(quantized)} has 8 bits")
         totals: Counter[str] = Counter()
         for name, part in fitted._places.items():
             totals[part.tensor] += fitted._rows[name]
@@ -217,12 +217,11 @@ class FromArrays:
 
     @property
     def unused(self) -> list[str]:
-        return sorted(self._rest().keys() - set(self._buffers))
+        tied = {place.tensor for name in self._rows for place in self.tied.get(name, ())}
+        return sorted(self._rest().keys() - set(self._buffers) - tied)
 
     def _stored(self, name: str) -> NDArray[np.float32]:
-        part = self._places[name]
-        array = np.atleast_1d(self._arrays[part.tensor]).astype(np.float32, copy=False)
-        return (array.T if part.transposed else array)[part.start :][: self._rows[name]]
+        return self._at(self._places[name])[: self._rows[name]].astype(np.float32, copy=False)
 
     def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
         return np.array(self._stored(name)[start:stop], order="C")

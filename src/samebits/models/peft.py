@@ -15,10 +15,11 @@ from samebits.data import hub
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.models import lora, table
-from samebits.models.arrays import FromArrays, SourceRows
+from samebits.models.arrays import FromArrays
 from samebits.models.files import read_arrays
 from samebits.models.hf.folder import ADAPTER_CONFIG, ADAPTER_WEIGHTS
-from samebits.models.hf.load import PublishedWeights
+from samebits.models.hf.load import PublishedWeights, link_outside
+from samebits.models.places import SourceRows
 
 PREFIX = "base_model.model."
 Floats = NDArray[np.float32]
@@ -61,6 +62,13 @@ class FromAdapter(FromArrays):
             )
         super().__init__(arrays | own)
         self.new_tensors = set(own) | (base.new_tensors if isinstance(base, FromArrays) else set())
+        self._copies = {name for name in own if self._is_copy(lora.layer_of(name))}
+        self.flaw = link_outside(folder, [folder / ADAPTER_CONFIG, folder / ADAPTER_WEIGHTS])
+        self.flaw = self.flaw or base.flaw
+
+    def _is_copy(self, layer: str) -> bool:
+        """Whether PEFT trained a copy of a layer, which is tied to no other."""
+        return layer.endswith(tuple(self._settings.get("modules_to_save") or ()))
 
     def placed(self, graph: Graph, config: lora.LoRA | None) -> "FromAdapter":
         """The adapters of `graph` go on from this one's. If it has none, this one is merged."""
@@ -68,6 +76,13 @@ class FromAdapter(FromArrays):
         placed._arrays, placed._places = dict(self._arrays), dict(self._places)
         placed._rows = dict(self._rows)
         by_inputs = {graph.nodes[n.inputs[1]].name for n in graph.nodes if n.op == "row_linear"}
+        for name in _tied_embeddings(graph):
+            if name in self and (tensor := self._places[name].tensor) in self._copies:
+                placed.flaw = self.flaw or (
+                    f"The adapter in {self._folder} has trained {tensor} apart from the output "
+                    "layer, to which it is tied in the model. Merge the adapter in PEFT, save "
+                    "that with tie_word_embeddings = False, and start from it."
+                )
         for tensor, (down, up) in self._factors.items():
             parts = [name for name, part in self._places.items() if part.tensor == tensor]
             parts.sort(key=lambda name: self._places[name].start)
@@ -105,6 +120,12 @@ class FromAdapter(FromArrays):
         own = (alpha for key, alpha in patterns if re.fullmatch(rf"(.*\.)?({key})", layer))
         alpha = float(next(own, self._settings.get("lora_alpha", 8)))
         return alpha / (math.sqrt(rank) if self._settings.get("use_rslora") else rank)
+
+
+def _tied_embeddings(graph: Graph) -> set[str]:
+    nodes = graph.nodes
+    reads = {(node.op, nodes[i].name) for node in nodes for i in node.inputs}
+    return {name for op, name in reads if op == "embedding" and ("linear", name) in reads}
 
 
 def _named(name: object, keys: Table) -> Table:

@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from samebits import nn
 from samebits.config import Section, Table, convert
 from samebits.data import hub
@@ -65,6 +67,8 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Wei
     if keys.get("kind", table["kind"]) != table["kind"]:
         raise Refused(f"model.kind is {keys['kind']!r}, but {source} is {table['kind']!r}.")
     model = build(table | keys).keep_names()
+    for parameter in model.parameters():
+        parameter.source = msgspec.json.encode(origin).decode()
     return model, load.PublishedWeights(folder.download(), model, origin)
 
 

@@ -82,6 +82,21 @@ class Module:
         return self
 
 
+def holders(model: Module) -> dict[int, list[tuple[str, object]]]:
+    """By each parameter's `id`, every path to it, and the layer that holds it there."""
+    found: dict[int, list[tuple[str, object]]] = {}
+
+    def walk(prefix: str, holder: object, above: frozenset[int]) -> None:
+        for key, child in _children(holder):
+            if isinstance(child, Parameter):
+                found.setdefault(id(child), []).append((f"{prefix}{key}", holder))
+            elif id(child) not in above:
+                walk(f"{prefix}{key}.", child, above | {id(child)})
+
+    walk("", model, frozenset({id(model)}))
+    return found
+
+
 def _children(value: object) -> Iterable[tuple[object, object]]:
     if isinstance(value, Sequential):
         return enumerate(value.layers)

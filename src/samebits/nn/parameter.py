@@ -22,6 +22,7 @@ class Parameter(Tensor):
     """
 
     kept_name: str | None = None  # see Module.keep_names
+    source = ""  # for a published parameter, the `[model]` table that finds its values, in JSON
 
     def __init__(
         self,

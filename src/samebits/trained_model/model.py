@@ -13,14 +13,16 @@ import msgspec
 
 from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
-from samebits.data import Memo, tokenizer_of
+from samebits.data import Memo
 from samebits.data.tokenizer import Tokenizer, TokenizerName, load_tokenizer
+from samebits.data.unchanged import unchanged_tokenizer
 from samebits.errors import Refused
-from samebits.graph.graph import Graph
+from samebits.graph.graph import LINEAR, Graph
 from samebits.graph.nodes import Field, ParameterInfo
 from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import adapted, factors, with_adapters
+from samebits.models.places import published_places
 from samebits.models.table import build
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
@@ -104,6 +106,11 @@ class Trained:
             lora=spec.lora,
         )
 
+    @property
+    def imported(self) -> bool:
+        """Whether it is a PyTorch module."""
+        return "captured_with" in self.sources
+
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else build(self.table)
 
@@ -112,8 +119,14 @@ class Trained:
         train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
         train, needs = convert(train, Train), self.graph.fields
         fits = train == self.train and all(fields.get(name) == needs[name] for name in needs)
-        if fits and ("documents" in needs or "documents" not in fields or self.table is None):
+        unread = "documents" in fields and "documents" not in needs and "inputs" in needs
+        if fits and not unread:
             return self.graph
+        if fits and self.table is None:
+            raise Refused(
+                f"The data holds packed documents, which the model of {self.name} was not traced "
+                "to keep apart. Give it data without documents, or prepare it without --pack."
+            )
         if (model := self.model()) is None:
             how = f"on {needs}, not on {dict(fields)}"
             if train != self.train:
@@ -128,9 +141,27 @@ class Trained:
         """The Llama or GPT-2 whose logits it computes, and the prefix of that one's parameters."""
         if exact := self.model():
             return "", exact
-        if not (found := self.sources.get("architecture")) or "inputs" not in self.graph.fields:
+        return self._computed(found) if (found := self.sources.get("architecture")) else None
+
+    def trained_architecture(self) -> tuple[str, models.LanguageModel] | None:
+        """The one such model that trains, unlike a teacher or a reference model beside it."""
+        if self.table:
+            return self.architecture()
+        others = map(self._computed, self.sources.get("other_architectures", ()))
+        changing = {info.name for info in self.graph.parameters if info.trainable}
+        changing |= {name for name in adapted(self.graph) if factors(name)[1] in changing}
+        found = [
+            part
+            for part in (self.architecture(), *others)
+            if part and changing.intersection(published_places(*part))
+        ]
+        return found[0] if len(found) == 1 else None
+
+    def _computed(self, part: Table) -> tuple[str, models.LanguageModel] | None:
+        """A model that the sources record, if the graph has its logits."""
+        if "inputs" not in self.graph.fields:
             return None
-        prefix, model = found["prefix"], build(found["model"])
+        prefix, model = part["prefix"], build(part["model"])
         fields = {"targets": self.graph.fields["inputs"]} | self.graph.fields
         try:
             plain = nn.trace(model, {k: v for k, v in fields.items() if k in _READ}, self.train)
@@ -149,6 +180,19 @@ class Trained:
         """The weights that are stored as [inputs, outputs]."""
         nodes = self.graph.nodes
         return {nodes[node.inputs[1]].name for node in nodes if node.op == "row_linear"}
+
+    @cached_property
+    def named_by_inputs(self) -> set[str]:
+        """Those of them that don't have their name from another kind of layer that shares them."""
+        nodes = self.graph.nodes
+        layers = [node for node in nodes if node.op in (*LINEAR, "embedding")]
+        others = {
+            nodes[at].name
+            for node in layers
+            for at in node.inputs
+            if node.op != "row_linear" and nodes[at].name == f"{node.layer}.weight"
+        }
+        return self.by_inputs - others
 
     @property
     def base_parameters(self) -> list[str]:
@@ -174,18 +218,18 @@ class Trained:
 
     @property
     def tokenizer(self) -> TokenizerName | None:
-        """The tokenizer that it was trained with, if that is known."""
-        return tokenizer_of(self.sources)
+        """The tokenizer that it was trained with, if that is known. Refused if it has changed."""
+        return unchanged_tokenizer(self.sources)
 
     def load_tokenizer(self, chosen: str | os.PathLike[str] | None = None) -> Tokenizer:
         if chosen:
             return load_tokenizer(chosen)
-        if self.tokenizer is None:
+        if (named := self.tokenizer) is None:
             raise Refused(
                 f"{self.name} doesn't name its tokenizer, so it can't read text. Pass --tokenizer "
                 "with a Hugging Face name or folder, or bytes."
             )
-        return load_tokenizer(*self.tokenizer)
+        return load_tokenizer(*named)
 
 
 @dataclass(frozen=True)

@@ -6,17 +6,19 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from samebits.config import Table
 from samebits.errors import Refused
 from samebits.graph.nodes import Shape
-from samebits.models.arrays import FromArrays, SourceRows, published_places
-from samebits.models.files import read_arrays
+from samebits.models.arrays import FromArrays
+from samebits.models.files import from_files
 from samebits.models.hf.folder import ADAPTER_CONFIG
 from samebits.models.hf.tensors import transposed
 from samebits.models.peft import FromAdapter
+from samebits.models.places import HEAD, SourceRows, published_places
 from samebits.store.records import has_log
 from samebits.trained_model.combining import combined
 from samebits.trained_model.model import Trained
@@ -27,6 +29,7 @@ class LazyTensor(NamedTuple):
 
     shape: Shape
     read: Callable[[], NDArray[Any]]
+    dtype: np.dtype[Any] = np.dtype(np.float32)
 
 
 def tensors_at(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, LazyTensor]:
@@ -51,11 +54,20 @@ def tensors_at(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, 
 
 def source_places(trained: Trained) -> dict[str, SourceRows]:
     """Where its source had each parameter. By default, a linear layer is [outputs, inputs]."""
-    own = {name: SourceRows(name, name in trained.by_inputs) for name in trained.base_parameters}
-    if trained.starting:
-        return {name: trained.starting.index.places.get(name, own[name]) for name in own}
-    found = trained.architecture() if "pretrained" in trained.sources.get("model", {}) else None
-    return own | published_places(*found) if found else own
+    by_inputs = trained.named_by_inputs
+    own = {name: SourceRows(name, name in by_inputs) for name in trained.base_parameters}
+    if not trained.starting:
+        published = "pretrained" in trained.sources.get("model", {})
+        found = trained.architecture() if published else None
+        return own | published_places(*found) if found else own
+    given = {name: place for name, place in trained.starting.index.places.items() if name in own}
+    if trained.imported:
+        return own | given
+    renamed = {name: place for name, place in given.items() if place.tensor != name}
+    theirs = published_places("", model) if (model := trained.model()) else {}
+    # What a source with transformers' names lacked, such as an added layer, gets those names too.
+    by_transformers = any(theirs.get(name) == place for name, place in renamed.items())
+    return own | theirs if by_transformers else own | renamed
 
 
 def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
@@ -65,13 +77,30 @@ def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
         return tensors_at(trained, places)
     index = starting.index
     found = {
-        name: LazyTensor(e.shape, partial(starting.rest, name)) for name, e in index.rest.items()
+        name: LazyTensor(e.shape, partial(starting.rest, name), np.dtype(e.dtype))
+        for name, e in index.rest.items()
     }
-    found |= tensors_at(trained, places)
-    return {
-        name: each._replace(shape=index.shapes.get(name, each.shape))
-        for name, each in found.items()
-    }
+    for name, tied in _tied(trained, places).items():
+        if name in found:
+            found |= tensors_at(trained, tied)
+    for name, each in tensors_at(trained, places).items():
+        found[name] = each._replace(shape=()) if index.shapes.get(name) == () else each
+    return found
+
+
+def _tied(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, dict[str, SourceRows]]:
+    """For each tensor that repeats parameters under another name, where it has them."""
+    recorded = msgspec.convert(trained.sources.get("tied", {}), dict[str, list[SourceRows]])
+    part = trained.sources.get("architecture", {})
+    # Earlier releases recorded no ties, but that of a Llama or GPT-2 follows from its config.
+    if part and part["model"].get("tied") and f"{part['prefix']}head.weight" not in places:
+        for head in (HEAD, f"{part['prefix']}head.weight"):
+            recorded.setdefault(f"{part['prefix']}embed.weight", []).append(SourceRows(head))
+    tensors: dict[str, dict[str, SourceRows]] = {}
+    for name in recorded.keys() & places.keys():
+        for place in recorded[name]:
+            tensors.setdefault(place.tensor, {})[name] = place
+    return tensors
 
 
 def state_dict(run: str | os.PathLike[str], step: int | None = None) -> dict[str, NDArray[Any]]:
@@ -98,7 +127,7 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
     if Path(source, ADAPTER_CONFIG).exists():
         return FromAdapter(Path(source), table), table
-    return FromArrays(read_arrays(Path(source))), table
+    return from_files(Path(source)), table
 
 
 def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:

@@ -8,6 +8,7 @@ import msgspec
 
 from samebits.config import Table
 from samebits.data import hub, vocabulary
+from samebits.data.links import require_inside
 from samebits.data.tokenizer import (
     BYTES,
     RULES,
@@ -19,7 +20,7 @@ from samebits.data.tokenizer import (
 )
 from samebits.errors import Refused
 from samebits.models.hf.common import SPECIAL_TOKENS
-from samebits.userfiles import opened
+from samebits.userfiles import expanded, opened
 
 CONFIG = "config.json"
 ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
@@ -64,11 +65,13 @@ def tokenizer_files(named: TokenizerName, model_type: str, vocab: int) -> Tokeni
     found = find_tokenizer(named.source, named.revision)
     settings = settings_beside(found)
     ours = PublishedTokenizer(found, settings, named.rules, named.kept)
-    files = {
-        path.relative_to(found.parent).as_posix(): _content(path)
-        for pattern in hub.TOKENIZER_FILES
-        for path in sorted(found.parent.glob(pattern))
-    } | {"tokenizer.json": _content(found)}
+    beside = [
+        path for pattern in hub.TOKENIZER_FILES for path in sorted(found.parent.glob(pattern))
+    ]
+    is_named = expanded(named.source).is_file()  # The user chose that file, wherever it leads.
+    require_inside(found.parent, [path for path in beside if not (is_named and path == found)])
+    files = {path.relative_to(found.parent).as_posix(): _content(path) for path in beside}
+    files["tokenizer.json"] = _content(found)
     wanted = vocabulary.behaviour(ours.backend), ours.start
     for candidate in dict.fromkeys((model_type, portable)):
         theirs = _as_loaded(files, candidate)

@@ -15,21 +15,26 @@ from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo, hub
 from samebits.data.chunks import CheckedFiles, fingerprint_of
+from samebits.data.links import LinkOutside, require_inside
 from samebits.errors import Refused
 from samebits.graph.nodes import ParameterInfo
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.hf.common import ConfigJson, Place
-from samebits.models.hf.folder import ADAPTER_CONFIG, ADAPTER_WEIGHTS
+from samebits.models.hf.folder import ADAPTER_CONFIG, ADAPTER_WEIGHTS, CONFIG
 from samebits.models.hf.tensors import TYPES, HeaderEntry, read_header, transposed, upcast
 from samebits.models.llama import Llama
+from samebits.models.places import HEAD
 from samebits.models.vocabulary import can_grow, grown, mean_row
 
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
 _EMBEDDING = "embed.weight"
-_HEAD = "lm_head.weight"
 _COMPARED_ROWS = 1024
+_PICKLED = (
+    "Pickled weights (pytorch_model.bin) are never read: load them in transformers and save them "
+    "again with save_pretrained."
+)
 _LINEAR = nn.Linear | nn.ColumnLinear | nn.RowLinear
 
 
@@ -65,12 +70,9 @@ class PublishedWeights:
     """A model's weights in safetensors files. Only the rows that are asked for are read."""
 
     def __init__(self, folder: Path, model: Llama | GPT2, origin: Table) -> None:
-        self.origin, self.ambiguity = origin, None
-        if (folder / ADAPTER_CONFIG).exists():
-            self.ambiguity = (
-                f"{origin['pretrained']} holds an adapter beside the model. To start from both, "
-                f'set model.weights = "{folder}" too. Otherwise merge it, or move it away.'
-            )
+        self.origin = origin
+        self.ambiguity = adapter_beside(folder, origin)
+        self.flaw = link_outside(folder)
         family = gpt2 if isinstance(model, GPT2) else llama
         headers = [read_header(path) for path in weight_files(folder)]
         self._files = CheckedFiles([extent for extent, _ in headers])
@@ -214,12 +216,12 @@ class PublishedWeights:
                 )
         unused = self._tensors.keys() - {place.tensor for place in self._places.values()}
         # A tied model may have been saved with a second copy of its embedding.
-        compared = _HEAD in unused and _HEAD not in self.origin.get("ignore", ())
-        if compared and not self._is_copy(_HEAD, self._places[_EMBEDDING].tensor):
+        compared = HEAD in unused and HEAD not in self.origin.get("ignore", ())
+        if compared and not self._is_copy(HEAD, self._places[_EMBEDDING].tensor):
             raise Refused(
-                f"{_HEAD} in {folder} differs from the embedding, but tie_word_embeddings says "
+                f"{HEAD} in {folder} differs from the embedding, but tie_word_embeddings says "
                 "that they are one. Set model.tied = false to keep both, or drop it with "
-                f'model.ignore = ["{_HEAD}"].'
+                f'model.ignore = ["{HEAD}"].'
             )
         for name in sorted(unused.intersection(zeros)):
             if self._tensors[name][1].dtype not in TYPES or upcast(self._rows(name, 0, None)).any():
@@ -227,7 +229,7 @@ class PublishedWeights:
                     f"{name} in {folder} is not zero. attention_bias = True is supported only for "
                     "queries, keys and values."
                 )
-        if unused := unused - {_HEAD, *zeros}:
+        if unused := unused - {HEAD, *zeros}:
             raise Refused(
                 f"The weights in {folder} have {min(unused)}, which the model has no place for. "
                 "Check that its config.json belongs to them."
@@ -258,16 +260,35 @@ def published_shape(place: Place, shape: tuple[int, ...]) -> tuple[int, ...]:
     return (*shape[:0:-1], shape[0] * place.parts) if place.transposed else shape
 
 
+def adapter_beside(folder: Path, origin: Table) -> str | None:
+    """Why a published model's folder doesn't say what to start from, if it doesn't."""
+    if not (folder / ADAPTER_CONFIG).exists():
+        return None
+    return (
+        f"{origin['pretrained']} holds an adapter beside the model. To start from both, "
+        f'set model.weights = "{folder}" too. Otherwise merge it, or move it away.'
+    )
+
+
+def link_outside(folder: Path, paths: Sequence[Path] = ()) -> str | None:
+    """The refusal of a link that leaves `folder`, among `paths` or else its model's files."""
+    paths = paths or [folder / CONFIG, folder / INDEX, *weight_files(folder)]
+    try:
+        require_inside(folder, paths)
+    except LinkOutside as refusal:
+        return str(refusal)
+    return None
+
+
 def weight_files(folder: Path) -> list[Path]:
     if (folder / WEIGHTS).exists():
         return [folder / WEIGHTS]
     if not (folder / INDEX).exists():
-        raise Refused(
-            f"{folder} has no {WEIGHTS}. Pickled weights (pytorch_model.bin) are never read: "
-            "load them in transformers and save them again with save_pretrained."
-        )
+        raise Refused(f"{folder} has no {WEIGHTS}. {_PICKLED}")
     files = hub.read_json(folder / INDEX).get("weight_map")
     names = files.values() if isinstance(files, dict) else ()
     if not names or not all(isinstance(name, str) and Path(name).name == name for name in names):
         raise Refused(f"{folder / INDEX} has no weight_map that names files beside it.")
+    if other := [name for name in names if not name.endswith(".safetensors")]:
+        raise Refused(f"{folder / INDEX} names {other[0]}, no safetensors file. {_PICKLED}")
     return [folder / name for name in sorted(set(names))]

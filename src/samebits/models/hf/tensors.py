@@ -23,6 +23,8 @@ TYPES: Mapping[str, np.dtype[Any]] = {
     "F16": np.dtype("<f2"),
     "BF16": np.dtype("<u2"),
 }
+_OTHER_TYPES = {"F64": "<f8", "I64": "<i8", "I32": "<i4", "I16": "<i2", "I8": "i1", "U8": "u1"}
+ALL_TYPES = {**TYPES, "BOOL": np.dtype(bool)} | {k: np.dtype(v) for k, v in _OTHER_TYPES.items()}
 _STRIP = 16
 FloatName = Literal["float32", "bfloat16"]
 _Size = Annotated[int, msgspec.Meta(ge=0)]
@@ -61,14 +63,14 @@ def read_header(path: Path) -> tuple[Extent, dict[str, HeaderEntry]]:
     return Extent(path, 0, size), entries
 
 
-def header(shapes: Mapping[str, tuple[int, ...]], dtype: FloatName) -> bytes:
-    """The start of a file in which tensors of these shapes follow in this order."""
-    code = "F32" if dtype == "float32" else "BF16"
+def header(shapes: Mapping[str, tuple[int, ...]], types: Mapping[str, np.dtype[Any]]) -> bytes:
+    """The start of a file in which tensors of these shapes and types follow in this order."""
+    codes = {dtype: code for code, dtype in ALL_TYPES.items()}
     table: dict[str, Any] = {"__metadata__": {"format": "pt"}}
     end = 0
     for name, shape in shapes.items():
-        start, end = end, end + math.prod(shape) * TYPES[code].itemsize
-        table[name] = HeaderEntry(code, shape, (start, end))
+        start, end = end, end + math.prod(shape) * types[name].itemsize
+        table[name] = HeaderEntry(codes[types[name]], shape, (start, end))
     text = msgspec.json.encode(table)
     text += b" " * (-len(text) % 8)
     return len(text).to_bytes(8, "little") + text

@@ -1,15 +1,26 @@
 """A published model that we have no native code for, by way of transformers."""
 
 import importlib
+import re
+import tempfile
+import warnings
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from samebits.arithmetic import random
+from samebits.arithmetic.floats import Array
 from samebits.config import Table
+from samebits.data import hub
 from samebits.errors import Refused
-from samebits.models.arrays import FromArrays
+from samebits.models.arrays import QUANTIZED, FromArrays
+from samebits.models.hf.folder import CONFIG
+from samebits.models.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
+from samebits.models.hf.tensors import read_header
 from samebits.models.pytorch.model import Imported, from_torch
 from samebits.models.vocabulary import grown
+from samebits.text import first_few
 
 
 def libraries(refusal: Refused) -> tuple[Any, Any]:
@@ -27,30 +38,31 @@ def load(
     keys = dict(keys)
     splits, vocab = keys.pop("splits", None), keys.pop("vocab", None)
     try:
-        config, unknown = transformers.AutoConfig.from_pretrained(
-            folder, return_unused_kwargs=True, trust_remote_code=False, **keys
-        )
-        if strange := unknown.keys() & keys.keys():
-            raise Refused(f"model.{min(strange)} is no setting of {type(config).__name__}.")
-        named = getattr(transformers, (config.architectures or [""])[0], None)
-        kind = named or transformers.AutoModelForCausalLM
-        if "num_labels" in keys:
-            kind = transformers.AutoModelForSequenceClassification
-        module, report = kind.from_pretrained(
-            folder,
-            config=config,
-            dtype=torch.float32,
-            use_safetensors=True,
-            output_loading_info=True,
-        )
+        with _checked_files(folder) as checked:
+            read = transformers.AutoConfig.from_pretrained
+            config, unknown = read(
+                checked, return_unused_kwargs=True, trust_remote_code=False, **keys
+            )
+            if strange := unknown.keys() & keys.keys():
+                raise Refused(f"model.{min(strange)} is no setting of {type(config).__name__}.")
+            kind = _class_of(transformers, config, "num_labels" in keys)
+            module, report = kind.from_pretrained(
+                checked,
+                config=config,
+                dtype=torch.float32,
+                use_safetensors=True,
+                trust_remote_code=False,
+                output_loading_info=True,
+            )
+            as_published = read(checked, trust_remote_code=False)
     except (OSError, ValueError, RuntimeError) as error:
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
-    deviation = getattr(config, "initializer_range", 0.02)
+    module.config.name_or_path = module.name_or_path = str(folder)
     for name, parameter in module.named_parameters():
         if name in report["missing_keys"] and parameter.ndim > 1:  # PyTorch's draws differ by host.
-            draws = random.normal(0, name, 0, 0, parameter.numel()).reshape(parameter.shape)
-            parameter.data = torch.from_numpy(draws * deviation)
+            values = drawn(name, parameter.numel(), getattr(config, "initializer_range", 0.02))
+            parameter.data = torch.from_numpy(values.reshape(parameter.shape))
     shapes = {name: parameter.shape for name, parameter in module.named_parameters()}
     if vocab is not None:
         _grow(torch, module, vocab)
@@ -58,7 +70,96 @@ def load(
     weights.origin = origin
     resized = {name for name, value in module.named_parameters() if value.shape != shapes[name]}
     weights.new_tensors = resized | set(report["missing_keys"])
+    weights.ambiguity = adapter_beside(folder, origin)
+    weights.flaw = link_outside(folder)
+    if not weights.flaw and (report["missing_keys"] or report["unexpected_keys"]):
+        with torch.device("meta"):
+            published = _published_model(transformers, module, as_published)
+        weights.flaw = _misfit(published, report, origin)
     return model, weights
+
+
+def drawn(name: str, count: int, deviation: float) -> Array:
+    """The first values of a matrix that the published model lacks, such as a classifier's head."""
+    return random.normal(0, name, 0, 0, count) * deviation
+
+
+@contextmanager
+def _checked_files(folder: Path) -> Iterator[Path]:
+    """A folder with only the config and the safetensors files.
+
+    Given the real one, transformers would also take pickles, adapters and code from it.
+    """
+    keys = hub.read_json(folder / CONFIG)
+    if quantization := keys.get("quantization_config"):
+        raise Refused(QUANTIZED.format(f"{folder / CONFIG} has {quantization!s:.60}"))
+    _require_no_kernels(keys, folder / CONFIG)
+    files = weight_files(folder)
+    for file in files:
+        read_header(file)
+    listing = [] if (folder / WEIGHTS).exists() else [folder / INDEX]
+    with tempfile.TemporaryDirectory(prefix="samebits-") as checked:
+        for file in (folder / CONFIG, *listing, *files):
+            Path(checked, file.name).symlink_to(file.absolute())
+        yield Path(checked)
+
+
+def _require_no_kernels(keys: Table, path: Path) -> None:
+    """transformers downloads and runs an implementation that is named like a repository."""
+    for key, value in keys.items():
+        if key.endswith("implementation") and "/" in str(value):
+            raise Refused(f"{path} sets {key} = {value!r}, which names code to run. Remove it.")
+        if isinstance(value, dict):
+            _require_no_kernels(value, path)
+
+
+def _class_of(transformers: Any, config: Any, classifier: bool) -> Any:
+    if classifier:
+        return transformers.AutoModelForSequenceClassification
+    return _named_class(transformers, config) or transformers.AutoModelForCausalLM
+
+
+def _named_class(transformers: Any, config: Any) -> Any:
+    named = getattr(transformers, (config.architectures or [""])[0], None)
+    is_model = isinstance(named, type) and issubclass(named, transformers.PreTrainedModel)
+    return named if is_model else None
+
+
+def _published_model(transformers: Any, module: Any, config: Any) -> Any:
+    """The model that the folder says it holds, before a user's settings or a new head."""
+    if named := _named_class(transformers, config):
+        return named(config)
+    return (type(module) if module.can_generate() else type(module.base_model))(config)
+
+
+def _misfit(published: Any, report: Table, origin: Table) -> str | None:
+    """What the folder lacks of the `published` model, or has of a larger one."""
+
+    def bare(names: Collection[str]) -> dict[str, str]:
+        return {name.removeprefix(f"{published.base_model_prefix}."): name for name in names}
+
+    def unnumbered(name: str) -> str:
+        return re.sub(r"\.\d+\.", ".", name)
+
+    advice = "Check that its config.json belongs to them"
+    needed, missing = bare(dict(published.named_parameters())), bare(report["missing_keys"])
+    # A model is often saved without its pooler, which only some tasks read.
+    if lacking := [name for name in missing.keys() & needed if not name.startswith("pooler.")]:
+        return f"The weights in {origin['pretrained']} have no {missing[min(lacking)]}. {advice}."
+    given = bare(set(report["unexpected_keys"]) - set(origin.get("ignore", ())))
+    left = {name: given[name] for name in given.keys() - bare(published.state_dict())}
+    layers = {unnumbered(name).rpartition(".")[0] for name in needed}
+    for name in sorted(left):
+        layer, _, kind = unnumbered(name).rpartition(".")
+        if layer in layers and kind in ("weight", "bias"):
+            return (
+                f"The weights in {origin['pretrained']} have {left[name]}, which the model has no "
+                f'place for. {advice}, or drop it with model.ignore = ["{left[name]}"].'
+            )
+    if left:  # such as the head of another task
+        unused = first_few(sorted(left.values()), 5)
+        warnings.warn(f"{len(left)} published tensors are not used: {unused}", stacklevel=4)
+    return None
 
 
 def _grow(torch: Any, module: Any, vocab: object) -> None:

@@ -1,0 +1,96 @@
+"""Where a source of weights has each of a model's parameters, and under which names."""
+
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from samebits import nn
+from samebits.config import Table
+from samebits.graph.nodes import Data, Field
+from samebits.models.architecture import built_in_part
+from samebits.models.gpt2 import GPT2
+from samebits.models.hf import gpt2, llama
+from samebits.models.llama import Llama
+from samebits.nn.modules import holders
+
+HEAD = "lm_head.weight"
+
+
+class SourceRows(Data, frozen=True):
+    """A parameter is the rows from `start` on of a source's tensor, or of its transpose."""
+
+    tensor: str
+    transposed: bool = False
+    start: int = 0
+
+
+class Placed(nn.Module):
+    """A model that came from elsewhere, and knows where its parameters lie in the source."""
+
+    places: dict[str, SourceRows]
+    aliases: dict[str, str]
+    buffers: set[str]
+
+    def prepare(self, fields: Mapping[str, Field], batch: int) -> Table:
+        """Gets ready to be traced for such a batch. Returns what the run should record of that."""
+        raise NotImplementedError
+
+
+def published_places(prefix: str, model: Llama | GPT2) -> dict[str, SourceRows]:
+    """Where transformers has the parameters of a built-in model, whose names have a `prefix`."""
+    places = {}
+    for name, parameter in model.named_parameters():
+        place = (gpt2 if isinstance(model, GPT2) else llama).place(name)
+        start = place.part * parameter.shape[0]
+        places[prefix + name] = SourceRows(place.tensor, place.transposed, start)
+    return places
+
+
+def source_places(model: nn.Module) -> dict[str, SourceRows]:
+    """Where PyTorch or transformers has the parameters of a model, or of the Llama in it."""
+    if isinstance(model, Placed):
+        return model.places
+    found = built_in_part(model)
+    return published_places(*found) if found else {}
+
+
+def own_places(model: nn.Module, by_any_holder: bool = False) -> dict[str, list[SourceRows]]:
+    """Each parameter under its name, and then under those of the other layers that share it.
+
+    A tensor is laid out as the layer that names it would have it in PyTorch. Up to release
+    0.3.0 it was `by_any_holder`: transposed if any layer that shares it is a `RowLinear`.
+    """
+    held, places = holders(model), {}
+    for name, parameter in model.named_parameters():
+        every = [
+            SourceRows(path, isinstance(layer, nn.RowLinear) and layer.weight is parameter)
+            for path, layer in held[id(parameter)]
+        ]
+        transposed = any(each.transposed for each in (every if by_any_holder else every[:1]))
+        places[name] = [SourceRows(name, transposed), *every[1:]]
+    return places
+
+
+def given_places(
+    model: nn.Module, given: Collection[str], by_any_holder: bool
+) -> dict[str, list[SourceRows]]:
+    """Each parameter's places among the `given` tensors, by our names and then by transformers'."""
+    places = own_places(model, by_any_holder)
+    if found := built_in_part(model):
+        prefix, plain = found
+        as_built, own_names = own_places(plain), set(places)
+        for name, theirs in published_places(prefix, plain).items():
+            if name not in places:
+                continue
+            own = places[name][0]
+            # A layer that replaces one of the other kind stores its weight the other way round.
+            turned = own.transposed != as_built[name.removeprefix(prefix)][0].transposed
+            if theirs.tensor not in own_names or own.tensor not in given:
+                places[name].append(replace(theirs, transposed=theirs.transposed != turned))
+        embedding = places.get(f"{prefix}embed.weight", [])
+        if SourceRows(f"{prefix}head.weight") in embedding and HEAD not in own_names:
+            embedding.append(SourceRows(HEAD))
+    return {
+        name: [place for place in dict.fromkeys(every) if place.tensor in given]
+        for name, every in places.items()
+    }

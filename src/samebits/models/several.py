@@ -1,0 +1,60 @@
+"""Starting weights for a model with parts from several published ones, as in a distillation."""
+
+from os.path import realpath
+from pathlib import Path
+
+import msgspec
+
+from samebits import nn
+from samebits.config import Table
+from samebits.data import hub
+from samebits.models.arrays import FromArrays
+from samebits.models.hf.load import PublishedWeights
+from samebits.models.places import own_places
+from samebits.models.table import from_table
+from samebits.models.weights import Weights
+
+
+def from_each_source(model: nn.Module, given: Weights) -> Weights:
+    """`given`, unless `model` has parameters of several published models: each then has its own."""
+    published = {name: each for name, each in model.named_parameters() if each.source}
+    origins = {each.source: msgspec.json.decode(each.source) for each in published.values()}
+    files = set(map(_files, origins.values()))
+    if not isinstance(given, PublishedWeights) or len(files) < 2:
+        return given
+    sources = {key: _weights(origin) for key, origin in origins.items()}
+    places, arrays, grown = own_places(model), {}, set()
+    for name, parameter in published.items():
+        source, kept = sources[parameter.source], str(parameter.kept_name)
+        rows = source.read(kept, 0, parameter.shape[0])
+        arrays[name] = rows.T if places[name][0].transposed else rows
+        if source.lacks(kept):
+            grown.add(name)
+    joined = FromArrays(arrays)
+    joined.new_tensors = grown
+    # An export takes its tokenizer and its context length from the model that was trained.
+    trained = (origins[each.source] for each in published.values() if each.requires_grad)
+    main = next(trained, given.origin)
+    joined.origin = main | {"beside": [each for each in origins.values() if each != main]}
+    flaws = (source.flaw or source.ambiguity for source in sources.values())
+    joined.flaw = next(filter(None, flaws), None)
+    if _files(given.origin) not in files:
+        joined.flaw = (
+            f"The model has parts of {len(files)} published models, and the weights of "
+            f"{given.origin['pretrained']} belong to none. Pass Job those of one of its parts."
+        )
+    return joined
+
+
+def _files(origin: Table) -> tuple[str, str | None]:
+    """What is the same for models with the same weights, whatever their settings."""
+    name = origin["pretrained"]
+    if commits := origin.get("commits"):
+        return name, hub.pinned(name, origin.get("revision"), commits)
+    return realpath(name), None
+
+
+def _weights(origin: Table) -> PublishedWeights:
+    weights = from_table(origin, Path())[1]
+    assert isinstance(weights, PublishedWeights)
+    return weights
