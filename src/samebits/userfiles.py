@@ -36,14 +36,26 @@ def destination(path: str | os.PathLike[str]) -> Path:
 
 
 @contextmanager
-def opened(path: Path) -> Iterator[BinaryIO]:
-    """`path` for reading, with a failure as a refusal, unless it is one that may pass."""
+def reading(path: object) -> Iterator[None]:
+    """Makes a failure to reach `path` a refusal, unless it is one that may pass."""
     try:
-        with path.open("rb") as file:
-            yield file
+        yield
     except OSError as error:
         kind = Unavailable if error.errno in _PASSING else Refused
         raise kind(f"Can't read {path}: {error.strerror or error}.") from None
+
+
+@contextmanager
+def opened(path: Path) -> Iterator[BinaryIO]:
+    with reading(path), path.open("rb") as file:
+        yield file
+
+
+def outage(error: BaseException) -> Unavailable | None:
+    """For an error that nothing caught, as even asking whether a file exists can fail."""
+    if isinstance(error, OSError) and error.filename is not None and error.errno in _PASSING:
+        return Unavailable(f"Can't use {error.filename}: {error.strerror}.")
+    return None
 
 
 def size_of(file: BinaryIO) -> int:

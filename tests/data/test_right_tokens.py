@@ -10,6 +10,7 @@ import pytest
 import samebits
 from samebits import prepare
 from samebits.data import from_record, from_table
+from samebits.data.messages import Chat, normalised
 from samebits.data.tokenizer import load_tokenizer
 from samebits.errors import Refused
 from tests import needs
@@ -207,3 +208,15 @@ def test_a_mixtures_held_out_file_has_the_type_of_the_data_table(tmp_path):
     assert held_out.read(np.arange(1))["inputs"].tolist() == [list(range(1, 9))]
     with pytest.raises(Refused, match=r"val\.bin has no header"):
         from_table(table, tmp_path, 64)
+
+
+@pytest.mark.parametrize("key", ["arguments", "parameters", "args", "input", "kwargs"])
+def test_a_calls_arguments_are_kept_or_refused(key):
+    call = {"name": "weather", "id": "1", key: {"city": "Paris"}}
+    given = Chat([{"role": "assistant", "tool_calls": [call]}])
+    if key == "kwargs":
+        with pytest.raises(Refused, match="kwargs"):
+            normalised(given)
+    else:
+        (kept,) = normalised(given).messages[0]["tool_calls"]
+        assert kept["function"]["arguments"] == {"city": "Paris"}

@@ -14,6 +14,7 @@ from samebits.cli.output import Output, discard_unwritten, replace_closed_stream
 from samebits.errors import Refused, SamebitsError
 from samebits.system.limits import out_of_files
 from samebits.system.signals import fatal_by_default
+from samebits.userfiles import outage
 
 COMMANDS = (
     *("init", "prepare", "kernels", "plan", "train", "join", "reference"),
@@ -48,7 +49,7 @@ class _Commands(click.Group):
 
 
 def _refusal(error: OSError) -> SamebitsError:
-    if refusal := out_of_files(error):
+    if refusal := out_of_files(error) or outage(error):
         return refusal
     if error.filename is not None:  # Even asking whether a path exists can fail.
         return Refused(f"Can't use {error.filename}: {error.strerror}.")

@@ -6,6 +6,7 @@ memory. So this file also runs as a program, in which PyTorch is hidden.
 
 import importlib
 import json
+import os
 import subprocess
 import sys
 from typing import Any
@@ -13,10 +14,14 @@ from typing import Any
 
 def ask(source: str, revision: str | None) -> dict[str, Any]:
     """Its whole `tokenizer.json` as `backend`, and its special tokens as `keys`, or an `error`."""
-    if "transformers" in sys.modules:
+    # transformers would take a folder of the same name in place of the hub's commit.
+    elsewhere = os.path.dirname(__file__) if revision and os.path.exists(source) else None
+    if "transformers" in sys.modules and not elsewhere:
         return _answer(source, revision)
     line = [sys.executable, "-P", __file__, source, revision or ""]
-    done = subprocess.run(line, capture_output=True, stdin=subprocess.DEVNULL, check=False)
+    done = subprocess.run(
+        line, capture_output=True, stdin=subprocess.DEVNULL, cwd=elsewhere, check=False
+    )
     if done.returncode:
         return {"error": done.stderr.decode(errors="replace").strip().rpartition("\n")[2]}
     return dict(json.loads(done.stdout.splitlines()[-1]))

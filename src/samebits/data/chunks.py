@@ -116,7 +116,7 @@ class CheckedFiles:
         extent = self.extents[index]
         mapped = self._maps.get(index)
         # Touching a page that was cut off the file would end the process with a bus error.
-        if mapped is None or mapped.size() < extent.offset + extent.size:
+        if mapped is None or _file_size(mapped) < extent.offset + extent.size:
             with opened(extent.path) as file:
                 _check_length(extent, file)
                 mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
@@ -184,6 +184,14 @@ class CheckedFiles:
 
         with ThreadPoolExecutor(self._threads) as pool:
             return b"".join(pool.map(hash_piece, pieces))
+
+
+def _file_size(mapped: mmap.mmap) -> int:
+    """0 for a file that has gone stale, so that it is opened again."""
+    try:
+        return mapped.size()
+    except OSError:
+        return 0
 
 
 def _hash(data: bytes | memoryview) -> bytes:

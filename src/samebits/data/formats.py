@@ -1,6 +1,5 @@
 """Finds token files and reads their headers: NumPy, llm.c, Megatron, and bare (nanoGPT, Dolma)."""
 
-import glob
 import io
 import math
 import os
@@ -20,6 +19,7 @@ from samebits.data import bucket
 from samebits.data.bucket import File, Remote, opened, size_of
 from samebits.data.chunks import Extent
 from samebits.data.documents import is_text, require_no_table
+from samebits.data.patterns import matching_on_disk
 from samebits.errors import Refused
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -72,7 +72,7 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
         remote = pattern.startswith(bucket.SCHEME)
         if pattern.startswith(("gs://", "az://")):
             raise Refused(f"Data is read from a disk or from s3:// only. Copy {pattern} to one.")
-        paths = bucket.matching(pattern, buckets) if remote else _matching(pattern, base)
+        paths = bucket.matching(pattern, buckets) if remote else matching_on_disk(pattern, base)
         if not paths:
             raise Refused(f"No file matches {pattern if remote else base / pattern}.")
         named = set(paths)
@@ -86,19 +86,6 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
 def listed(patterns: Paths) -> list[str]:
     names = [patterns] if isinstance(patterns, str | os.PathLike) else patterns
     return [os.path.expanduser(pattern) for pattern in names]
-
-
-def _matching(pattern: str, base: Path) -> Sequence[File]:
-    path = (base / pattern).absolute()
-    if path.is_dir():
-        raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*.npy'}.")
-    if path.exists():
-        return [path]
-    if Path(f"{path}.idx").exists():
-        return [Path(f"{path}.bin")]
-    # With two of `**`, glob gives a file once for each way to reach it.
-    matches = sorted(set(glob.glob(pattern, root_dir=base, recursive=True)))
-    return [(base / match).absolute() for match in matches if (base / match).is_file()]
 
 
 def require_apart(training: Iterable[File], held_out: Iterable[File]) -> None:

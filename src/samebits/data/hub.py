@@ -19,10 +19,18 @@ TOKENIZER_FILES = (
     *("vocab.json", "merges.txt", "tokenizer.model", "chat_template.jinja"),
     *("chat_template.json", "additional_chat_templates/*.jinja", "generation_config.json"),
 )
+_SETTINGS = ("config.json", "tokenizer_config.json")  # which transformers always asks for
+_NAME = re.compile(r"\w[\w.-]*(/[\w.-]+)?")
+_COMMIT = re.compile("[0-9a-f]{40}")
 
 
-def resolve(source: str, base: Path) -> str:
-    """`source` as an absolute path if it is a path from `base`, or else the name that it is."""
+def resolve(source: str, base: Path, commits: Mapping[str, str] = {}) -> str:
+    """`source` as an absolute path if it is a path from `base`, or else the name that it is.
+
+    What has one of a run's `commits` is a name, whatever folders there are.
+    """
+    if any(key.startswith(f"{source}@") for key in commits):
+        return source
     local = base / expanded(source)
     return str(local.absolute()) if local.exists() or source.startswith((".", "~")) else source
 
@@ -40,14 +48,20 @@ def pin(
     """`commits`, with the one that a name and revision stand for now if it isn't among them."""
     if (key := _key(source, revision)) in commits or expanded(source).exists():
         return dict(commits)
-    if revision and re.fullmatch("[0-9a-f]{40}", revision):
+    if revision and _COMMIT.fullmatch(revision):
         return {**commits, key: revision}
     # The cache names each folder by its commit.
-    return {**commits, key: fetch(source, ["config.json", "tokenizer_config.json"], revision).name}
+    return {**commits, key: fetch(source, _SETTINGS, revision).name}
 
 
 def _key(source: str | os.PathLike[str], revision: str | None) -> str:
     return f"{os.fspath(source)}@{revision or 'main'}"
+
+
+def is_local(source: str | os.PathLike[str], revision: str | None) -> bool:
+    """A name with a commit is the hub's, since a folder of that name holds no commit."""
+    is_name = isinstance(source, str) and _NAME.fullmatch(source)
+    return expanded(source).exists() and not (is_name and _COMMIT.fullmatch(revision or ""))
 
 
 def fetch(
@@ -55,11 +69,11 @@ def fetch(
 ) -> Path:
     """The folder `source`, or the cache's folder with those files of the model of that name."""
     path = expanded(source)
-    if path.is_dir():
+    if is_local(source, revision):
+        if not path.is_dir():
+            raise Refused(f"{path} is a file. Name the folder that holds it.")
         return path.absolute()
-    if path.exists():
-        raise Refused(f"{path} is a file. Name the folder that holds it.")
-    if not isinstance(source, str) or not re.fullmatch(r"\w[\w.-]*(/[\w.-]+)?", source):
+    if not (isinstance(source, str) and _NAME.fullmatch(source)):
         raise Refused(f"There is no folder {path}.")
     client = extra("huggingface_hub")
     errors = extra("huggingface_hub.errors")
@@ -79,6 +93,32 @@ def fetch(
         reason = str(error).strip().partition("\n")[0]
         raise Unavailable(f"{source} is not a folder, and can't be downloaded: {reason}") from None
     return Path(found)
+
+
+def fetch_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
+    """With no answer from the hub, `fetch` gives whatever the cache has, which may be a part."""
+    folder = fetch(source, [*TOKENIZER_FILES, "config.json"], revision)
+    if is_local(source, revision):
+        return folder
+    for name in _SETTINGS:
+        if not _is_known(os.fspath(source), folder, name):
+            raise Unavailable(
+                f"{source} can't be downloaded, and the cache has only part of it: it doesn't say "
+                f"whether there is a {name}. Try again, or name a folder with all of its files."
+            )
+    return folder
+
+
+def _is_known(name: str, folder: Path, file: str) -> bool:
+    """Whether the cache has the file, or knows that there is none."""
+    client = extra("huggingface_hub")
+    if (folder / file).exists() or client.try_to_load_from_cache(name, file, revision=folder.name):
+        return True
+    try:
+        client.get_cached_repo_tree(name, revision=folder.name)
+    except extra("huggingface_hub.errors").CachedRepoTreeNotFoundError:
+        return False
+    return True
 
 
 def name_of(folder: Path) -> tuple[str, str | None]:

@@ -22,6 +22,8 @@ _AS_JSON = re.compile(
     rf'(?s)[\s"\\]*\[(?:[\s"]|\\+[nrt"])*\{{'
     rf"(?=.*?{_KEY.format('role|from')})(?=.*?{_KEY.format('content|value')})"
 )
+_ARGUMENTS = ("arguments", "parameters", "args", "input")
+_OF_A_CALL = ("name", "id", "call_id", "index", "type", *_ARGUMENTS)
 _TEXT_TYPES = ("text", "input_text", "output_text")
 _TEXT_KEYS = ("type", "text", "cache_control")  # the last says only how a service is to bill it
 _OTHER_NAMES = {
@@ -170,7 +172,13 @@ def _call(call: Message) -> Message:
     function = call["function"]
     if not isinstance(function, Mapping) or not isinstance(function.get("name"), str):
         raise Refused('has a tool call with no "name".')
-    given = _objects(function.get("arguments", function.get("parameters")), "arguments")
+    keys = [key for key in _ARGUMENTS if function.get(key) is not None]
+    if len(keys) > 1:
+        raise Refused(f'has a tool call with both "{keys[0]}" and "{keys[1]}". Keep one.')
+    others = [key for key in function if key not in _OF_A_CALL]
+    if others and not keys:
+        raise Refused(f'has a tool call with "{others[0]}", but with no "arguments".')
+    given = _objects(function[keys[0]] if keys else None, "arguments")
     if len(given) > 1:
         raise Refused("has a list as the arguments of a tool call. They must be one object.")
     return call | {"function": {**function, "arguments": Arguments(*given)}}

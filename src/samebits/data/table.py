@@ -311,7 +311,7 @@ def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
         sources = data.sources.items()
         resolved["sources"] = {n: _resolved_source(n, own, data, base) for n, own in sources}
     if (name := table.get("tokenizer", tokenizer)) and not isinstance(data, ZipfTable):
-        resolved["tokenizer"] = name if name == BYTES else hub.resolve(name, base)
+        resolved["tokenizer"] = name if name == BYTES else hub.resolve(name, base, data.commits)
     return resolved
 
 

@@ -90,7 +90,7 @@ def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) 
     """Where the `tokenizer.json` of `source` would be."""
     if (path := expanded(source)).is_file():
         return path
-    return hub.fetch(source, [*hub.TOKENIZER_FILES, "config.json"], revision) / "tokenizer.json"
+    return hub.fetch_tokenizer(source, revision) / "tokenizer.json"
 
 
 def settings_beside(path: Path) -> dict[str, Table]:

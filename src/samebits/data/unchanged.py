@@ -5,11 +5,10 @@ from contextlib import suppress
 import msgspec
 
 from samebits.config import Table
-from samebits.data import built
+from samebits.data import built, hub
 from samebits.data.table import tokenizer_of
 from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer, settings_beside
 from samebits.errors import Refused
-from samebits.userfiles import expanded
 
 
 class TokenizerChanged(Refused):
@@ -41,7 +40,7 @@ def unchanged_tokenizer(sources: Table) -> TokenizerName | None:
 
 
 def _hash(named: TokenizerName) -> str | None:
-    if named.source == BYTES or not expanded(named.source).exists():
+    if named.source == BYTES or not hub.is_local(named.source, named.revision):
         return None
     path = find_tokenizer(named.source)
     return built.hash_of(path, settings_beside(path)) if path.exists() else None

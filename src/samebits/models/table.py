@@ -46,7 +46,7 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Wei
     """
     from samebits.models.hf import load
 
-    origin = {"pretrained": hub.resolve(os.fspath(source), Path()), **keys}
+    origin = {"pretrained": _resolved_name(source, keys, Path()), **keys}
     revision, ignore = keys.pop("revision", None), keys.pop("ignore", ())
     if not isinstance(revision, str | None):
         raise Refused(f"model.revision must be a string, not {revision!r}.")
@@ -90,7 +90,12 @@ def resolve(table: Table, base: Path) -> Table:
         return dict(table)
     if not isinstance(source, str):
         raise Refused(f"model.pretrained must be a name or a folder, not {source!r}.")
-    return table | {"pretrained": hub.resolve(source, base)}
+    return table | {"pretrained": _resolved_name(source, table, base)}
+
+
+def _resolved_name(source: str | os.PathLike[str], keys: Table, base: Path) -> str:
+    commits = convert({"commits": keys.get("commits", {})}, _Found, "model").commits
+    return hub.resolve(os.fspath(source), base, commits)
 
 
 def as_recorded(table: Table, recorded: Table) -> Table:

@@ -25,6 +25,7 @@ from samebits.system.inherited import Inherited, separate
 from samebits.system.limits import out_of_files, raise_file_limit
 from samebits.system.loop import Callback, Loop
 from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
+from samebits.userfiles import outage
 
 Tell = Callable[[Any], None]
 
@@ -239,7 +240,7 @@ def portable(error: BaseException, where: str = "") -> SamebitsError:
     """Our own errors as they are. Any other becomes its traceback, which can cross a pipe."""
     if isinstance(error, SamebitsError):
         return error
-    if refusal := out_of_files(error):
+    if refusal := out_of_files(error) or outage(error):
         return refusal
     text = "".join(traceback.format_exception(error)).rstrip()
     return SamebitsError(f"{where} raised an exception.\n{text}" if where else text)

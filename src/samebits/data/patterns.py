@@ -1,0 +1,59 @@
+"""The files on a disk that a pattern matches.
+
+`glob` would leave out whatever it can't reach, such as the shards on a disk that isn't mounted.
+"""
+
+import fnmatch
+import glob
+import os
+import stat
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from samebits.data.bucket import File
+from samebits.errors import Refused
+from samebits.userfiles import reading
+
+
+def matching_on_disk(pattern: str, base: Path) -> Sequence[File]:
+    path = (base / pattern).absolute()
+    with reading(path):
+        if path.is_dir():
+            raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*.npy'}.")
+        if path.exists():
+            return [path]
+        if Path(f"{path}.idx").exists():
+            return [Path(f"{path}.bin")]
+    parts = Path(pattern).parts
+    if parts[-1:] == ("**",):
+        parts = (*parts, "*")
+    # With two of `**`, a file is found once for each way to reach it.
+    return sorted(set(_walk(base.absolute(), parts)), key=str)
+
+
+def _walk(path: Path, parts: Sequence[str]) -> Iterator[Path]:
+    with reading(path):
+        if not (path.is_symlink() or path.exists()):
+            return
+        if not path.exists():
+            raise Refused(f"{path} is a link that leads nowhere. Restore its target, or remove it.")
+        mode = path.stat().st_mode
+        if not parts:
+            if stat.S_ISREG(mode):
+                yield path
+            return
+        if not stat.S_ISDIR(mode):
+            return
+        names = _names(path, parts[0])
+    if parts[0] == "**":
+        yield from _walk(path, parts[1:])
+    for name in names:
+        yield from _walk(path / name, parts if parts[0] == "**" else parts[1:])
+
+
+def _names(folder: Path, part: str) -> list[str]:
+    if not glob.has_magic(part):
+        return [part]
+    # Only root may list the folder that a file system keeps for its repairs.
+    names = [name for name in os.listdir(folder) if name != "lost+found"]
+    return fnmatch.filter([n for n in names if part[0] == "." or n[0] != "."], part)
