@@ -20,6 +20,10 @@ class Rejected(OSError):
     """
 
 
+class NoBucket(Rejected):
+    """The service knows no such bucket. A server that started without its drive says so too."""
+
+
 class Damaged(SamebitsError):
     """Stored bytes are missing, or are not the ones that were written."""
 
@@ -42,3 +46,7 @@ class Unavailable(SamebitsError):
     """A store, host or network failed. Nothing saved is lost, and trying again may work."""
 
     exit_code = 75  # EX_TEMPFAIL in sysexits.h
+
+
+class Full(Unavailable):
+    """The store has no space left."""

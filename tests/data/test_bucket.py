@@ -170,7 +170,8 @@ def test_nothing_is_kept_of_a_refused_corpus(tmp_path, corpus, upload):
     assert store.list("hashes") == []
 
 
-def test_a_changed_cut_or_deleted_object_is_refused(tmp_path, upload):
+def test_a_changed_cut_or_deleted_object_is_refused(tmp_path, upload, monkeypatch):
+    monkeypatch.setattr("samebits.data.bucket._OUTAGE", 4)
     TOKENS[:100_000].tofile(tmp_path / "t.bin")
     data = Tokens(f"{upload()}/t.bin", seq=16, vocab=256, dtype="uint32")
     data.seal()

@@ -12,6 +12,12 @@ from samebits.errors import Refused, Rejected
 if TYPE_CHECKING:
     from obstore.store import S3Credential
 
+ENDPOINTS = (
+    "AWS_ENDPOINT_URL_S3",
+    "AWS_ENDPOINT_URL",
+    "AWS_ENDPOINT",
+)  # The first that is set counts.
+REGIONS = ("AWS_REGION", "AWS_DEFAULT_REGION")
 _FILES = {"AWS_CONFIG_FILE": "~/.aws/config", "AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials"}
 # obstore asks again five minutes before this is up. botocore renews keys ten or more before theirs.
 _GOOD_FOR = timedelta(minutes=6)
@@ -68,9 +74,9 @@ def profile_settings(wait: float) -> dict[str, Any]:
     if credentials:
         keys()  # Here a failure keeps its kind, which it would lose inside obstore.
         settings["credential_provider"] = keys
-    if not _given("AWS_REGION", "AWS_DEFAULT_REGION"):
+    if not _given(*REGIONS):
         settings["region"] = profile.get("region")
-    if not _given("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"):
+    if not _given(*ENDPOINTS):
         settings["endpoint"] = (profile | services.get("s3", {})).get("endpoint_url")
     return {key: value for key, value in settings.items() if value}
 
@@ -86,7 +92,14 @@ def _explained(name: str) -> Iterator[None]:
 
     try:
         yield
-    except (BotoCoreError, ClientError, ResponseParserError, OSError, ValueError) as error:
+    except (
+        BotoCoreError,
+        ClientError,
+        ResponseParserError,
+        OSError,
+        ValueError,
+        RuntimeError,
+    ) as error:
         kind = OSError if _may_pass(error) else Rejected
         problem = str(error).strip().rstrip(".")
         raise kind(f"The AWS profile {name!r} can't be used: {problem}") from None
@@ -107,5 +120,6 @@ def _may_pass(error: Exception) -> bool:
         exceptions.ConnectionError
         | exceptions.HTTPClientError
         | exceptions.CredentialRetrievalError
-        | parsers.ResponseParserError,
+        | parsers.ResponseParserError
+        | RuntimeError,  # botocore's, for keys that had expired when they were given
     )

@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING
 from obstore import exceptions
 from obstore.store import AzureStore
 
-from samebits.cloud.s3 import client_options
-from samebits.errors import Refused, Rejected
+from samebits.cloud.s3 import client_options, failure, require_address
+from samebits.errors import NoBucket, Refused, Rejected
 
 if TYPE_CHECKING:
     from obstore.store import RetryConfig
@@ -23,6 +23,8 @@ def connect(url: str, wait: float, retries: "RetryConfig") -> AzureStore:
     container, _, prefix = url.removeprefix("az://").partition("/")
     if not os.environ.get("AZURE_STORAGE_ACCOUNT_NAME"):
         raise Refused(f"Set AZURE_STORAGE_ACCOUNT_NAME to the account that holds {url}.")
+    if endpoint := os.environ.get("AZURE_STORAGE_ENDPOINT"):
+        require_address("AZURE_STORAGE_ENDPOINT", endpoint)
     try:
         return AzureStore(
             container,
@@ -41,10 +43,14 @@ def translated(url: str) -> Iterator[None]:
         yield
     except (exceptions.BaseError, FileNotFoundError) as error:
         if "ContainerNotFound" in str(error):
-            raise Refused(f"The container of {url} doesn't exist. Create it first.") from None
+            raise NoBucket(f"The container of {url} doesn't exist. Create it first") from None
+        if re.search(
+            "Request date header too (old|new)|not valid in the specified time", str(error)
+        ):
+            raise OSError(f"{_problem(error)}. Set this host's clock, or renew its token") from None
         if re.search(r"401 Unauthorized|403 Forbidden|InvalidResourceName", str(error)):
             raise Rejected(f"It denied access: {_problem(error)}. {_ADVICE}") from None
-        raise OSError(_problem(error)) from None
+        raise failure(str(error), _problem(error)) from None
 
 
 def _problem(error: Exception) -> str:

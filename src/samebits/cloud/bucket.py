@@ -2,6 +2,7 @@
 
 import os
 import queue
+import re
 import threading
 import time
 import zlib
@@ -15,6 +16,7 @@ import obstore
 from obstore import exceptions
 
 from samebits.cloud import azure, s3
+from samebits.errors import Refused
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
@@ -73,7 +75,7 @@ class Bucket:
             obstore.put(self._client, name, data, use_multipart=False)
 
     def read(self, name: str, most: int) -> bytes | None:
-        with self._translated(), suppress(FileNotFoundError):
+        with self._translated(), _unless_missing():
             reply = obstore.get(self._client, name)
             if reply.meta["size"] > most:
                 return bytes(obstore.get_range(self._client, name, start=0, end=most))
@@ -82,7 +84,7 @@ class Bucket:
 
     def read_range(self, name: str, start: int, end: int) -> memoryview:
         """These bytes, or as many of them as there are."""
-        with self._translated(), suppress(FileNotFoundError):
+        with self._translated(), _unless_missing():
             try:
                 if start < end:
                     return memoryview(obstore.get_range(self._client, name, start=start, end=end))
@@ -110,7 +112,9 @@ class Bucket:
         """The sizes of a folder's files by their whole names, and its folders."""
         with self._translated():
             found = obstore.list_with_delimiter(self._client, folder or None)
-        return {item["path"]: item["size"] for item in found["objects"]}, found["common_prefixes"]
+        # A console's marker `folder/` is listed without its slash.
+        files = {item["path"]: item["size"] for item in found["objects"] if item["path"] != folder}
+        return files, found["common_prefixes"]
 
     def list(self, folder: str, prefixes: bool) -> list[str]:
         files, folders = self.listing(folder)
@@ -124,7 +128,7 @@ class Bucket:
             for batch in obstore.list(self._client, name, chunk_size=1000):
                 obstore.delete(self._client, [item["path"] for item in batch])
             if not self._versioned or self._head(name):  # Or it would leave a delete marker.
-                with suppress(FileNotFoundError):
+                with _unless_missing():
                     obstore.delete(self._client, name)
 
     def _keeps_versions(self, name: str) -> bool:
@@ -196,8 +200,10 @@ class Bucket:
         return client
 
     def _head(self, name: str) -> "ObjectMeta | None":
-        with self._translated(), suppress(FileNotFoundError):
-            return obstore.head(self._client, name)
+        with self._translated(), _unless_missing():
+            with suppress(FileNotFoundError):  # Its 404 has no body, so it may be anyone's.
+                return obstore.head(self._client, name)
+            return obstore.get(self._client, name).meta
         return None
 
     @contextmanager
@@ -211,3 +217,20 @@ class Bucket:
                 if "TimedOut" in str(error) and "/token" not in str(error):  # or it has no keys
                     raise TimeoutError("It doesn't answer") from None
                 raise
+            except BaseException as error:
+                if type(error).__name__ != "PanicException":  # Rust's, which can't be imported
+                    raise
+                raise Refused(
+                    f"No request can be made for {self._url}: {error}. Check the endpoint, the "
+                    "region and the keys for stray characters."
+                ) from None
+
+
+@contextmanager
+def _unless_missing() -> Iterator[None]:
+    """Suppresses the store's own word that there is no such object, but not a gateway's 404."""
+    try:
+        yield
+    except FileNotFoundError as error:
+        if not re.search("NoSuchKey|BlobNotFound", str(error)):
+            raise

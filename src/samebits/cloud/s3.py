@@ -1,20 +1,24 @@
 """S3 clients and their errors. Address and keys come from the AWS_* variables or a profile."""
 
+import errno
+import os
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
+from urllib.parse import urlsplit
 
 from obstore import exceptions
 from obstore.store import S3Store
 
-from samebits.cloud.aws import profile_settings
-from samebits.errors import Refused, Rejected
+from samebits.cloud.aws import ENDPOINTS, REGIONS, profile_settings
+from samebits.errors import NoBucket, Refused, Rejected
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, RetryConfig
 
+_KEYS = ("AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN")
 _REJECTIONS = {
     "<Code>(ExpiredToken|InvalidToken|InvalidTokenId|TokenRefreshRequired)<": (
         "The session token has expired or is not valid ({}). Renew AWS_SESSION_TOKEN and its keys"
@@ -49,8 +53,39 @@ def connect(url: str, wait: float, retries: "RetryConfig") -> S3Store:
         prefix=prefix or None,
         client_options=client_options(wait),
         retry_config=retries,
-        **profile_settings(wait),
+        **_settings(wait),
     )
+
+
+def _settings(wait: float) -> dict[str, Any]:
+    """They name the endpoint and the region, so that `Versions` can take both from the client."""
+    for name in (*ENDPOINTS, *REGIONS, *_KEYS):
+        if re.search(r"[^!-~]", os.environ.get(name, "")):
+            raise Refused(f"{name} has a space, a line feed or another stray character in it.")
+    settings = profile_settings(wait)
+    given = {}
+    for key, names in {"endpoint": ENDPOINTS, "region": REGIONS}.items():
+        if name := next(filter(os.environ.get, names), ""):
+            settings[key], given[key] = os.environ[name], name
+    if endpoint := settings.get("endpoint"):
+        require_address(given.get("endpoint", "The AWS profile's endpoint_url"), endpoint)
+    return settings
+
+
+def require_address(name: str, endpoint: str) -> None:
+    parts = urlsplit(endpoint)
+    if parts.scheme not in ("http", "https") or not parts.netloc:
+        raise Refused(f"{name} must begin with http:// or https://, unlike {endpoint!r}.")
+
+
+def failure(text: str, problem: str) -> OSError:
+    """Any other error, with the number that a disk would give it."""
+    if re.search("507 Insufficient Storage|QuotaExceeded", text):
+        return OSError(errno.ENOSPC, problem)
+    busy = re.search("<Code>(SlowDown|ServerBusy)<|429 Too Many", text)
+    if not busy and re.search(r"status code: 5\d\d|response body", text):
+        return OSError(errno.EIO, problem)
+    return OSError(problem)
 
 
 @contextmanager
@@ -63,7 +98,7 @@ def translated(url: str) -> Iterator[None]:
         reason = re.search(r"<Message>(.*?)</Message>", text)
         problem = (reason[1] if reason else text).rstrip(". ")
         if "NoSuchBucket" in text:
-            raise Refused(f"The bucket of {url} doesn't exist. Create it first.") from None
+            raise NoBucket(f"The bucket of {url} doesn't exist. Create it first") from None
         if "501 Not Implemented" in text:
             raise Refused(f"The store {url} lacks a needed feature: {problem}.") from None
         if "/latest/api/token" in text:  # A machine's role is the last place that obstore tries.
@@ -78,4 +113,4 @@ def translated(url: str) -> Iterator[None]:
                 raise Rejected(advice.format(problem)) from None
         if isinstance(error, ValueError | exceptions.InvalidPathError):
             raise Refused(f"{url} is not a usable S3 address: {problem}.") from None
-        raise OSError(problem) from None
+        raise failure(text, problem) from None

@@ -4,11 +4,20 @@ obstore can't name a version in a delete, so botocore does.
 """
 
 import os
+import ssl
+import tempfile
+from pathlib import Path
 from typing import Any
 
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from botocore.session import Session
+
+_SYSTEM_BUNDLES = (
+    "/etc/ssl/certs/ca-certificates.crt",
+    "/etc/pki/tls/certs/ca-bundle.crt",
+    "/etc/ssl/ca-bundle.pem",
+)
 
 
 class Versions:
@@ -19,11 +28,20 @@ class Versions:
         # obstore takes an empty AWS_PROFILE for none, and botocore would look for that name.
         profile = os.environ.get("AWS_PROFILE") or os.environ.get("AWS_DEFAULT_PROFILE") or None
         session = Session({"profile": (None, None, profile, None)})
+        self._trusted = tempfile.TemporaryFile()  # noqa: SIM115
+        self._trusted.write(authorities := _authorities())
+        self._trusted.flush()
         self._client = session.create_client(
             "s3",
             region_name=settings.get("region"),
             endpoint_url=settings.get("endpoint"),
-            config=Config(connect_timeout=wait, read_timeout=wait, retries={"max_attempts": 1}),
+            verify=f"/proc/self/fd/{self._trusted.fileno()}" if authorities else None,
+            config=Config(
+                connect_timeout=wait,
+                read_timeout=wait,
+                retries={"max_attempts": 1},
+                ignore_configured_endpoint_urls=True,
+            ),
         )
 
     def purge(self, name: str) -> None:
@@ -47,3 +65,18 @@ class Versions:
                 raise OSError(str(error)) from None
         except BotoCoreError as error:
             raise OSError(str(error)) from None
+
+
+def _authorities() -> bytes:
+    """The certificates that obstore trusts: the system's. botocore would trust only its own."""
+    files = [os.environ.get("SSL_CERT_FILE", "")]
+    for folder in filter(os.path.isdir, os.environ.get("SSL_CERT_DIR", "").split(":")):
+        files += [entry.path for entry in os.scandir(folder)]
+    if not any(files):
+        files = [*_SYSTEM_BUNDLES, ssl.get_default_verify_paths().cafile or ""]
+    found = (
+        Path(file).read_bytes()
+        for file in files
+        if os.path.isfile(file) and os.access(file, os.R_OK)
+    )
+    return b"\n".join(text for text in found if b"-----BEGIN CERTIFICATE-----" in text)

@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
 
 from samebits import userfiles
 from samebits.errors import Refused, Rejected, Unavailable
+from samebits.system.signals import interruptible
 
 if TYPE_CHECKING:
     from samebits.cloud.bucket import Bucket
@@ -32,28 +33,40 @@ _MOST_AHEAD = 1024  # ranges that wait to be read
 _MOST_KEPT = 16  # ranges that were read, and that the next rows of a held-out set are in
 
 
+class _Gone(OSError):
+    """The store's own word that it has no such object. It may be just being replaced."""
+
+
 class _Bucket:
     """A client, and the folders that it has listed. Each process makes its own."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, worked: bool = False) -> None:
         self.url = url
+        self._worked = worked  # for the process that this is a copy from
+        self._answered = worked
         self._folders: dict[str, tuple[dict[str, int], Sequence[str]]] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Bucket, (self.url,)
+        return _Bucket, (self.url, self._answered)
 
     def ask(self, key: str, request: Callable[["Bucket"], Answer], patience: float) -> Answer:
         """Tries for `patience` seconds. Only in mid-run is a denial expected to pass."""
+        if patience and self._worked:
+            patience = _OUTAGE
         deadline = monotonic() + patience
         while True:
             try:
-                return request(self._client)
+                answer = interruptible(lambda: request(self._client))
             except OSError as error:
                 problem = f"Can't read {self.url}/{key}: {error}."
-                if isinstance(error, Rejected) and patience <= _FIRST_PATIENCE:
-                    raise Refused(problem) from None
                 if monotonic() >= deadline:
+                    never_worked = isinstance(error, Rejected) and patience <= _FIRST_PATIENCE
+                    if never_worked or isinstance(error, _Gone):
+                        raise Refused(problem) from None
                     raise Unavailable(f"{problem} It was tried for {patience} s.") from None
+            else:
+                self._answered = True
+                return answer
             sleep(1)
 
     def listed(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
@@ -116,7 +129,7 @@ class Remote:
         def request(client: "Bucket") -> bytes:
             data = bytes(client.read_range(self._key, start, stop))
             if start < stop and not data and client.size(self._key) is None:
-                raise Refused(f"Can't read {self}: it is gone. Restore the file.")
+                raise _Gone("it is gone. Restore the file")
             return data
 
         return self._bucket.ask(self._key, request, patience)

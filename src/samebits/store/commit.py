@@ -121,12 +121,13 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         files = store.files(folder.name)
         if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
             return True
-        failed = MANIFEST not in files or PENDING in files
+        in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
+        failed = in_part or PENDING in files
         if retired is not None:
             return failed and not was_saved(store, state, folder)
         if not was_saved(store, state, folder):
             return failed
-        return MANIFEST not in files or (folder.step <= state.saved and has_newest())
+        return in_part or (folder.step <= state.saved and has_newest())
 
     def delete(folder: Folder) -> None:
         store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.

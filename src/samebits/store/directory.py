@@ -92,7 +92,7 @@ class Directory:
             os.link(hidden, path)
         except FileExistsError:
             # NFS reports this when it resends a request that had worked.
-            return hidden.stat().st_nlink == 2
+            return hidden.samefile(path)
         except OSError as error:
             if error.errno not in (errno.EPERM, errno.ENOTSUP, errno.ENOSYS):
                 raise

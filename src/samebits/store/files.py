@@ -16,9 +16,10 @@ from typing import Any, Literal, TypeAlias, TypeVar
 
 from numpy.typing import NDArray
 
-from samebits.errors import Damaged, Refused, Rejected, Unavailable
+from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
 from samebits.store.backend import Backend
 from samebits.store.directory import Directory
+from samebits.system.signals import interruptible
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
 Kind = Literal["read", "write", "list", "delete"]  # of request
@@ -31,13 +32,23 @@ _FIRST_PATIENCE = 3.0  # with a rejection, until the store has accepted a reques
 MAX_DOCUMENT_BYTES = 64 << 20
 THREADS = 8
 MOST_AHEAD = 96  # requests under way. More would only queue for the interpreter's lock.
-_PERMANENT = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP)
+_WRONG_PATH = (errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP)
+_DENIED = (errno.EACCES, errno.EPERM, errno.EROFS)
+_BAD_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+_NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
+_DESCRIPTION = ("specs", "log")  # A run has files in these for as long as it exists.
+_LASTING = (*_DESCRIPTION, "sources", "checkpoints", "weights")
+_MOST_WITNESSES = 4
+_BUCKETS = ("s3://", "az://")
 
 
 class Store:
     """Where a run lives. Calls block, are safe across threads, and retry for `patience` seconds.
 
     A bucket may be silent for `timeout` seconds. Set that before the first call.
+
+    No one answer makes a run's file missing or damaged. It must be given again, just after other
+    files have shown that the store is there.
     """
 
     timeout = TIMEOUT
@@ -45,7 +56,8 @@ class Store:
     def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
         self.url = url
         self.patience = patience
-        self._accepted: set[Kind] = set()  # those that have worked
+        # The kinds of request that have worked, and "run" once a run's files have been seen.
+        self._accepted: set[Kind | Literal["run"]] = set()
         if backend is not None:
             self.backend = backend
 
@@ -56,13 +68,19 @@ class Store:
     def known_to_work(self, patience: float) -> "Store":
         """This store for a process that starts after its host has used it. Rejections may pass."""
         store = copy.copy(self)
-        store.patience, store._accepted = patience, {"read", "write", "list"}
+        store.patience, store._accepted = patience, {"read", "write", "list", "run"}
+        return store
+
+    def with_patience(self, patience: float) -> "Store":
+        """This store, with its backend and all that is known of it."""
+        store = Store(self.url, patience, self.backend)
+        store.timeout, store._accepted = self.timeout, self._accepted
         return store
 
     @cached_property
     def backend(self) -> Backend:
         """Opened at first use, so that a process can hold a store and still fork."""
-        if not self.url.startswith(("s3://", "az://")):
+        if not self.url.startswith(_BUCKETS):
             return Directory(Path(self.url))
         try:
             from samebits.cloud.bucket import Bucket
@@ -111,18 +129,22 @@ class Store:
 
     def read(self, name: str, limit: int = MAX_DOCUMENT_BYTES) -> bytes | None:
         """The whole file, or None if there is none."""
-        data = self.retry("read", name, lambda: self.backend.read(name, limit + 1))
+        data = self._look("read", name, lambda: self.backend.read(name, limit + 1), None)
         if data is not None and len(data) > limit:
             raise Damaged(f"{self.path(name)} is over its limit of {limit:,} bytes.")
         return data
 
+    def appeared(self, name: str) -> bytes | None:
+        """`read` of a file that is likely not to exist yet, so that one miss is believed."""
+        return self.retry("read", name, lambda: self.backend.read(name, MAX_DOCUMENT_BYTES))
+
     def read_into(self, name: str, offset: int, parts: Sequence[Buffer]) -> int:
         """Fills `parts` in order from `offset`, until the file ends. Returns the bytes read."""
         views = [as_bytes(part) for part in parts]
-        return self.retry("read", name, lambda: self.backend.read_into(name, offset, views))
+        return self._look("read", name, lambda: self.backend.read_into(name, offset, views), 0)
 
     def size(self, name: str) -> int | None:
-        return self.retry("read", name, lambda: self.backend.size(name))
+        return self._look("read", name, lambda: self.backend.size(name), None)
 
     def delete(self, name: str) -> None:
         """Removes a file, or a folder and all in it, if it exists."""
@@ -133,11 +155,11 @@ class Store:
 
         MinIO lists what is left of an interrupted PUT as a folder with the file's name.
         """
-        return sorted(self.retry("list", folder, lambda: self.backend.list(folder, False)))
+        return sorted(self._look("list", folder, lambda: self.backend.list(folder, False), []))
 
     def list(self, folder: str) -> list[str]:
         """The names of the files and folders directly in `folder`, sorted."""
-        return sorted(self.retry("list", folder, lambda: self.backend.list(folder, True)))
+        return sorted(self._look("list", folder, lambda: self.backend.list(folder, True), []))
 
     def each(self, call: Callable[[Item], Result], items: Sequence[Item]) -> Sequence[Result]:
         """`call`, which makes small requests, on each item: several at a time in a bucket."""
@@ -173,25 +195,22 @@ class Store:
         while True:
             asked = time.monotonic()
             try:
-                result = attempt()
+                result = interruptible(attempt) if self.url.startswith(_BUCKETS) else attempt()
             except OSError as error:
                 began = min(began, time.monotonic())
                 deadline = began + self.patience
-                reason = error.strerror or error
-                problem = f"Can't {kind} {name} in the store {self.url}: {reason}."
-                if error.errno in _PERMANENT:
-                    raise Refused(f"{problem} It must be a directory that you can use.") from None
-                never_worked = isinstance(error, Rejected) and kind not in self._accepted
-                if never_worked and time.monotonic() >= min(deadline, began + _FIRST_PATIENCE):
-                    raise Refused(problem) from None
+                problem = f"Can't {kind} {name} in the store {self.url}: {error.strerror or error}."
+                first_deadline = min(deadline, began + _FIRST_PATIENCE)
+                if error.errno in _WRONG_PATH or (
+                    self._never_worked(kind, error) and time.monotonic() >= first_deadline
+                ):
+                    advice = " It must be a directory that you can use." if error.errno else ""
+                    raise Refused(problem + advice) from None
                 if isinstance(error, TimeoutError):  # An upload's comes after two time-outs.
                     silences += max(1, int((time.monotonic() - asked) / self.timeout))
                 last_try = deadline - self.timeout if silences > 1 else deadline
                 if time.monotonic() >= last_try:
-                    raise Unavailable(
-                        f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
-                        "once the store works and has space, run the same command again."
-                    ) from None
+                    raise self._verdict(kind, name, attempt, error, problem) from None
             else:
                 self._accepted.add(kind)
                 return result
@@ -199,6 +218,76 @@ class Store:
             jittered = pause * random.SystemRandom().uniform(0.5, 1.5)
             time.sleep(min(jittered, max(deadline - time.monotonic(), 0)))
             pause = min(2 * pause, 2.0)
+
+    def _never_worked(self, kind: Kind, error: OSError) -> bool:
+        if isinstance(error, NoBucket):
+            return not self._accepted
+        denied = isinstance(error, Rejected) or error.errno in _DENIED
+        return denied and kind not in self._accepted
+
+    def _verdict(
+        self, kind: Kind, name: str, attempt: Callable[[], object], error: OSError, problem: str
+    ) -> Exception:
+        """What a failure is that has outlasted all patience: the file's own, or the store's."""
+        if kind == "read" and error.errno in _BAD_MEDIUM and self._fails_alone(name, attempt):
+            return Damaged(f"{problem} Other files can be read, so this one is damaged.")
+        if kind == "read" and error.errno in _DENIED and self._fails_alone(name, attempt):
+            return Refused(f"{problem} Other files can be read, so check its owner and mode.")
+        return (Full if error.errno in _NO_SPACE else Unavailable)(
+            f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
+            "once the store works and has space, run the same command again."
+        )
+
+    def _fails_alone(self, name: str, attempt: Callable[[], object]) -> bool:
+        """Whether `attempt` fails once more, just after a file like this one has been read."""
+        try:
+            if not any(map(self._reads, self._witnesses(name))):
+                return False
+        except OSError:
+            return False
+        try:
+            attempt()
+        except OSError as error:
+            return error.errno in (*_BAD_MEDIUM, *_DENIED)
+        return False
+
+    def _witnesses(self, name: str) -> Sequence[str]:
+        """A checkpoint's file is compared with other checkpoints': they may have their own disk."""
+        top, suffix = name.partition("/")[0], os.path.splitext(name)[1]
+        if top not in _LASTING or (self.backend.remote and top != "checkpoints"):
+            return []
+        alike: list[str] = []
+        folders = sorted(self.backend.list(top, True)) if top == "checkpoints" else []
+        for folder in folders[-_MOST_WITNESSES:]:
+            files = (
+                f"{top}/{folder}/{file}" for file in self.backend.list(f"{top}/{folder}", False)
+            )
+            alike += [file for file in files if file.endswith(suffix) and file != name][:1]
+        specs = (f"specs/{file}" for file in self.backend.list("specs", False))
+        return alike or [file for file in (*specs, "log/000000/000000000.json") if file != name]
+
+    def _reads(self, name: str) -> bool:
+        try:
+            return self.backend.read_into(name, 0, [memoryview(bytearray(1))]) == 1
+        except OSError:
+            return False
+
+    def _look(self, kind: Kind, name: str, ask: Callable[[], Result], nothing: object) -> Result:
+        """`retry`. An empty mount point, or a server without its drive, finds `nothing` too."""
+        top = name.partition("/")[0]
+
+        def attempt() -> Result:
+            if (found := ask()) != nothing:
+                if top in _DESCRIPTION and kind == "read":
+                    self._accepted.add("run")
+                return found
+            if top not in _LASTING or "run" not in self._accepted:
+                return found
+            if not any(self.backend.list(folder, True) for folder in _DESCRIPTION):
+                raise OSError("The run's folder was restored, deleted or unmounted, and is empty")
+            return ask()
+
+        return self.retry(kind, name, attempt)
 
     def _settled(self, name: str) -> bytes | None:
         try:

@@ -81,7 +81,7 @@ class RunLog:
         """Reads and folds the entries that others have appended, and returns them."""
         new = []
         with _way_past(self.store):
-            while (data := self.store.read(entry_name(self.state.entries))) is not None:
+            while (data := self.store.appeared(entry_name(self.state.entries))) is not None:
                 record = parse(self.store, self.state.entries, data)
                 self._accept(record)
                 new.append(record.entry)
@@ -251,7 +251,7 @@ class RunLog:
         # A listing can be stale. If it has moved on, a writer is at work that we may never catch.
         following = self.state.entries
         if (
-            self.store.read(entry_name(following)) is not None
+            self.store.appeared(entry_name(following)) is not None
             and last_index(self.store) < following
         ):
             self.refresh()

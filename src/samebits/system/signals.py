@@ -4,12 +4,15 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import partial
+from typing import TypeVar
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 Handlers = Mapping[signal.Signals, Callable[[], None]]
+Result = TypeVar("Result")
 
 _LAST_JOB = ContextVar[int | None]("the process that ends with its job", default=None)
 
@@ -74,3 +77,21 @@ def stop_signals_blocked() -> Iterator[None]:
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def interruptible(call: Callable[[], Result]) -> Result:
+    """`call`, which waits in native code, where the main thread would run no signal's handler."""
+    if threading.current_thread() is not threading.main_thread():
+        return call()
+    result: Future[Result] = Future()
+
+    def run() -> None:
+        try:
+            result.set_result(call())
+        except BaseException as error:
+            result.set_exception(error)
+
+    thread = threading.Thread(target=run, daemon=True)
+    thread.start()
+    thread.join()
+    return result.result()

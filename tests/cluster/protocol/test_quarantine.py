@@ -265,12 +265,15 @@ def test_a_host_that_cannot_reach_the_store_holds_up_the_job_for_one_time_out():
 
 
 @seeds
-def test_a_leader_that_the_store_refuses_ends_alone(seed):
+def test_a_leader_that_the_store_refuses_waits_and_then_ends_alone(seed):
     world = training(3, seed)
     bad = world.leader
     bad.excused = True
     world.during(2, world.store_faults, [(bad.address, "denied")])
-    world.run(2 * TIMEOUT)
+    assert goes_on_undisturbed(world, 2 * TIMEOUT) and len(world.listening) == 3
+    world.during(1e9, world.store_faults, [(bad.address, "denied")])
+    world.run(5 * TIMEOUT)
+    assert bad.result.exit_code == 75
     assert len(world.listening) == 2 and goes_on_undisturbed(world, TIMEOUT)
 
 

@@ -167,7 +167,7 @@ class Host:
             },
         )
         blocks = sum(map(len, blocks_of(job.spec.graph).values()))
-        store = Store(launch.store.url, STORE_CLIENT_PATIENCE, launch.store.backend)
+        store = launch.store.with_patience(STORE_CLIENT_PATIENCE)
         self._store_client = StoreClient(store, setup.spec, sources=job.sources, blocks=blocks)
         self._agent = Agent(setup)
         self._tick()

@@ -43,15 +43,12 @@ def agree_on_secret(store: Store, given: bytes | None) -> bytes:
             raise OSError("It was written, but can't be read")
         return found
 
-    try:
-        found = store.retry("read", NAME, stored)
-    except Refused:
-        if os.path.exists(path := store.path(NAME)) and not os.access(path, os.R_OK):
-            raise Refused(
-                f"Only its owner can read {path}. To share the run between users, stop every "
-                "host, delete that file, and give every host the same --secret-file."
-            ) from None
-        raise
+    if os.path.exists(path := store.path(NAME)) and not os.access(path, os.R_OK):
+        raise Refused(
+            f"Only its owner can read {path}. To share the run between users, stop every "
+            "host, delete that file, and give every host the same --secret-file."
+        )
+    found = store.retry("read", NAME, stored)
     if given is None and found.startswith(_MADE):
         return found
     if given is not None and found == ours:
