@@ -5,6 +5,8 @@ import shutil
 import pytest
 
 import samebits
+from samebits.spec import Spec
+from samebits.store import RunLog
 from tests import needs
 from tests.frozen.mended_models import JOBS, STORED, steps_of
 
@@ -16,9 +18,17 @@ def name(request):
     return request.param
 
 
-def test_its_script_resumes_and_replays_it(tmp_path, name):
+def test_its_script_resumes_and_replays_it_though_a_new_run_differs(tmp_path, name):
     run = shutil.copytree(STORED / name, tmp_path / "run")
+    assert name == "padded" or JOBS[name]().graph != Spec.decode(RunLog.open(run).spec()).graph
     samebits.train(JOBS[name](), run, ranks=2)
     assert steps_of(run) == (STORED / f"{name}.txt").read_text()
     replayed = samebits.replay(run, job=JOBS[name](), ranks=1)
     assert (replayed.ok, replayed.equal) == (True, 4)
+
+
+def test_its_script_forks_it_and_then_trains_the_fork(tmp_path, name):
+    parent = shutil.copytree(STORED / name, tmp_path / "run")
+    samebits.fork(parent, JOBS[name](), tmp_path / "fork")
+    samebits.train_reference(JOBS[name](), tmp_path / "fork")
+    assert samebits.committed_steps(tmp_path / "fork")[-1].step == 4

@@ -1,5 +1,7 @@
 """A model whose forward pass counts or draws is refused, and nothing else changes a trace."""
 
+import copy
+import gc
 import itertools
 import random
 import threading
@@ -120,6 +122,10 @@ def test_what_changes_from_pass_to_pass_is_refused_before_it_shows(number, messa
         harness.trace(Model(number), BATCH)
 
 
+def test_a_copy_of_a_generator_draws_the_same_in_every_pass():
+    harness.trace(Model(lambda model: copy.copy(model.generators["noise"]).random()), BATCH)
+
+
 def test_a_clock_is_refused_by_its_graphs():
     class Timed(nn.Linear):
         def forward(self, batch):
@@ -165,3 +171,36 @@ def test_another_threads_draws_change_nothing(monkeypatch):
 
     monkeypatch.setattr(nn, "attention", attention)
     assert harness.trace(model, tokens) == alone
+
+
+def test_a_callback_of_the_collector_is_not_the_models():
+    gc.callbacks.append(count := lambda phase, info: in_a_global(None))
+    thresholds = gc.get_threshold()
+    gc.set_threshold(1)
+    try:
+        harness.trace(Model(lambda model: 0), BATCH)
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.callbacks.remove(count)
+
+
+def test_what_another_thread_counts_beside_a_models_settings_is_not_the_models():
+    model, ticked, done = Model(None), threading.Event(), threading.Event()
+
+    def tick():
+        while not done.wait(0.001):
+            model.notes["ticks"] = model.notes.get("ticks", 0) + 1
+            ticked.set()
+
+    def after_a_tick(model):
+        ticked.clear()
+        ticked.wait()
+        return model.notes["step"]
+
+    model.number, thread = after_a_tick, threading.Thread(target=tick)
+    thread.start()
+    try:
+        harness.trace(model, BATCH)
+    finally:
+        done.set()
+        thread.join()

@@ -39,9 +39,8 @@ _RETRACED = (
     "config out of the command, or in Python train samebits.stored_job(run, data)."
 )
 _RECAPTURED = (
-    "The module gives other operations than when the run began, and samebits, PyTorch or "
-    "transformers has changed since. The run goes on with its stored graph, and keeps its bits. "
-    "If you edited the module, fork the run."
+    "The model traces to other operations than when the run began, because of an upgrade. The run "
+    "goes on with its stored graph, and keeps its bits. A new run gets this release's fixes."
 )
 
 _OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
@@ -239,7 +238,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     had = log.spec_after(())
     resumed = job.resuming(had, log.sources)
     if resumed.seal().hash == had.hash:
-        if resumed.graph != job.graph and "captured_with" in job.sources and on_event:
+        if resumed.graph != job.graph and on_event:
             on_event(Notice(_RECAPTURED))
     elif later := spec_once_had(job, log):
         had, resumed = later, as_at_the_start(job.resuming(later, log.sources), log)

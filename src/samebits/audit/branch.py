@@ -142,6 +142,7 @@ def fork(
     amendments = state.amendments_before(checkpoint.step)
     old = source.spec_after(amendments)
     job, settings = jobs.resolve(job, overrides, partial(source.sources, amendments))
+    job = job.forking(old, source.sources(amendments))
     new = job.spec
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")

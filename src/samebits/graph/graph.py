@@ -27,6 +27,7 @@ from samebits.graph.nodes import (
 from samebits.graph.ops.base import Op, require
 
 LINEAR = ("linear", "row_linear")
+PRODUCTS = (*LINEAR, "matmul")
 
 
 class Graph(Data, frozen=True, dict=True):
@@ -80,8 +81,14 @@ class Graph(Data, frozen=True, dict=True):
 
     def linear_format(self, source: int) -> Format:
         """That of the linear layers that read node `source`, which share a product in backward."""
+        if source in self._unrounded_layers_read:
+            return Format.FP32
         precision = PRECISIONS[self.precision]
         return precision.output if source in self._output_layers_read else precision.linear
+
+    @cached_property
+    def _unrounded_layers_read(self) -> frozenset[int]:
+        return _read_unrounded(self.nodes)
 
     @cached_property
     def _output_layers_read(self) -> frozenset[int]:
@@ -216,6 +223,7 @@ class Graph(Data, frozen=True, dict=True):
         read = [i for node in self.nodes for i in node.inputs if self.types[i].parameter]
         require(len(set(read)) == len(read), "Two nodes share one use of a parameter.")
         for op, node, types, _ in self._operations():
+            require(node.op in PRODUCTS or not node.unrounded, "Only a product is unrounded.")
             for at, source in enumerate(node.inputs):
                 if at in op.constants(types) and self.nodes[source].op != "constant":
                     raise Refused(f"Input {at} of {node.op} must be a constant.")
@@ -230,6 +238,10 @@ def _weights(nodes: Sequence[Node]) -> Iterator[tuple[Op, int]]:
     for node in nodes:
         if (op := ops.OPS.get(node.op)) and op.weight is not None:
             yield op, node.inputs[op.weight]
+
+
+def _read_unrounded(nodes: Sequence[Node]) -> frozenset[int]:
+    return frozenset(node.inputs[0] for node in nodes if node.op in LINEAR and node.unrounded)
 
 
 def input_type(field: Field, batch: int) -> Type:
@@ -293,6 +305,9 @@ def stored_parameters(
     by_name = {info.name: info for info in declared}
     learning = {types[i].parameter for i in learning_nodes(nodes, types, loss)}
     matrices = {types[index].parameter for _, index in _weights(nodes)}
+    unrounded = _read_unrounded(nodes)
+    layers = (node for node in nodes if node.op in LINEAR and node.inputs[0] in unrounded)
+    matrices -= {types[node.inputs[1]].parameter for node in layers}
     stored = []
     # A metric that reads a parameter first must not change their order, which digests follow.
     in_order = [*(nodes[i] for i in needed_nodes(nodes, [loss])), *nodes]

@@ -39,11 +39,17 @@ class Metric(Data, frozen=True, omit_defaults=True):
 
     With a `floor` it holds the loss's weights. The loss is divided by their sum, or by the floor
     if that is more, and not by the count of targets.
+
+    With `over`, the sum is divided by that of the metric of that name, or by `least` if that is
+    more. With `adds_to`, the mean is added to that metric's. The log has neither such part.
     """
 
     name: str
     node: Annotated[int, Meta(ge=0)]
     floor: float | None = None
+    over: str = ""
+    least: float | None = None
+    adds_to: str = ""
 
 
 class Init(Data, frozen=True):
@@ -103,7 +109,10 @@ class Constant(Data, frozen=True):
 
 
 class Node(Data, frozen=True, omit_defaults=True):
-    """One operation on the results of earlier nodes. `layer` is the module that asked for it."""
+    """One operation on the results of earlier nodes. `layer` is the module that asked for it.
+
+    A product that is `unrounded` is in float32, whatever the run's precision.
+    """
 
     op: str
     inputs: tuple[int, ...] = ()
@@ -111,6 +120,7 @@ class Node(Data, frozen=True, omit_defaults=True):
     floats: tuple[float, ...] = ()
     name: str = ""
     layer: str = ""
+    unrounded: bool = False
 
     def label(self, index: int) -> str:
         """Names the node in collectives, so that ranks that disagree can say where."""

@@ -123,7 +123,7 @@ def _score(
     cut = len(rest) - len(graph.metrics)
     perplexity = float(elementary.exp(rest[0].mean)) if cut else None
     sums = metrics.add_by_name(zip(held_out.names(graph)[1:], rest[cut:], strict=True))
-    reported = {key: metrics.if_finite(total.mean) for key, total in sums.items()}
+    reported = {key: metrics.if_finite(x) for key, x in metrics.means(graph, sums, "").items()}
     mean = held_out.mean_loss(graph, loss, sums)
     return Score(mean, perplexity, loss.targets, rows, runner.trained.step, name, reported)
 

@@ -98,7 +98,7 @@ def results_of(
     sums = metrics.add_by_name(named)
     targets = metrics.divisor(graph, sums, sum(count for _, count in totals)) or 1
     results = {"loss": np.array(sum(float(loss) for loss, _ in totals) / targets)}
-    results |= {name: np.array(x.mean if x.targets else 0.0) for name, x in sums.items()}
+    results |= {name: np.nan_to_num(np.array(x)) for name, x in metrics.means(graph, sums).items()}
     if with_output and graph.output is not None:
         forward = Forward(graph, [graph.output], 1, Alone(), working)
         samples = [sample(forward.run(row)[0], at, count) for at, row in enumerate(each)]

@@ -1,6 +1,7 @@
 """Low-rank adapters (LoRA), added to a traced graph, so that they work for any model."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from fnmatch import fnmatchcase
@@ -12,12 +13,14 @@ from msgspec.structs import replace
 from samebits import nn
 from samebits.config import Count, Decay, Positive, Section
 from samebits.errors import Refused
-from samebits.graph import ops
-from samebits.graph.graph import LINEAR, Graph, needed_nodes, parameter_type, stored_parameters
+from samebits.graph.graph import LINEAR, Graph, needed_nodes, parameter_type
 from samebits.graph.nodes import Init, Node, ParameterInfo
 from samebits.nn.mending import mended
-from samebits.nn.tape import Tape
+from samebits.nn.rebuilding import rebuilt
+from samebits.nn.tape import Tape, current
 from samebits.nn.tensor import record
+
+_ZERO = Init("constant", 0.0)
 
 
 class LoRA(Section, frozen=True):
@@ -44,9 +47,16 @@ def factors(weight: str) -> tuple[str, str]:
 
 
 def adapted(graph: Graph) -> list[str]:
-    """The weights that have an adapter."""
-    names = {info.name for info in graph.parameters}
-    return [name for name in _linear_weights(graph) if factors(name)[0] in names]
+    """The weights that `with_adapters` gave an adapter. A model's own may have such names too."""
+    starts = {info.name: info.init for info in graph.parameters}
+    reads = {(node.name, node.layer) for node in graph.nodes if node.op == "parameter"}
+    found = []
+    for node in (node for node in graph.nodes if node.op in LINEAR):
+        down, up = factors(weight := graph.nodes[node.inputs[1]].name)
+        within = {(down, node.layer), (up, node.layer)} <= reads
+        if within and starts[down].kind == "uniform" and starts[up] == _ZERO:
+            found.append(weight)
+    return list(dict.fromkeys(found))
 
 
 @contextmanager
@@ -76,8 +86,11 @@ def chosen(
     # A metric that reads a weight gets the frozen one, and must not change what trains.
     trained = needed_nodes(graph.nodes, [graph.loss, graph.mask] if mended() else graph.results)
     nodes = [graph.nodes[index] for index in trained]
-    readers = [(node, graph.nodes[i]) for node in nodes for i in node.inputs]
-    tied = {read.name for node, read in readers if read.op == "parameter" and node.op not in LINEAR}
+    readers: dict[str, set[str]] = defaultdict(set)  # the operations that read each parameter
+    for node in nodes:
+        for source in node.inputs:
+            readers[graph.types[source].parameter].add(node.op)
+    tied = {name for name in linear if readers[name].difference(LINEAR)}
     if lora.layers:
         weights = _matching("layers", lora.layers, linear, other_names)
     else:
@@ -87,6 +100,11 @@ def chosen(
         if name in tied or name in full:
             why = "more than linear layers read it" if name in tied else "it is trained in full"
             raise Refused(f"lora.layers has {layer_of(name)}, but {why}. Leave it out.")
+        if len(readers[name]) > 1:
+            raise Refused(
+                f"{name} is the weight of both a ColumnLinear and a RowLinear, so no adapter fits "
+                "both. Name the other layers in lora.layers."
+            )
         if factors(name)[0] in every:
             raise Refused(f"{layer_of(name)} has an adapter already.")
     if not weights:
@@ -98,50 +116,27 @@ def with_adapters(
     graph: Graph, lora: LoRA, weights: Collection[str], full: Collection[str] = ()
 ) -> Graph:
     """`graph` with an adapter on each of `weights`. Of its own parameters, only `full` train."""
-    tape = Tape({})
-    tape.constants = {constant: index for index, constant in enumerate(graph.constants)}
-    tape.parameters = {
-        info.name: replace(info, trainable=info.name in full) for info in graph.parameters
-    }
-    moved: list[int] = []
     streams = (f"lora.{number}" for number in count())  # not by node, which a metric would shift
-    with tape.recording():
-        for node, kind in zip(graph.nodes, graph.types, strict=True):
-            node = replace(node, inputs=tuple(moved[i] for i in node.inputs))
-            if node.op == "parameter":
-                kind = parameter_type(tape.parameters[node.name])
-            elif node.op in ops.OPS:
-                kind = ops.infer(node, [tape.types[i] for i in node.inputs])
-            index = tape.append(node, kind)
-            if node.op in LINEAR and tape.types[node.inputs[1]].parameter in weights:
-                added = _adapter(tape, node, lora, next(streams))
-                index = (nn.Tensor(tape, index) + added).node(tape)
-            moved.append(index)
-    loss, declared = moved[graph.loss], tape.parameters.values()
-    return replace(
-        graph,
-        parameters=stored_parameters(
-            declared, tape.nodes, tape.types, loss, graph.grain, graph.precision
-        ),
-        constants=tuple(tape.constants),
-        nodes=tuple(tape.nodes),
-        loss=loss,
-        mask=moved[graph.mask],
-        output=None if graph.output is None else moved[graph.output],
-        metrics=tuple(replace(each, node=moved[each.node]) for each in graph.metrics),
-    )
+
+    def with_adapter(index: int, node: Node, result: nn.Tensor) -> nn.Tensor:
+        on = current()
+        if node.op in LINEAR and on.types[node.inputs[1]].parameter in weights:
+            return result + _adapter(on, node, lora, next(streams))
+        return result
+
+    parameters = [replace(info, trainable=info.name in full) for info in graph.parameters]
+    return rebuilt(graph, parameters, with_adapter)
 
 
 def _adapter(tape: Tape, layer: Node, lora: LoRA, stream: str) -> nn.Tensor:
     """The factor on the layer's split side is split like the layer, and the other is whole."""
     weight, by_rows = tape.parameters[tape.types[layer.inputs[1]].parameter], layer.op != "linear"
     inputs, outputs = weight.real_shape if by_rows else weight.real_shape[::-1]
-    tape.layer = layer.layer
 
     def factor(
         name: str, shape: tuple[int, int], split: bool, bound: float, padded: bool = False
     ) -> nn.Tensor:
-        init = nn.uniform(bound) if bound else Init("constant", 0.0)
+        init = nn.uniform(bound) if bound else _ZERO
         info = ParameterInfo(name, shape, shape[0], split, False, True, init, padded)
         tape.parameters[name] = info
         node = Node("parameter", name=name, layer=tape.layer)

@@ -10,6 +10,11 @@ _ONE_DIVISION = (
     "Losses with different masks or weights are means over different counts, and a step divides "
     "only once. Add their values, and make one nn.Loss(values, mask)."
 )
+_SHRINKS = (
+    "A term is added to a mean whose sum of weights is clamped. A step divides only once, so that "
+    "term would shrink in a batch whose weights add up to less. Clamp to 1e-6 or less, or if the "
+    "weights are a mask, make them bool."
+)
 
 
 class Loss(BatchMean):
@@ -94,26 +99,42 @@ class Loss(BatchMean):
 
 
 class WeightedLoss(Loss):
-    """The sum of `values` over the global batch, divided by that of `weights`, or by `least`."""
+    """The sum of `values` over the global batch, divided by that of `weights`, or by `least`.
 
-    def __init__(self, values: Tensor, mask: Tensor | None, weights: Tensor, least: float) -> None:
+    `may_bind` says that weights other than 0 can add up to under `least`.
+    """
+
+    flaw: str | None = None  # see `Trace`
+
+    def __init__(
+        self, values: Tensor, mask: Tensor | None, weights: Tensor, least: float, may_bind: bool
+    ) -> None:
         super().__init__(values, mask)
-        self.weights, self.least = weights.float(), least
+        self.weights, self.least, self._may_bind = weights.float(), least, may_bind
 
-    def _with(self, values: Tensor) -> Loss:
-        return WeightedLoss(values, self.mask, self.weights, self.least)
+    def _with(self, values: Tensor) -> "WeightedLoss":
+        return self._weighted(values, self.mask)
+
+    def _weighted(self, values: Tensor, mask: Tensor | None) -> "WeightedLoss":
+        loss = WeightedLoss(values, mask, self.weights, self.least, self._may_bind)
+        loss.flaw = self.flaw
+        return loss
 
     def __add__(self, other: "Loss | Operand") -> Loss:
         if isinstance(other, WeightedLoss):
             require(other.least == self.least and _same(self.weights, other.weights), _ONE_DIVISION)
-            term, mask = other.unmasked, other.mask
+            term, mask, flaw = other.unmasked, other.mask, other.flaw
         elif isinstance(other, Loss):
             raise Refused(_ONE_DIVISION)
         else:
             term, mask = self.weights * _scalar(other), self.mask
+            flaw = _SHRINKS if self._may_bind else None
         if term.shape == self.unmasked.shape and _same(mask, self.mask):
-            return self._with(self.unmasked + term)
-        return WeightedLoss(by_row(self.unmasked) + by_row(term), None, self.weights, self.least)
+            total = self._with(self.unmasked + term)
+        else:
+            total = self._weighted(by_row(self.unmasked) + by_row(term), None)
+        total.flaw = self.flaw or flaw
+        return total
 
     __radd__ = __add__
 

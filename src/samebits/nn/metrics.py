@@ -1,14 +1,20 @@
 """Named means that a model reports beside its loss."""
 
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
 from samebits.config import NAME_RULE, is_name
 from samebits.graph.nodes import Metric
 from samebits.graph.ops.base import require
 from samebits.nn import tape
 from samebits.nn.functional import constant, gather, stack, zeros_like
 from samebits.nn.loss import Loss, WeightedLoss, by_row
+from samebits.nn.mending import mended
 from samebits.nn.tensor import Operand, Tensor, as_tensor, record, where
 
 MOST_METRICS = 100
+_PART = "samebits."
 _LOGGED_ALREADY = ("loss", "grad_norm", "lr", "skipped", "tokens_seen")
 
 
@@ -21,15 +27,44 @@ def metric(name: str, values: Loss | Operand, mask: Operand | None = None) -> No
     require(name not in _LOGGED_ALREADY, f"The log has {name} already. Rename the metric.")
     on = tape.current()
     require(
-        len({name, *(each.name for each in on.metrics)}) <= MOST_METRICS,
+        len({name, *(x.name for x in on.metrics if not x.name.startswith(_PART))}) <= MOST_METRICS,
         f"The metric {name} is over the limit of {MOST_METRICS} names, which every step logs.",
     )
+    _record(name, values, mask)
+
+
+def metric_of_terms(name: str, terms: Sequence[Loss | Operand]) -> None:
+    """Log the sum of several means, each of which has its own mask or weights."""
+    on = tape.current()
+    metric(name, terms[0])
+    for term in terms[1:]:
+        _record(f"{_own_name(on)}.term", term, None)
+        on.metrics[-1] = replace(on.metrics[-1], adds_to=name)
+
+
+def _own_name(on: tape.Tape) -> str:
+    """For a total that only another metric reads."""
+    return f"{_PART}{len(on.metrics)}"
+
+
+def _record_weighted(name: str, mean: WeightedLoss) -> None:
+    on = tape.current()
+    if not mended():  # It was divided by a count: of weights of 1.
+        ones = record("index", gather(mean.weights), ints=(2,), name="a metric's mask")
+        pair = [by_row(gather(mean.values)), by_row(ones.float())]
+        on.metrics.append(Metric(name, stack(pair, 1).node(on)))
+        return
+    _record(weights := _own_name(on), mean.weights, None)
+    _record(name, mean.values, None)
+    on.metrics[-1] = replace(on.metrics[-1], over=weights, least=float(mean.least))
+
+
+def _record(name: str, values: Loss | Operand, mask: Operand | None) -> None:
+    on = tape.current()
     if isinstance(values, Loss):
         require(mask is None, f"The metric {name} is a mean already, so it takes no mask.")
-        if isinstance(values, WeightedLoss):  # A metric is divided by a count: of weights of 1.
-            ones = record("index", gather(values.weights), ints=(2,), name="a metric's mask")
-            pair = [by_row(gather(values.values)), by_row(ones.float())]
-            on.metrics.append(Metric(name, stack(pair, 1).node(on)))
+        if isinstance(values, WeightedLoss):
+            _record_weighted(name, values)
             return
         mask, values = values.mask, values.unmasked
     values = gather(as_tensor(values).float())

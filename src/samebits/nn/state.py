@@ -5,11 +5,13 @@ compared before and after a second pass. So a cache passes, and so does another 
 """
 
 import dis
+import gc
 import logging
 import os
 import random
 import re
 import sys
+import time
 import traceback
 import zlib
 from collections import deque
@@ -49,7 +51,9 @@ _TORCH_DRAWS = re.compile(
     r"(rand|randn|randint|randperm|random|normal|uniform|bernoulli|multinomial|poisson|"
     r"exponential|r?sample)(_|_like)?"
 )
+_SEEDING = (random.Random.seed.__code__, random.Random.setstate.__code__)
 _DEEPEST, _MOST_ITEMS, _MOST_VALUES = 8, 1000, 20_000  # of a container, and behind one name
+_LEAST_PAUSE = 0.1  # seconds, in which another thread's changes show
 _LARGEST_ARRAY = 1 << 26
 
 
@@ -68,7 +72,7 @@ class Watch:
     def __init__(self, parts: list[tuple[str, object]], any_growth: bool) -> None:
         self._parts, self._any_growth = parts, any_growth
         self._code: dict[CodeType, dict[str, Any]] = {}  # the user's, with its globals
-        self._unseeded = False
+        self._unseeded: set[object] = set()  # generators that the system has seeded
 
     @property
     def ran_users_code(self) -> bool:
@@ -80,19 +84,26 @@ class Watch:
             self._guess_code()
             yield
             return
-        sys.setprofile(self._notice)
-        try:
-            yield
-        finally:
-            sys.setprofile(None)
+        with without_collections():  # whose callbacks and finalizers would count as the model's
+            sys.setprofile(self._notice)
+            try:
+                yield
+            finally:
+                sys.setprofile(None)
 
     def _notice(self, frame: FrameType, event: str, called: object) -> None:
         if event == "call":
             self._note(frame.f_code, frame.f_globals)
-            if frame.f_code is random.Random.seed.__code__ and frame.f_locals["a"] is None:
-                self._unseeded |= not _importing(frame)
-        elif called is os.urandom:
-            self._unseeded |= not _importing(frame)
+            if (
+                frame.f_globals is vars(random)
+                and frame.f_code in _SEEDING
+                and not _importing(frame)
+            ):
+                self._unseeded.discard(generator := frame.f_locals["self"])
+                if frame.f_locals.get("a", "a state") is None:
+                    self._unseeded.add(generator)
+        elif called is os.urandom and not _importing(frame):
+            self._unseeded.add(called)
 
     def _note(self, code: CodeType, variables: dict[str, Any]) -> None:
         if not _is_library(variables.get("__name__")):
@@ -104,17 +115,33 @@ class Watch:
                 if isinstance(function, FunctionType):
                     self._note(function.__code__, function.__globals__)
 
-    def flaw(self, second_pass: Callable[[], object]) -> str | None:
-        """Why one pass can't stand for every step, if it can't."""
+    def flaw(self, another_pass: Callable[[], object]) -> str | None:
+        """Why one pass can't stand for every step, if it can't.
+
+        The model's own state changes in each pass, and never between them.
+        """
         if self._unseeded:
             return _DRAWN_ONCE.format("a generator without a seed")
-        before = self._state()
-        second_pass()
-        after = self._state()
-        for place, value in before.items():
-            if place in after and after[place].summary != value.summary:
+        if not (changed := self._changed_by(another_pass)):
+            return None
+        start = time.monotonic()
+        again = self._changed_by(another_pass)
+        pause = 2 * (time.monotonic() - start) + _LEAST_PAUSE
+        anyway = self._changed_by(partial(time.sleep, pause))
+        for place, value in changed.items():
+            if place in again and place not in anyway:
                 return (_DRAWN_ONCE if value.draws else _COUNTED_ONCE).format(value.name)
         return None
+
+    def _changed_by(self, action: Callable[[], object]) -> dict[str, _Value]:
+        before = self._state()
+        action()
+        after = self._state()
+        return {
+            place: value
+            for place, value in before.items()
+            if after.get(place, value).summary != value.summary
+        }
 
     def _state(self) -> dict[str, _Value]:
         names = {name for code in self._code for name in (code.co_name, *code.co_names)}
@@ -142,6 +169,17 @@ class Watch:
                     yield f"{number}:import {name}", name, sys.modules.get(name)
         if (torch := sys.modules.get("torch")) and any(map(_TORCH_DRAWS.fullmatch, names)):
             yield "torch", "torch", torch.default_generator
+
+
+@contextmanager
+def without_collections() -> Iterator[None]:
+    collecting = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if collecting:
+            gc.enable()
 
 
 def _importing(frame: FrameType) -> bool:

@@ -21,6 +21,7 @@ class Tape:
         self.parameters: dict[str, ParameterInfo] = {}
         self.constants: dict[Constant, int] = {}
         self.layer = ""
+        self.unrounded = False  # whether the products that are recorded now stay in float32
         self.output: int | None = None
         self.metrics: list[Metric] = []
         self.overwritten: dict[int, object] = {}  # what `+=` and its like changed, by id()

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from samebits.graph import ops
+from samebits.graph.graph import PRODUCTS
 from samebits.graph.nodes import DTYPES, Constant, Node, Type
 from samebits.graph.ops.base import require
 from samebits.nn import ambient, statistics, tape
@@ -416,7 +417,7 @@ def record(
         if x.type.split != split:
             x = x if x.type.split is None else record("gather", x)
             tensors[index] = x if split is None else record("split", x, ints=(split,))
-    node = Node(op, tuple(x.node(on) for x in tensors), *settings)
+    node = Node(op, tuple(x.node(on) for x in tensors), *settings, on.unrounded and op in PRODUCTS)
     result = Tensor(on, on.append(node, ops.infer(node, [on.types[i] for i in node.inputs])))
     detached = result.type.learns and op not in ("gather", "split") and not ambient.gradients_on()
     return record("detach", result) if detached else result

@@ -16,8 +16,10 @@ from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
 from samebits.nn.functional import constant, gather
 from samebits.nn.loss import Loss, WeightedLoss
+from samebits.nn.mending import mended
 from samebits.nn.metrics import metric
 from samebits.nn.modules import Module
+from samebits.nn.rebuilding import with_selecting_relus
 from samebits.nn.state import Watch
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor, where
@@ -94,7 +96,7 @@ def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], tra
     nodes = [replace(node, inputs=tuple(number[i] for i in node.inputs)) for node in nodes]
     grain = math.lcm(*degrees_of(nodes, types, train.max_tp))
     declared = tape.parameters.values()
-    return Graph(
+    graph = Graph(
         batch=train.batch,
         leaf_rows=train.leaf_rows,
         precision=train.precision,
@@ -110,6 +112,7 @@ def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], tra
         output=number[tape.output] if tape.output in for_loss else None,
         metrics=tuple(replace(each, node=number[each.node]) for each in tape.metrics),
     )
+    return with_selecting_relus(graph) if mended() else graph
 
 
 def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:
@@ -153,6 +156,7 @@ def _forward(model: Module, fields: Mapping[str, Field], rows: int) -> tuple[Tap
             require(not taken, f"The log has {_WEIGHTS} already. Rename the metric.")
             metric(_WEIGHTS, result.weights)
             tape.metrics[-1] = replace(tape.metrics[-1], floor=float(result.least))
+            tape.flaw = result.flaw
     return tape, loss, mask
 
 

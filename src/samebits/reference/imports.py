@@ -5,6 +5,7 @@ module's own mode, and the loss, the metrics and the output after `eval()`.
 """
 
 import copy
+import math
 from collections.abc import Mapping
 from functools import partial
 
@@ -15,6 +16,9 @@ from samebits import nn
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.arithmetic.tree import Span
+from samebits.data.dataset import Dataset, Rows
+from samebits.data.mixture import Joined
+from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
@@ -36,6 +40,7 @@ from samebits.system import machine
 
 # The relative difference of gradients and metrics that passes depends on the model's size.
 _SMALL_FLOPS, _SMALL_TOLERANCE, _LARGE_TOLERANCE = 1e9, 3e-3, 2e-2
+_MOST_MASK_VALUES = 1 << 24
 
 
 def require_as_in_pytorch(job: Job) -> None:
@@ -46,6 +51,8 @@ def require_as_in_pytorch(job: Job) -> None:
     batch = job.graph.batch
     with model.eager.as_captured():
         model.capture.require_any_batch(batch)
+        if job.draft.train.ramp:
+            _require_mean(job, model)
     with model.eager.as_captured(), using_threads(machine.core_count()):
         check = partial(_check, job, model, model.eager.set_weights(job.draft.train.precision))
         most = most_rows(job.graph)
@@ -57,7 +64,7 @@ def require_as_in_pytorch(job: Job) -> None:
                     raise
                 check(2)  # Code with squeeze(), say, may need more than one row.
     with model.eager.as_captured():
-        model.capture.require_one_mode()
+        model.eager.require_one_mode(model.capture)
     job.unchecked.model = None
 
 
@@ -67,12 +74,49 @@ def _require_masks_read(job: Job) -> None:
     if not {"inputs", "targets"} <= job.data.fields.keys() or not unread & {"mask", "documents"}:
         return
     name = "documents" if "documents" in unread else "mask"
-    rows = job.draft.order(job.data, Span(0, ROWS_SEARCHED))
-    if name == "documents" or not job.data.read(rows)["mask"].all():
+    every = filter(None, (job.data, job.held_out, *job.held_out_sets.values()))
+    if name == "documents" or any(map(_may_hide_targets, every)):
         raise Refused(
             f"The data has a field named {name}, but the module's loss doesn't read it. Take "
             f"`{name}` as an argument of forward and use it, or give data without it."
         )
+
+
+def _may_hide_targets(data: Dataset) -> bool:
+    """A mask that is too large to read counts as hiding some."""
+    if isinstance(data, Rows):
+        return _may_hide_targets(data.whole)
+    if isinstance(data, Joined):
+        return any(map(_may_hide_targets, data.sources.values()))
+    if isinstance(data, Tokens | InMemoryTokens | Zipf) and not data.masks:
+        return False
+    if len(data) * math.prod(data.fields["mask"].shape) > _MOST_MASK_VALUES:
+        return True
+    parts = np.array_split(np.arange(len(data)), len(data) // ROWS_SEARCHED + 1)
+    return not all(data.read(rows)["mask"].all() for rows in parts)
+
+
+def _require_mean(job: Job, model: Imported) -> None:
+    """A graph has the number of rows among its constants if a sum was scaled by it."""
+
+    def numbers(rows: int) -> list[Array]:
+        graph = _plain_graph(job, _resized(model, rows), rows)
+        return [graph.constants[x.ints[0]].array() for x in graph.nodes if x.op == "constant"]
+
+    small, large = numbers(job.graph.batch), numbers(2 * job.graph.batch)
+    # What keeps a sum of weights from being 0 is spread over the rows, and is too small to matter.
+    close = partial(np.allclose, atol=1e-6, equal_nan=True)
+    if [x.shape for x in small] != [x.shape for x in large] or not all(map(close, small, large)):
+        raise Refused(
+            "The module's loss or one of its metrics depends on the number of rows, as a sum "
+            "does, and train.ramp changes that number. Use a mean over the batch, or no ramp."
+        )
+
+
+def _resized(model: Imported, rows: int) -> Imported:
+    resized = copy.copy(model)
+    resized.read(rows)
+    return resized
 
 
 def _check(job: Job, model: Imported, weights: Mapping[str, Array], rows: int) -> None:
@@ -87,15 +131,8 @@ def _check(job: Job, model: Imported, weights: Mapping[str, Array], rows: int) -
     differs = partial(difference, tolerance, theirs)
     if (fault := differs(ours, theirs)) and rows < train.batch:
         # A sum over the batch is scaled for the job's batch, so it needs a graph for these rows.
-        resized = copy.copy(model)
-        resized.read(rows)
-        scaled = _in_samebits(_plain_graph(job, resized, rows), resized, weights, batch)
-        if train.ramp and not differs(scaled, theirs):
-            raise Refused(
-                "The module's loss or one of its metrics depends on the number of rows, as a sum "
-                "does, and train.ramp changes that number. Use a mean over the batch, or no ramp."
-            )
-        ours = ours if train.ramp else scaled
+        resized = _resized(model, rows)
+        ours = _in_samebits(_plain_graph(job, resized, rows), resized, weights, batch)
         fault = differs(ours, theirs)
     if fault and (fault := differs(ours, _in_pytorch(graph, model, batch, jitter=True))):
         advice = (

@@ -51,8 +51,8 @@ def names(graph: Graph) -> list[str]:
 
 
 def means(graph: Graph, sums: Mapping[str, Total]) -> Metrics:
-    found = {name: sums.get(name, Total()).mean for name in names(graph)}
-    found["loss"] = mean_loss(graph, sums.get("loss", Total()), sums)
+    found = {"loss": mean_loss(graph, sums.get("loss", Total()), sums)}
+    found |= metrics.means(graph, sums, prefix="")
     return {name: metrics.if_finite(mean) for name, mean in found.items()}
 
 

@@ -62,10 +62,28 @@ def divisor(graph: Graph, sums: Mapping[str, Total], targets: int, prefix: str =
     """What the summed loss is divided by: the count of targets, or the sum of its weights."""
     for each in graph.metrics:
         if each.floor is not None:
-            units = sums.get(prefix + each.name, Total()).units
-            total = math.nan if units is None else units / UNITS
-            return max(total, each.floor) if each.floor else total
+            return _weight(sums.get(prefix + each.name, Total()), each.floor)
     return targets
+
+
+def _weight(weights: Total, least: float | None) -> float:
+    total = math.nan if weights.units is None else weights.units / UNITS
+    return max(total, least) if least else total
+
+
+def means(graph: Graph, sums: Mapping[str, Total], prefix: str = "train/") -> dict[str, float]:
+    """The model's own metrics, by their names with the `prefix` that they have in `sums`."""
+    found: dict[str, float] = {}
+    weights = {each.over for each in graph.metrics}
+    for each in {each.name: each for each in graph.metrics if each.name not in weights}.values():
+        total = sums.get(prefix + each.name, Total())
+        mean = total.mean
+        if each.over:
+            mean = total.over(_weight(sums.get(prefix + each.over, Total()), each.least))
+        if each.adds_to:
+            mean = float(np.float32(found[prefix + each.adds_to] + mean))
+        found[prefix + (each.adds_to or each.name)] = mean
+    return found
 
 
 def layer_of(parameter: str) -> str:
@@ -91,13 +109,13 @@ def names(graph: Graph) -> list[str]:
 
 def of_step(graph: Graph, sums: Mapping[str, Total], targets: int) -> Metrics:
     """The whole batch's `sums` as the log has them."""
-    found: Metrics = {}
+    found = {name: if_finite(mean) for name, mean in means(graph, sums).items() if name in sums}
     for name in names(graph) if sums else ():
-        if name not in sums:
+        total, kind = sums.get(name), name.partition("/")[0]
+        if total is None or kind not in _NORMS:
             continue
-        total, kind = sums[name], name.partition("/")[0]
-        if kind not in _NORMS or total.units is None:
-            found[name] = if_finite(total.mean)
+        if total.units is None:
+            found[name] = None
         else:  # The gradient is of the mean loss, and is not clipped yet.
             by = abs(divisor(graph, sums, targets) or 1) if kind == "grad_norm" else 1
             found[name] = if_finite(float(np.float32(math.sqrt(total.units / UNITS) / by)))

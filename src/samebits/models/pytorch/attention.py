@@ -9,9 +9,19 @@ from typing import Any
 import numpy as np
 
 from samebits.arithmetic.floats import Array
-from samebits.models.pytorch.calls import ROWS, Call, behind, either_way, in_order, is_op, number
+from samebits.models.pytorch.calls import (
+    ROWS,
+    Call,
+    behind,
+    either_way,
+    in_order,
+    is_op,
+    number,
+    readers,
+)
 from samebits.models.pytorch.diagonals import all_of, elementwise, lower_triangle
 from samebits.models.pytorch.folding import geometric
+from samebits.nn.mending import mended
 
 _NEVER = -1e4  # A score that is lowered by this much gets no weight in float32.
 
@@ -146,7 +156,7 @@ def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, floa
             raise _Unfit
         scores = scores[0]
     turned = scores[1]
-    if len(turned.shape) != 4:
+    if len(turned.shape) != 4 or scores.unrounded:
         raise _Unfit
     if turned.op == "permute" and turned["dims"] == [0, 1, 3, 2]:
         keys = turned[0]
@@ -234,8 +244,14 @@ def _frequencies(
 
 def recognize(root: Call, buffers: list[Array]) -> None:
     """`buffers` are the module's own, among which its rotary frequencies may be."""
-    for call in in_order(root):
+    calls = in_order(root)
+    read_by = readers(calls)
+    for call in calls:
         fused = call.op == "scaled_dot_product_attention"
+        # The kernel would draw for itself, and the other readers again.
+        shared = call.op == "matmul" and call[0].op == "dropout" and len(read_by[call[0]]) > 1
+        if call.unrounded or (shared and mended()):
+            continue
         if (fused or call.op == "matmul") and len(call.shape) == 4 and call.batch == 0:
             mask = _Mask(call.shape[2])
             try:

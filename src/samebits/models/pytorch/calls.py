@@ -21,6 +21,13 @@ ONE_MODE = (
     "of self.training from forward, or call eval() before from_torch."
 )
 
+# What the import's own code raises on a use of an operation that it wasn't written for.
+UNFORESEEN = (ArithmeticError, AttributeError, LookupError, RuntimeError, TypeError, ValueError)
+
+
+def unforeseen(error: Exception) -> str:
+    return f"samebits doesn't handle it in this form ({error!r}). Write it in another way."
+
 
 @dataclass(eq=False, repr=False)
 class Call:
@@ -39,6 +46,7 @@ class Call:
     line: str = ""
     given: frozenset[str] = frozenset()  # the arguments that a rule must not ignore
     read: set[str] = field(default_factory=set)  # shared with its copies
+    unrounded: bool = False  # whether its products stay in float32, as where autocast is off
 
     def __getitem__(self, key: int | str) -> Any:
         name = list(self.args)[key] if isinstance(key, int) else key
@@ -55,6 +63,8 @@ class Call:
                 raise Refused(f"Its argument `{name}` is not supported.")
         except Refused as error:
             raise self.refusal(f"{where}{error}") from None
+        except UNFORESEEN as error:
+            raise self.refusal(f"{where}{unforeseen(error)}") from error
 
     @property
     def size(self) -> int:
@@ -127,6 +137,23 @@ def in_order(root: Call, after: int = -1) -> list[Call]:
             seen.add(source)
             stack.append((source, source.inputs()))
     return sorted(done, key=lambda call: call.number)
+
+
+def depending_on_parameters(calls: Sequence[Call]) -> set[Call]:
+    found: set[Call] = set()
+    for call in calls:
+        if call.op == "parameter" or not found.isdisjoint(call.inputs()):
+            found.add(call)
+    return found
+
+
+def with_gradient(root: Call) -> set[Call]:
+    """The calls that a gradient of `root` can reach."""
+    reached = {root}
+    for call in reversed(in_order(root)):
+        if call in reached and call.op != "detach" and call.dtype == "float32":
+            reached.update(call.inputs())
+    return reached
 
 
 def readers(calls: Sequence[Call]) -> dict[Call, list[Call]]:

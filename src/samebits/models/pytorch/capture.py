@@ -1,7 +1,6 @@
 """Runs torch.export on a module, for two sizes of batch, which shows what grows with the batch."""
 
 import contextlib
-import gc
 import inspect
 import linecache
 import math
@@ -26,6 +25,8 @@ from samebits.models.pytorch.calls import ONE_MODE, ROWS, Call
 from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.guards import HOOK, require_capturable
 from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
+from samebits.models.pytorch.rewriting import as_called
+from samebits.nn.state import without_collections
 
 _NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__, "<")
 # Whose functions have the backward that their forward implies.
@@ -174,6 +175,7 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
                     "detach, as in `x + (x.sign() - x).detach()`."
                 )
         with torch.fx.traceback.annotate({"line": current_line()}):
+            function = as_called(function, args, kwargs or {})
             if trusted:
                 return function(*args, **(kwargs or {}))
             return gradients.call(function, args, kwargs or {})
@@ -201,13 +203,12 @@ def _simpler(node: Any) -> Any:
 
 def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     batch = wrapped.tensors({k: np.zeros((rows, *f.shape), f.dtype) for k, f in fields.items()})
-    collecting = gc.isenabled()
-    gc.disable()  # Export makes many objects that all stay alive, so collecting only costs time.
     # Nothing reads PyTorch's own stack traces, which take a sixth of an export.
     traceless = torch.fx.config.do_not_emit_stack_traces
     torch.fx.config.do_not_emit_stack_traces = True
     try:
-        with torch.fx.traceback.preserve_node_meta():
+        # Export makes many objects that all stay alive, so collecting only costs time.
+        with without_collections(), torch.fx.traceback.preserve_node_meta():
             return torch.export.export(wrapped, (batch,), strict=False)
     except Refused:
         raise
@@ -221,8 +222,6 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
         ) from error
     finally:
         torch.fx.config.do_not_emit_stack_traces = traceless
-        if collecting:
-            gc.enable()
 
 
 def _follows(small: Any, large: Any, real: Any, rows: int) -> bool:
@@ -298,7 +297,8 @@ class Capture:
                 name = first_names[id(parameters[spec.target])]
                 self._sources.append(("parameter", {"name": name}))
             elif spec.target in held:
-                self._sources.append(("constant", {"value": steady(as_array(held[spec.target]))}))
+                value = steady(as_array(held[spec.target].to_dense()))
+                self._sources.append(("constant", {"value": value}))
             else:
                 self._sources.append(("input", {"name": next(names)}))
 
@@ -310,16 +310,16 @@ class Capture:
         names = [name.removeprefix("train/") for name in small.call_spec.out_spec.context[1:]]
         return loss, dict(zip(names, metrics, strict=True))
 
-    def require_one_mode(self) -> None:
-        """Refuses the user's own branch on `self.training`, which real rows might not show.
+    def require_one_mode(self, training: Container[Any]) -> None:
+        """Refuses the user's own branch on the mode, which real rows might not show.
 
-        It leaves those parts of the module in `eval()`.
+        `training` has the parts that were in that mode. It leaves the user's ones out of it.
         """
-        parts = [part for part in self._wrapped.module.modules() if _is_users(part)]
-        if not any(part.training for part in parts):
+        parts = list(self._wrapped.module.modules())
+        if not any(part in training and _is_users(part) for part in parts):
             return
         for part in parts:
-            part.training = False
+            part.training = part in training and not _is_users(part)
         programs = self._programs[0], _export(self._wrapped, self._fields, ROWS)
         for (step, line), (other, place) in zip_longest(*map(_steps, programs), fillvalue=("", "")):
             if step != other:

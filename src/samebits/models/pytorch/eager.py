@@ -18,7 +18,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call, sample
-from samebits.models.pytorch.capture import WithLoss, current_line
+from samebits.models.pytorch.capture import Capture, WithLoss, current_line
+from samebits.models.pytorch.rewriting import as_called
+from samebits.nn.mending import mended
 from samebits.nn.state import Watch
 from samebits.system import machine
 
@@ -73,7 +75,8 @@ class _Output(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        run, (loss, at) = partial(function, **(kwargs or {})), self._predicted
+        run = partial(as_called(function, args, kwargs or {}), **(kwargs or {}))
+        loss, at = self._predicted
         named = getattr(function, "__name__", "") in (loss.op, loss.op.removesuffix("_loss"))
         if named and len(args) > 1 and current_line() == loss.line:
             operands = list(args)
@@ -112,10 +115,36 @@ def _spilling(parameters: Iterable[Any]) -> Iterator[None]:
         yield
 
 
+class _Computing(TorchDispatchMode):  # type: ignore[misc]
+    """Notes whether any operation ran."""
+
+    happened = False
+
+    def __torch_dispatch__(
+        self, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        self.happened = True
+        return function(*args, **(kwargs or {}))
+
+
 @contextmanager
 def _without_callers_modes() -> Iterator[None]:
-    with torch.inference_mode(False), torch.enable_grad(), torch.autocast("cpu", enabled=False):
+    with (
+        torch.inference_mode(False),
+        torch.enable_grad(),
+        torch.autocast("cpu", enabled=False),
+        torch.compiler.set_stance("force_eager"),
+    ):
         yield
+
+
+def _has_own_modes(part: Any) -> bool:
+    methods = type(part).train, type(part).eval
+    return not all(each.__module__.startswith(("torch.", "transformers.")) for each in methods)
+
+
+def _set_attributes(part: Any, attributes: dict[str, Any]) -> None:
+    object.__setattr__(part, "__dict__", attributes)  # A compiled module would pass them on.
 
 
 def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
@@ -132,30 +161,58 @@ class Eager:
         self._trains = {p: p.requires_grad for p in wrapped.parameters()}
 
     @contextmanager
-    def as_captured(self) -> Iterator[None]:
-        """Whatever runs the module does so inside this, which undoes its changes."""
+    def _undoing_changes(self) -> Iterator[None]:
         parts = {part: vars(part) for part in self._parts}
         tensors = [(p, p.data, p.grad, p.requires_grad) for p in self._trains]
-        configs = (getattr(part, "config", None) for part in self._parts)
-        caching: list[Any] = [each for each in configs if getattr(each, "use_cache", None) is True]
         try:
-            for part, attributes in self._parts.items():
-                part.__dict__ = _copied(attributes)
-            for p, trains in self._trains.items():
-                p.grad, p.requires_grad = None, trains
-            for config in caching:  # A transformers model would fill a cache that nothing reads.
-                config.use_cache = False
-            with warnings.catch_warnings(action="ignore"), _without_callers_modes():
-                yield
-        finally:
-            for config in caching:
-                config.use_cache = True
             for part, attributes in parts.items():
-                part.__dict__ = attributes
+                _set_attributes(part, _copied(attributes))
+            yield
+        finally:
+            for part, attributes in parts.items():
+                _set_attributes(part, attributes)
             for p, data, gradient, trains in tensors:
                 p.grad = None
                 p.data = data
                 p.grad, p.requires_grad = gradient, trains
+
+    @contextmanager
+    def as_captured(self) -> Iterator[None]:
+        """Whatever runs the module does so inside this, which undoes its changes."""
+        with self._undoing_changes(), _without_callers_modes(), ExitStack() as undo:
+            undo.enter_context(warnings.catch_warnings(action="ignore"))
+            for part, attributes in self._parts.items():
+                _set_attributes(part, _copied(attributes))
+                config = getattr(part, "config", None)
+                if not mended() and getattr(config, "use_cache", None) is True:
+                    undo.callback(setattr, config, "use_cache", True)
+                    config.use_cache = False  # type: ignore[union-attr]
+            for p, trains in self._trains.items():
+                p.grad, p.requires_grad = None, trains
+            yield
+
+    @contextmanager
+    def _after_eval(self) -> Iterator[bool]:
+        """Gives whether `eval()` computed something, as it does to merge adapters into weights."""
+        module, training = self._wrapped.module, self._wrapped.module.training
+        with self._undoing_changes():
+            for p in {p for x in self._parts if _has_own_modes(x) for p in x.parameters()}:
+                p.data = p.data.clone()
+            try:
+                with _Computing() as computing:
+                    module.eval()
+                yield computing.happened
+            finally:
+                module.train(training)  # for what it changed outside the module's own attributes
+
+    def require_one_mode(self, capture: Capture) -> None:
+        """Other weights may make up for other operations, which only real rows can then show."""
+        training = {part for part in self._parts if part.training}
+        with self._after_eval() as computed:
+            if not computed:
+                capture.require_one_mode(training)
+                return
+        capture.require_one_mode(training)
 
     def set_weights(self, precision: str) -> dict[str, Array]:
         """Gives the module the weights for the comparison, and returns them."""
@@ -178,7 +235,8 @@ class Eager:
         """The results in the module's own mode. `take` gets each gradient before it is freed."""
 
         def pass_on(name: str, p: Any) -> None:
-            take(name, p.grad.to_dense().numpy())
+            if p.numel():
+                take(name, p.grad.to_dense().numpy())
             p.grad = None
 
         module = self._wrapped.module
@@ -206,18 +264,13 @@ class Eager:
         self, batch: Mapping[str, Array], predicted: tuple[Call, int] | None, jitter: bool
     ) -> dict[str, Array]:
         """The results after `eval()`, with a sample of an operand of a loss function."""
-        for part in self._parts:
-            part.training = False
         output = predicted and _Output(predicted)
-        try:
-            with torch.no_grad(), _Plain(False, self._ignored, jitter), output or nullcontext():
-                results = {k: np.array(x.item(), float) for k, x in self._results(batch).items()}
-            if output and len(output.found) == 1:  # Calls from one line can't be told apart.
-                results["output"] = output.found[0]
-            return results
-        finally:
-            for part, attributes in self._parts.items():
-                part.training = attributes["training"]
+        plain = _Plain(False, self._ignored, jitter)
+        with self._after_eval(), torch.no_grad(), plain, output or nullcontext():
+            results = {k: np.array(x.item(), float) for k, x in self._results(batch).items()}
+        if output and len(output.found) == 1:  # Calls from one line can't be told apart.
+            results["output"] = output.found[0]
+        return results
 
     def _results(self, batch: Mapping[str, Array]) -> dict[str, Any]:
         try:

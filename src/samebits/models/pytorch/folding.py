@@ -51,6 +51,13 @@ def _scatter(c: Call) -> Array:
     return out
 
 
+def _gather(c: Call) -> Array:
+    """PyTorch takes the start of the other axes, where NumPy would broadcast them."""
+    index, axis = c["index"], c["dim"] % len(c.shape)
+    start = (slice(None if at == axis else size) for at, size in enumerate(c.shape))
+    return np.take_along_axis(c[0][tuple(start)], index, axis)
+
+
 def _wide(function: Callable[..., Any]) -> Callable[[Call], Any]:
     return lambda c: function(np.asarray(c[0], np.float64))
 
@@ -117,7 +124,7 @@ _RULES: Mapping[str, Callable[[Call], Any]] = {
     "repeat": lambda c: np.tile(c[0], c[1]),
     "repeat_interleave": lambda c: np.repeat(c[0], c[1], c["dim"]),
     "index": lambda c: c[0][tuple(slice(None) if each is None else each for each in c[1])],
-    "gather": lambda c: np.take_along_axis(c[0], c["index"], c["dim"]),
+    "gather": _gather,
     "embedding": lambda c: c[0][c[1]],
     **dict.fromkeys(("tril", "triu"), _triangle),
     "where": lambda c: elementwise(np.where, c[0], c[1], c[2]),
@@ -196,7 +203,7 @@ def fold(root: Call) -> None:
             known = call.like(call.op, **{k: _known(v, call) for k, v in call.args.items()})
             with known.read_whole():
                 value = _RULES[call.op](known)
-        except (LookupError, Refused):
+        except (LookupError, Refused):  # The graph computes it, or refuses it.
             continue
         if value is not None:
             if np.asarray(value).dtype != (dtype := DTYPES[call.dtype]):

@@ -263,7 +263,7 @@ def _with_rows(s: Scope, x: Value) -> Value:
 def _reduction(s: Scope, c: Call) -> Value | BatchTotal:
     x, dims = s[c[0]], c["dim"]
     dims = [dims] if isinstance(dims, int) else dims or list(x.axes)
-    axes = [dim % len(x.shape) for dim in dims]
+    axes = [dim % len(x.shape) for dim in dims if x.shape]
     if x.batch in axes:
         require(c.op in ("sum", "mean") and c.size == 1, MIXES_ROWS)
         value, source = _with_rows(s, x), behind(c[0], "cast", "reshape")

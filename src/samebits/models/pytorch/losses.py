@@ -13,6 +13,7 @@ from samebits.nn.loss import WeightedLoss
 
 _NONE, _MEAN = 0, 1  # PyTorch's reductions; the other is the sum
 _TINY = 1e-6  # Added to a count, so little only keeps it from being 0.
+_SIGNS = {"add": (1, 1), "sub": (1, -1), "rsub": (-1, 1)}
 
 
 @dataclass(frozen=True)
@@ -148,7 +149,30 @@ def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
         divisor = divisor.reshape(values.shape)
         mask = divisor != 0
     divisor = divisor + weights.plus / divisor.numel() if weights.plus else divisor
-    return BatchTotal(WeightedLoss(values, mask, divisor, weights.least), factor)
+    whole = behind(weights.call, "cast", "reshape", "slice").dtype != "float32"
+    may_bind = weights.least > _TINY and not whole
+    return BatchTotal(WeightedLoss(values, mask, divisor, weights.least, may_bind), factor)
+
+
+def summands(x: Any, factor: float = 1.0) -> list[tuple[Any, float]]:
+    """The calls and numbers that a scalar is a sum of, each with its factor."""
+    if not isinstance(x, Call) or x.dtype != "float32" or x.size > 1:
+        return [(x, factor)]
+    if x.op in ("detach", "reshape"):
+        return summands(x[0], factor)
+    if x.op == "neg":
+        return summands(x[0], -factor)
+    if x.op in _SIGNS and x["alpha"] in (None, 1):
+        first, second = _SIGNS[x.op]
+        return summands(x[0], first * factor) + summands(x[1], second * factor)
+    if x.op in ("mul", "div") and (by := number(x[1])):
+        return summands(x[0], factor * by if x.op == "mul" else factor / by)
+    return [(x, factor)]
+
+
+def counts_some(mean: object) -> bool:
+    """Whether it is a mean under a mask or weights."""
+    return isinstance(mean, WeightedLoss) or (isinstance(mean, nn.Loss) and mean.mask is not None)
 
 
 def combined(call: Call, x: Any, y: Any) -> BatchTotal:

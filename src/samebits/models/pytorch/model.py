@@ -13,7 +13,15 @@ from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
 from samebits.models.arrays import FromArrays, Placed, SourceRows
 from samebits.models.pytorch import attention, losses, patterns, splits
-from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, in_order
+from samebits.models.pytorch.calls import (
+    MIXES_ROWS,
+    UNFORESEEN,
+    Call,
+    behind,
+    depending_on_parameters,
+    in_order,
+    unforeseen,
+)
 from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES
 from samebits.models.pytorch.folding import fold, numbers_rows
 from samebits.models.pytorch.layers import LAYERS
@@ -22,6 +30,8 @@ from samebits.models.pytorch.moves import MOVES
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.values import Value
 from samebits.nn import tape
+from samebits.nn.mending import mended
+from samebits.nn.metrics import metric_of_terms
 
 _RULES = {**MOVES, **LAYERS}
 _KNOWN = {*_RULES, *ELEMENTWISE, *LOSSES, "input", "parameter", "constant", "arange"}
@@ -47,7 +57,9 @@ def from_torch(
     lazy = any(map(torch.nn.parameter.is_lazy, module.parameters()))
     require(not lazy, "The module has lazy layers, with no weights yet. Call it once on a batch.")
     model = Imported(module, splits or {}, arguments or {})
-    return model, FromArrays(module.state_dict(), model.aliases)
+    tensors = module.state_dict()
+    dense = {name: x.to_dense() if torch.is_tensor(x) else x for name, x in tensors.items()}
+    return model, FromArrays(dense, model.aliases)
 
 
 class Imported(Placed):
@@ -82,7 +94,7 @@ class Imported(Placed):
         from samebits.models.pytorch.capture import Capture, WithLoss
         from samebits.models.pytorch.eager import Eager
 
-        self._rounds = precision != "fp32"
+        self._rounds = precision != "fp32" and mended()
         wrapped = WithLoss(self._module, fields, self._arguments)
         self.eager = Eager(wrapped)
         with self.eager.as_captured():
@@ -115,10 +127,18 @@ class Imported(Placed):
 
     def read(self, batch: int) -> None:
         """Takes the captured calls, for a batch of this size."""
+        try:
+            self._read(batch)
+        except UNFORESEEN as error:
+            name = type(self._module).__name__
+            raise Refused(f"Can't import {name}. {unforeseen(error)}") from error
+
+    def _read(self, batch: int) -> None:
         root, self._metrics = self.capture.calls(batch, {*_KNOWN, *patterns.PARTS})
         buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
         fold(root)
         patterns.recognize(root, self._metrics.values())
+        self._choose_unrounded([root, *self._metrics.values()])
         attention.recognize(root, buffers)
         splits.cut_fused(root)
         self._calls = in_order(root)
@@ -128,6 +148,16 @@ class Imported(Placed):
                 call.args["window"] = _unreached_window(self._module, call)
         self.splits = splits.choose(self._calls, self._wishes)
         self._declare()
+
+    def _choose_unrounded(self, roots: list[Call]) -> None:
+        """Also the products of data and constants alone, such as rotary angles.
+
+        transformers turns autocast off for those only if it is on, so an export doesn't show it.
+        """
+        for calls in map(in_order, roots):
+            learned = depending_on_parameters(calls)
+            for call in calls:
+                call.unrounded = self._rounds and (call.unrounded or call not in learned)
 
     @property
     def positions(self) -> int | None:
@@ -184,7 +214,7 @@ class Imported(Placed):
             raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
         loss = total.whole()
         for name, root in self._metrics.items():
-            nn.metric(name, self._metric(scope, name, root))
+            self._report(scope, name, root)
         on.output = output
         return loss
 
@@ -211,9 +241,18 @@ class Imported(Placed):
             self.predicted = call, at
         return tape.current().output
 
+    def _report(self, scope: Scope, name: str, root: Call) -> None:
+        """Means over different elements can't be added row by row, so the log adds them."""
+        fold(root)
+        terms = losses.summands(root) if mended() else [(root, 1.0)]
+        means = [self._metric(scope, name, x) if isinstance(x, Call) else x for x, _ in terms]
+        if len(terms) > 1 and any(map(losses.counts_some, means)):
+            metric_of_terms(name, [x * factor for x, (_, factor) in zip(means, terms, strict=True)])
+        else:
+            nn.metric(name, self._metric(scope, name, root))
+
     def _metric(self, scope: Scope, name: str, root: Call) -> Any:
         """It is translated after the whole loss, which is thus recorded as it is without it."""
-        fold(root)
         for call in in_order(root):
             if call in scope.made or call.op == "constant" or numbers_rows(call):
                 continue
@@ -235,6 +274,7 @@ class Imported(Placed):
 
     def _translated(self, scope: Scope, call: Call) -> Value | BatchTotal:
         axes = range(len(call.shape))
+        tape.current().unrounded = call.unrounded
         if call.op == "input":
             return Value.of(scope.batch[call["name"]], axes, call)
         if call.op == "parameter":
@@ -273,6 +313,8 @@ def _require_known(call: Call) -> None:
             "Its result is complex, or has a shape that depends on the data. Every shape must be "
             "known before the run: use torch.where or a mask."
         )
+    if not call.size and call.op != "constant":
+        raise call.refusal("Its result is empty. Leave out the code for a part of size 0.")
     if call.op.startswith(_RANDOM):
         raise call.refusal("Only dropout draws in a model. Put the noise in the dataset.")
     if call.op not in _KNOWN:

@@ -13,6 +13,7 @@ from samebits.models.pytorch.folding import numbers_rows, sliced
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.values import Value, common, spread
 from samebits.nn.indexing import checked_index
+from samebits.nn.mending import mended
 
 
 def _cut(x: nn.Tensor, axis: int, start: int, stop: int | None, step: int = 1) -> nn.Tensor:
@@ -142,7 +143,7 @@ def _gather(s: Scope, c: Call) -> Value:
     return Value.of(picked, order, c, max(x.outer, index.outer))
 
 
-def _index(s: Scope, c: Call) -> Value:
+def _index(s: Scope, c: Call, wraps: bool = True) -> Value:
     """x[i, :, j]. The batch's axis may be indexed only by `arange(batch)`."""
     x = s[c[0]]
     given = {axis: each for axis, each in enumerate(c[1]) if each is not None}
@@ -157,7 +158,7 @@ def _index(s: Scope, c: Call) -> Value:
             continue
         require(each.dtype == "int32", "Indexing with a mask is not supported. Use torch.where.")
         index = s[each].widened(rank).laid(range(rank))
-        if each.op != "constant" or (each["value"] < 0).any():
+        if wraps and (each.op != "constant" or (each["value"] < 0).any()):
             index = nn.where(index < 0, index + x.shape[axis], index)
         if flat is not None:
             index = flat * x.shape[axis] + checked_index("indexing", index, x.shape[axis])
@@ -173,13 +174,14 @@ def _index(s: Scope, c: Call) -> Value:
 
 
 def _index_select(s: Scope, c: Call) -> Value:
-    return _index(s, c.like("index", x=c[0], indices=[None] * (c["dim"] % len(c.shape)) + [c[2]]))
+    indices = [None] * (c["dim"] % len(c.shape)) + [c[2]]
+    return _index(s, c.like("index", x=c[0], indices=indices), wraps=not mended())
 
 
 def _embedding(s: Scope, c: Call) -> Value:
     require(not c["scale_grad_by_freq"], "scale_grad_by_freq would mix rows of the batch.")
     if c[0].op != "parameter":
-        return _index(s, c.like("index", x=c[0], indices=[c[1]]))
+        return _index(s, c.like("index", x=c[0], indices=[c[1]]), wraps=not mended())
     table, given = s.parameters[c[0]["name"]], s[c[1]]
     ids = given.laid(given.order)
     if s.tokens is None and ids.type.batch and ids.ndim == 2:

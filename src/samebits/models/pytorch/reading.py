@@ -11,14 +11,15 @@ import numpy as np
 
 from samebits.errors import Refused
 from samebits.graph.nodes import DType
-from samebits.models.pytorch.calls import ROWS, Call, in_order, resized
+from samebits.models.pytorch.calls import ROWS, UNFORESEEN, Call, in_order, resized, unforeseen
 from samebits.models.pytorch.folding import DTYPES, FOLDED
 
 _NAMES = {
     "reshape": "view reshape _unsafe_view view_as reshape_as unsqueeze squeeze flatten unflatten",
     "permute": "transpose swapaxes t numpy_T mT permute movedim",
     "expand": "expand expand_as broadcast_to",
-    "cast": "to _to_copy type_as clone contiguous alias lift_fresh_copy convert_element_type",
+    "cast": "to _to_copy type_as clone contiguous alias lift_fresh_copy convert_element_type "
+    "to_dense _to_dense",
     "split": "split split_with_sizes chunk unbind unsafe_split unsafe_chunk",
     "and": "__and__ __iand__ bitwise_and logical_and",
     "or": "__or__ __ior__ bitwise_or logical_or",
@@ -35,6 +36,7 @@ _NAMES = {
 _CANONICAL = {name: op for op, names in _NAMES.items() for name in names.split()}
 _FILLED = {"zeros": 0, "zero": 0, "empty": 0, "ones": 1, "full": None, "scalar_tensor": None}
 _READ = ("split", "narrow", "select", "copy", "fill", "broadcast_tensors")
+_VIEWS = ("reshape", "permute", "slice", "narrow", "select")
 _SIZED = ("arange", "slice", "narrow", "split")  # Their numbers follow from their shapes.
 _ARITHMETIC = ("cast", "add", "sub", "rsub", "mul", "neg", "pow", "square", "sum", "cumsum")
 # Arguments that only choose the result's shape, or where and how it is computed.
@@ -65,6 +67,7 @@ class Reader:
     """`simpler` gives a node that is not `known` as a graph of other operations, if it can."""
 
     def __init__(self, batch: int, known: Container[str], simpler: Callable[[Any], Any]) -> None:
+        self._unrounded = False
         self._batch, self._known, self._simpler = batch, known, simpler
         self._here = Call("", {}, (), "float32", None)
 
@@ -108,7 +111,10 @@ class Reader:
             if node.op == "get_attr":
                 held[node] = getattr(small, node.target), getattr(large, twin.target)
             elif node.op == "call_function":
-                held[node] = self._function(node, twin, given)
+                try:
+                    held[node] = self._function(node, twin, given)
+                except UNFORESEEN as error:
+                    raise self._here.like(_name(node)).refusal(unforeseen(error)) from error
         raise self._varying()
 
     def _varying(self) -> Refused:
@@ -123,6 +129,7 @@ class Reader:
         layer = re.sub(r"\.slice\(None, \w+, None\)(\._modules)?", "", layer)  # of a shared list
         line = node.meta.get("custom", {}).get("line") or self._here.line
         self._here = Call("", {}, (), "float32", None, self._here.number + 1, layer, line)
+        self._here.unrounded = self._unrounded
 
     def _function(self, node: Any, twin: Any, given: Callable[[Any, Any], Any]) -> Any:
         name = _name(node)
@@ -214,8 +221,14 @@ class Reader:
             return args[0][args[1]]
         if not name.startswith(("wrap_with_set_grad_enabled", "wrap_with_autocast")):
             return _Slot(self._here.like(name, inputs=self._values(args)))
-        at = 1 if "grad" in name else 4  # Where gradients are off, the graph has `detach` already.
-        return self._graph(args[at][0], args[at][1], args[at + 1 :])
+        if "grad" in name:  # Where gradients are off, the graph has `detach` already.
+            return self._graph(args[1][0], args[1][1], args[2:])
+        _device, dtype, enabled, _cache, body, *inputs = args
+        outer = self._unrounded
+        self._unrounded = not enabled or str(dtype) == "torch.float32"
+        results = self._graph(body[0], body[1], inputs)
+        self._unrounded = outer
+        return results
 
     def _for_the_batch(self, op: str, small: float, large: float) -> float:
         """A number that the module worked out from its batch's size, for the real batch."""
@@ -279,6 +292,8 @@ class Reader:
         if not isinstance(slot, _Slot) or out.op:
             return None
         x = self._current(slot)
+        if x.args.get("flaw") == "?" and op in _VIEWS:  # It is refused if the loss needs it.
+            return slot
         same = (x.shape, x.dtype, x.batch) == (out.shape, out.dtype, out.batch)
         if same and op in ("reshape", "cast", "expand", "slice", "narrow"):
             return slot if shared or op not in ("reshape", "cast") else _Slot(x)
@@ -294,6 +309,8 @@ class Reader:
         if op not in ("slice", "narrow", "select"):
             return None
         dim = args["dim"] % len(x.shape)
+        if any(isinstance(args.get(key), _Slot) for key in ("index", "start")):
+            raise out.like(op).refusal("Index with a number, or with a tensor that has an axis.")
         start = slice(args.get("index", args.get("start")), None).indices(x.shape[dim])[0]
         if op == "select":
             return self._selected(slot, dim, start, out)
@@ -308,6 +325,8 @@ class Reader:
         return self._viewed(part, out.like("reshape"))
 
     def _parts(self, name: str, slot: _Slot, dim: int, parts: list[Call]) -> list[_Slot]:
+        if slot.call.args.get("flaw") == "?":
+            return [slot] * len(parts)
         dim %= len(slot.call.shape)
         if name == "unbind":
             return [self._selected(slot, dim, index, part) for index, part in enumerate(parts)]
@@ -386,7 +405,7 @@ def _root(slot: _Slot) -> _Slot:
 
 
 def _shares_memory(a: Any, b: Any) -> bool:
-    tensors = all(hasattr(x, "untyped_storage") for x in (a, b))
+    tensors = all(str(getattr(x, "layout", "")) == "torch.strided" for x in (a, b))
     return tensors and a.untyped_storage()._cdata == b.untyped_storage()._cdata
 
 

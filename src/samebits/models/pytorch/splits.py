@@ -7,7 +7,8 @@ from fnmatch import fnmatchcase
 from typing import Literal, get_args
 
 from samebits.errors import Refused
-from samebits.models.pytorch.calls import Call, behind, in_order, readers, resized
+from samebits.models.pytorch.calls import Call, behind, in_order, readers, resized, with_gradient
+from samebits.nn.mending import mended
 
 Split = Literal["column", "row", "vocabulary", "whole"]
 _LEAST_DEGREE = 4  # A pair of layers whose width allows less would limit all the others.
@@ -20,7 +21,7 @@ def cut_fused(root: Call) -> None:
     Otherwise a rank's columns would be all queries or all keys, and it would need the others'.
     """
     calls = in_order(root)
-    read_by = readers(calls)
+    read_by, learning = readers(calls), with_gradient(root)
     for layer in calls:
         owned = [layer[key] for key in ("weight", "bias") if layer[key] is not None]
         if layer.op != "dense" or any(len(read_by[each]) > 1 for each in owned):
@@ -37,7 +38,9 @@ def cut_fused(root: Call) -> None:
         ends = [part["start"] + part.shape[axis] for part in parts]
         tiled = [part["start"] for part in parts] + [last.shape[axis]] == [0, *ends]
         sizes = (c.shape[at] * part.shape[axis] for c, at in chain for part in parts)
-        if tiled and not any(size % last.shape[axis] for size in sizes):
+        # A part without a gradient would be frozen, where PyTorch decays the whole weight.
+        alike = len({part in learning for part in parts}) == 1 or not mended()
+        if tiled and alike and not any(size % last.shape[axis] for size in sizes):
             for index, part in enumerate(parts):
                 _cut(part, index, chain)
 

@@ -9,7 +9,7 @@ from types import MappingProxyType
 import numpy as np
 
 from samebits.arithmetic.floats import F32, Array
-from samebits.arithmetic.precision import PRECISIONS
+from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.graph.graph import Graph
 from samebits.reference.plain import indexing, layers, operations
 from samebits.reference.plain.primitives import (
@@ -191,6 +191,8 @@ class Leaf:
         precision = PRECISIONS[graph.precision]
         if node.inputs:
             precision = replace(precision, linear=graph.linear_format(node.inputs[0]))
+        if node.unrounded:
+            precision = replace(precision, matmul=Format.FP32)
         return Context(node, shape, start, types, graph.grain, precision, seed, step)
 
     def _add_readers(self, index: int, terms: Sequence[Array | ColumnTerm]) -> Array:

@@ -22,7 +22,7 @@ def matmul(b: Builder, site: Site) -> Lowered:
     leading = b.shape(site.type)[:-2]
     x, y = (view.stretch((*leading, *view.shape[-2:])) for view in site.inputs)
 
-    format = b.precision.matmul
+    format = Format.FP32 if site.node.unrounded else b.precision.matmul
 
     def multiply(left: View, right: View) -> View:
         out = b.new((*left.shape[:-1], right.shape[-1]))
@@ -36,6 +36,7 @@ def matmul(b: Builder, site: Site) -> Lowered:
             len(site.types[1].shape) == 2
             and math.prod(leading) == b.leaves
             and site.type.split is None
+            and not site.node.unrounded
         ):
             return [dx, ProductTerm(dw, b.rows(x), b.rows(dy))]
         return [dx, dw]
