@@ -2,35 +2,44 @@
 
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 
 import numpy as np
 
 from samebits.config import Table
-from samebits.data import hub
 from samebits.errors import Refused
+from samebits.graph.graph import LINEAR
 from samebits.models import lora
 from samebits.models.peft import PREFIX
 from samebits.models.places import SourceRows
 from samebits.optim.optimizer import Floats
 from samebits.trained_model import naming
-from samebits.trained_model.combining import read_factors
+from samebits.trained_model.combining import combined, read_factors
 from samebits.trained_model.model import Trained
 
 
 def for_peft(
-    trained: Trained, places: dict[str, SourceRows]
+    trained: Trained, places: dict[str, SourceRows], new: Collection[str]
 ) -> tuple[dict[str, naming.LazyTensor], Table]:
-    """The tensors, and the keys of `adapter_config.json`. `places` are the base model's."""
+    """The tensors, and the keys of `adapter_config.json`. `places` are the base model's.
+
+    The `new` tensors, which the base lacks, are held whole, with any adapters merged into them.
+    """
     if (config := trained.lora) is None:
         raise Refused(
             f"{trained.name} was trained without [lora], so it has no adapter. Leave out --adapter."
         )
-    whole, infos = naming.tensors_at(trained, places), {i.name: i for i in trained.graph.parameters}
+    whole = naming.tensors_at(combined([trained]), places)
+    infos = {info.name: info for info in trained.graph.parameters}
     layers: dict[str, list[str]] = {}
     for weight in sorted(places.keys() & set(lora.adapted(trained.graph))):
-        layers.setdefault(places[weight].tensor, []).append(weight)
+        if places[weight].tensor not in new:
+            layers.setdefault(places[weight].tensor, []).append(weight)
+    if not layers:
+        raise Refused(
+            "Only layers that the base model lacks have adapters. Export the merged model."
+        )
     tensors, ranks, by_inputs = {}, {}, False
     for tensor, weights in layers.items():
         transposed = places[weights[0]].transposed != (weights[0] in trained.by_inputs)
@@ -42,8 +51,9 @@ def for_peft(
         starts = [places[weight].start for weight in weights]
         read = partial(_diagonal, trained, weights, starts, (outputs, rank))
         tensors[up] = naming.LazyTensor((outputs, rank), read)
-    changed = {part.tensor for name, part in places.items() if infos[name].trainable}
-    _require_untied(trained, [name for name in places if infos[name].trainable])
+    held = [name for name, part in places.items() if infos[name].trainable or part.tensor in new]
+    _require_untied(trained, held)
+    changed = {places[name].tensor for name in held}
     full = {lora.layer_of(name) for name in changed if not name.endswith(".bias")}
     if both := full & ranks.keys():
         raise Refused(
@@ -57,7 +67,7 @@ def for_peft(
         tensors[f"{PREFIX}{inner}.bias"] = whole[f"{layer}.bias"]
     fused = {re.escape(layer): rank for layer, rank in ranks.items() if rank != config.rank}
     keys = {"bias": "all"} if biases else {}
-    return tensors, keys | _base(trained.sources) | {
+    return tensors, keys | {
         "peft_type": "LORA",
         "r": config.rank,
         "lora_alpha": config.alpha,
@@ -68,15 +78,6 @@ def for_peft(
         "alpha_pattern": {key: config.alpha * (rank // config.rank) for key, rank in fused.items()},
         "fan_in_fan_out": by_inputs,
     }
-
-
-def _base(sources: Table) -> Table:
-    """The name and the commit of the weights that the adapters were trained on, if any."""
-    model = sources.get("adapter_base") or sources.get("model", {})
-    if "weights" in model or not (name := model.get("pretrained")):
-        return {"base_model_name_or_path": None}
-    commit = hub.pinned(name, model.get("revision"), model.get("commits", {}))
-    return {"base_model_name_or_path": name, "revision": commit}
 
 
 def _stacked(trained: Trained, weights: Sequence[str]) -> Floats:
@@ -92,6 +93,19 @@ def _diagonal(
         rows, rank = (up := read_factors(trained, weight)[1]).shape
         joined[start : start + rows, number * rank : (number + 1) * rank] = up
     return joined
+
+
+def require_called(trained: Trained, places: dict[str, SourceRows]) -> None:
+    """PEFT adapts a module's forward, so it misses a weight that any other code multiplies by."""
+    adapted, nodes = set(lora.adapted(trained.graph)), trained.graph.nodes
+    for node in (node for node in nodes if node.op in LINEAR):
+        weight = nodes[node.inputs[1]].name
+        if weight in adapted and places[weight].tensor != f"{node.layer}.weight":
+            raise Refused(
+                f"{places[weight].tensor} has an adapter, but is used by "
+                f"{node.layer or 'the model itself'}, where PEFT would ignore that. Export the "
+                "merged model, or train with other lora.layers."
+            )
 
 
 def _require_untied(trained: Trained, names: Sequence[str]) -> None:

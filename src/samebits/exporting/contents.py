@@ -10,8 +10,8 @@ import numpy as np
 
 from samebits.config import Table
 from samebits.errors import Refused
-from samebits.exporting import first_edition
-from samebits.exporting.adapter import for_peft
+from samebits.exporting.adapter import for_peft, require_called
+from samebits.exporting.base import lacking
 from samebits.models import LanguageModel
 from samebits.models.hf import tensors
 from samebits.models.places import SourceRows, published_places
@@ -78,12 +78,15 @@ def contents_of(
     if adapter:
         if len(checkpoints) > 1:
             raise Refused("A mean of adapters is no adapter. Average the merged model.")
-        named, config = for_peft(trained, places or naming.source_places(trained))
+        places = places or naming.source_places(trained)
+        if edition > 1 and trained.imported and trained.lora:
+            require_called(trained, places)
+        named, config = for_peft(trained, places, lacking(trained, places) if edition > 1 else ())
         return ExportContents(named, config=config | _task(trained, bool(found)))
     if found:
         return ExportContents(naming.tensors_at(trained, places), model=found[1])
     if trained.starting and edition == 1:
-        return ExportContents(first_edition.source_tensors(trained))
+        return ExportContents(naming.unmended_tensors(trained))
     if trained.imported:
         return ExportContents(
             naming.source_tensors(trained), config=trained.sources.get("transformers")

@@ -13,6 +13,7 @@ from samebits.data import hub
 from samebits.data.links import LinkOutside
 from samebits.data.tokenizer import TokenizerName
 from samebits.errors import Refused
+from samebits.exporting.base import base_keys
 from samebits.exporting.contents import EDITION, ExportContents, contents_of
 from samebits.exporting.destination import published_folder, require_free
 from samebits.exporting.provenance import Provenance, Step
@@ -118,7 +119,7 @@ def _files_beside(
         if beside and "".join(config.get("architectures") or ()).endswith("ForCausalLM"):
             config = config | {key: id for key, id in beside.ids.items() if id is not None}
     if config and adapter:
-        extras[folder.ADAPTER_CONFIG] = folder.encoded(config)
+        extras[folder.ADAPTER_CONFIG] = folder.encoded(config | base_keys(trained, notes))
     elif config:
         extras[folder.CONFIG] = folder.encoded(config | {"dtype": dtype, "torch_dtype": dtype})
     return contents, extras
@@ -173,8 +174,7 @@ def _describe(
     if isinstance(model, GPT2):
         ours = gpt2.write(model.config)
     else:
-        ours = llama.write(model.config, trained.seq, beside.model_type)
-        key = "max_position_embeddings"
-        ours[key] = max(ours[key], original.get(key) or 0)
+        published_positions = original.get("max_position_embeddings") or 0
+        ours = llama.write(model.config, trained.seq, beside.model_type, published_positions)
     # Left out, special tokens would get transformers' defaults, which belong to other tokenizers.
     return dict.fromkeys(SPECIAL_TOKENS) | beside.ids | ours, beside.files

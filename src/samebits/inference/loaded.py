@@ -17,7 +17,7 @@ from samebits.inference.weights import load_weights
 
 
 class LoadedModel(Runner):
-    """Holds the weights, and the programs that it last used, in this process.
+    """Holds the weights, the tokenizer and the programs that it last used, in this process.
 
     Its methods are the functions of the same names, and give the same bits.
     """
@@ -40,6 +40,7 @@ class LoadedModel(Runner):
         weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
         self._held: tuple[Mapping[str, Any], Programs] | None = weights, Programs()
         self._busy = False
+        self.read_tokenizer()
 
     def arrange(self, graph: Graph, tasks: int) -> Arrangement:
         return self._layout

@@ -56,6 +56,7 @@ class Trained:
     spec: str = ""  # the hash of a run's spec
     digest: str = ""  # of its checkpoint
     lora: models.LoRA | None = None
+    forked: bool = False  # Its frozen weights are then its parent's, not its starting weights.
 
     @staticmethod
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -84,6 +85,7 @@ class Trained:
             memo=StoreMemo(log.store, read_only=True),
             spec=spec.hash,
             digest=checkpoint.digest,
+            forked=log.state.first_step > 0,
         )
 
     @staticmethod

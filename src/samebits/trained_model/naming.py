@@ -19,6 +19,7 @@ from samebits.models.hf.folder import ADAPTER_CONFIG
 from samebits.models.hf.tensors import transposed
 from samebits.models.peft import FromAdapter
 from samebits.models.places import HEAD, SourceRows, published_places
+from samebits.nn.mending import mended
 from samebits.store.records import has_log
 from samebits.trained_model.combining import combined
 from samebits.trained_model.model import Trained
@@ -54,7 +55,7 @@ def tensors_at(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, 
 
 def source_places(trained: Trained) -> dict[str, SourceRows]:
     """Where its source had each parameter. By default, a linear layer is [outputs, inputs]."""
-    by_inputs = trained.named_by_inputs
+    by_inputs = trained.named_by_inputs if mended() else trained.by_inputs
     own = {name: SourceRows(name, name in by_inputs) for name in trained.base_parameters}
     if not trained.starting:
         published = "pretrained" in trained.sources.get("model", {})
@@ -86,6 +87,19 @@ def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
     for name, each in tensors_at(trained, places).items():
         found[name] = each._replace(shape=()) if index.shapes.get(name) == () else each
     return found
+
+
+def unmended_tensors(trained: Trained) -> dict[str, LazyTensor]:
+    """`source_tensors` of a run that began from arrays, as releases up to 0.3.0 gave them.
+
+    Their exports are checked against these, and their runs that began from such a run resume.
+    """
+    assert trained.starting is not None
+    index, rest = trained.starting.index, trained.starting.rest
+    own = {name: SourceRows(name, name in trained.by_inputs) for name in trained.base_parameters}
+    found = {name: LazyTensor(e.shape, partial(rest, name)) for name, e in index.rest.items()}
+    found |= tensors_at(trained, {name: index.places.get(name, own[name]) for name in own})
+    return {name: x._replace(shape=index.shapes.get(name, x.shape)) for name, x in found.items()}
 
 
 def _tied(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, dict[str, SourceRows]]:
@@ -132,8 +146,7 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
 
 def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:
     trained = combined([trained])
-    arrays = {
-        name: each.read().reshape(each.shape) for name, each in source_tensors(trained).items()
-    }
+    tensors = source_tensors if mended() or not trained.starting else unmended_tensors
+    arrays = {name: each.read().reshape(each.shape) for name, each in tensors(trained).items()}
     aliases = trained.starting.index.aliases if trained.starting else {}
     return arrays | {name: arrays[first] for name, first in aliases.items() if first in arrays}

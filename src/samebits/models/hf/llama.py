@@ -173,7 +173,12 @@ def family_of(config: LlamaConfig, published: str | None) -> str:
         return "qwen2"
     if config.window and config.layers_without_window:
         return "smollm3"
-    return "mistral" if config.window or published == "mistral" else "llama"
+    return "llama" if _suits_llama(config) and published != "mistral" else "mistral"
+
+
+def _suits_llama(config: LlamaConfig) -> bool:
+    """transformers' Llama has no window, and a width that is a multiple of its heads."""
+    return not config.window and config.dim % config.heads == 0
 
 
 def _write_layers(config: LlamaConfig, model_type: str) -> Table:
@@ -189,17 +194,22 @@ def _write_layers(config: LlamaConfig, model_type: str) -> Table:
     return keys
 
 
-def write(config: LlamaConfig, seq: int, model_type: str) -> Table:
-    """The `config.json` for one of our models, in the form that transformers 4 and 5 both read."""
-    if model_type == "llama" and config.window:  # in place of a qwen2, for its tokenizer's sake
-        model_type = "smollm3"
-    scaling, positions = None, seq
+def write(config: LlamaConfig, seq: int, model_type: str, published: int = 0) -> Table:
+    """The `config.json` for one of our models, in the form that transformers 4 and 5 both read.
+
+    `published` is the context length of the model that it began as.
+    """
+    if model_type == "llama" and not _suits_llama(config):
+        model_type = "smollm3"  # in place of a qwen2, for its tokenizer's sake
+    scaling, positions = None, max(seq, published)
     for kind, (key, _) in _SCALINGS.items():
         if section := getattr(config, key):
             values = msgspec.structs.asdict(section).items()
             scaling = {_RENAMED.get(name, name): x for name, x in values if x is not None}
             scaling["rope_type"] = kind
-            positions = max(seq, int(section.factor * section.original_positions))
+            # Llama 3's factor is no ratio of lengths. YaRN's is, and transformers 4 relies on it.
+            if kind == "yarn" or published <= section.original_positions:
+                positions = max(positions, int(section.factor * section.original_positions))
     return {
         "architectures": [f"{FAMILIES[model_type]}ForCausalLM"],
         "model_type": model_type,

@@ -93,6 +93,8 @@ def _checked_files(folder: Path) -> Iterator[Path]:
     keys = hub.read_json(folder / CONFIG)
     if quantization := keys.get("quantization_config"):
         raise Refused(QUANTIZED.format(f"{folder / CONFIG} has {quantization!s:.60}"))
+    if (named := keys.get("transformers_weights")) not in (None, WEIGHTS, INDEX):
+        raise Refused(f"{folder / CONFIG} names {named} as the weights. Only {WEIGHTS} is read.")
     _require_no_kernels(keys, folder / CONFIG)
     files = weight_files(folder)
     for file in files:

@@ -1,0 +1,101 @@
+"""The published model that a run's adapters were trained on, and what that model lacks."""
+
+import re
+from collections.abc import Mapping
+from pathlib import Path
+
+import numpy as np
+
+from samebits import models
+from samebits.config import Table
+from samebits.data import hub
+from samebits.errors import Refused
+from samebits.models.architecture import table_of
+from samebits.models.hf.folder import CONFIG
+from samebits.models.hf.load import Folder
+from samebits.models.places import SourceRows
+from samebits.models.pytorch.published import drawn
+from samebits.models.table import build
+from samebits.trained_model.model import Trained
+
+# Keys of `[model]` with which a model still computes, in inference, what its base does with the
+# layers that an adapter holds.
+_SAME_BASE = re.compile(
+    r"pretrained|revision|commits|ignore|fresh|beside|splits|vocab|init_std|initializer_range"
+    r"|num_labels|id2label|label2id|problem_type|use_cache|\w*(drop|implementation)\w*"
+)
+_COMPARED = 8  # values, by which a matrix is known for one that was drawn
+
+
+def base_keys(trained: Trained, notes: list[str]) -> Table:
+    """The name and commit of the base for `adapter_config.json`, if it is a published model."""
+    origin, unnamed = _origin(trained), {"base_model_name_or_path": None}
+    if "weights" in origin or not (name := origin.get("pretrained")):
+        return unnamed
+    commit = hub.pinned(name, origin.get("revision"), origin.get("commits", {}))
+    if changed := _changed_settings(trained, origin, commit):
+        settings = ", ".join(f"{key} = {value!r}" for key, value in changed.items())
+        notes.append(f"The adapter names no base. It is for {name} with {settings}.")
+        return unnamed
+    if trained.forked and (doubt := _other_weights(trained, origin)):
+        notes.append(f"The adapter names no base. The run is a fork, and {doubt}")
+        return unnamed
+    return {"base_model_name_or_path": name, "revision": commit}
+
+
+def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
+    """The tensors that the base hasn't, or has with fewer rows. They may be frozen all the same."""
+    origin = _origin(trained)
+    found = {places[name].tensor for name in origin.get("fresh", ()) if name in places}
+    deviation = trained.sources.get("transformers", {}).get("initializer_range", 0.02)
+    for info in trained.graph.parameters:
+        if info.name not in places or len(info.shape) != 2:
+            continue
+        place = places[info.name]
+        if info.rows == origin.get("vocab") and info.padded:
+            found.add(place.tensor)
+        elif trained.imported and trained.starting and not place.start:
+            rows = trained.starting.read(info.name, 0, min(info.rows, _COMPARED))
+            first = (rows.T if place.transposed else rows)[0, :_COMPARED]
+            if np.array_equal(first, drawn(place.tensor, len(first), deviation)):
+                found.add(place.tensor)
+    return found
+
+
+def _origin(trained: Trained) -> Table:
+    return dict(trained.sources.get("adapter_base") or trained.sources.get("model", {}))
+
+
+def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Table:
+    """Those of the run that differ from the base's. If the base is gone, all that were set."""
+    ours, theirs = origin, {}
+    try:
+        if found := trained.trained_architecture():
+            folder = Folder(origin["pretrained"], commit)
+            theirs = table_of(build(folder.table(origin.get("ignore", ()))))
+            ours = table_of(found[1])
+        elif not all(map(_SAME_BASE.fullmatch, origin)):
+            theirs = hub.read_json(hub.fetch(origin["pretrained"], [CONFIG], commit) / CONFIG)
+    except Refused:
+        pass
+    return {
+        key: value
+        for key, value in ours.items()
+        if not _SAME_BASE.fullmatch(key) and value != theirs.get(key)
+    }
+
+
+def _other_weights(trained: Trained, origin: Table) -> str | None:
+    """A fork has its parent's frozen weights, whichever starting weights its own job named."""
+    try:
+        weights = trained.starting or models.from_table(origin, Path())[1]
+        weights = weights and weights.fitted(trained.graph.parameters)
+        own = set(trained.base_parameters)
+        for info in trained.graph.parameters:
+            if weights and info.name in own and info.name in weights and not info.trainable:
+                ours, theirs = (x.read(info.name, 0, info.rows) for x in (trained.weights, weights))
+                if not np.array_equal(ours, theirs, equal_nan=True):
+                    return f"its frozen {info.name} is not that of {origin['pretrained']}."
+    except Refused as refusal:
+        return f"its frozen weights can't be compared with the base's. {refusal}"
+    return None

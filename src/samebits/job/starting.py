@@ -1,0 +1,53 @@
+"""What a job takes from its starting weights, and what its run records for reading them back."""
+
+from collections.abc import Mapping
+from os import PathLike, fspath
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from samebits import models, nn
+from samebits.config import Table
+from samebits.errors import Refused
+from samebits.models.architecture import built_in_parts, table_of
+from samebits.models.arrays import FromArrays
+from samebits.models.hf.load import PublishedWeights
+from samebits.models.several import from_each_source
+from samebits.nn.mending import mended
+from samebits.trained_model.naming import starting_arrays
+
+Given = models.Weights | Mapping[str, Any] | str | PathLike[str]
+
+
+def as_weights(given: Given | None, model: nn.Module) -> models.Weights | None:
+    if given is None:
+        return None
+    if isinstance(given, str | PathLike):
+        return starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))[0]
+    if isinstance(given, Mapping):
+        return FromArrays(given)
+    if not hasattr(given, "fitted"):
+        raise Refused(
+            "weights come from samebits.pretrained or from_torch, or are a dict of arrays or "
+            f"a path, not a {type(given).__name__}."
+        )
+    return from_each_source(model, given) if mended() else given
+
+
+def flaw_of(weights: models.Weights | None) -> str | None:
+    """Why no new run may start from these."""
+    if isinstance(weights, FromArrays | PublishedWeights):
+        return weights.flaw or weights.ambiguity
+    return None
+
+
+def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Table:
+    """The keys of a run's sources by which `state_dict` and `export` name its tensors."""
+    parts = [{"prefix": prefix, "model": table_of(part)} for prefix, part in built_in_parts(model)]
+    keys = {
+        "architecture": parts[0] if parts and models.to_table(model) is None else None,
+        "other_architectures": parts[1:],
+        "tied": msgspec.to_builtins(weights.tied) if isinstance(weights, FromArrays) else None,
+    }
+    return {key: value for key, value in keys.items() if value}
