@@ -71,14 +71,19 @@ def instruction_set() -> str:
     return _Choice.isa
 
 
+def require_usable(isa: str | None, threads: int) -> None:
+    usable = instruction_sets()
+    if isa and isa not in (*usable, ORACLE):
+        raise Refused(f"This processor can't run {isa!r} kernels. It can run: {', '.join(usable)}.")
+    if not 1 <= threads <= MAX_THREADS:
+        raise Refused(f"A rank can use 1 to {MAX_THREADS} threads, not {threads}.")
+
+
 def configure(isa: str | None = None, threads: int = 1) -> None:
     """Chooses for this process. A forked child keeps the instruction set, with one thread."""
     usable = instruction_sets()
     isa = isa or usable[0]
-    if isa not in (*usable, ORACLE):
-        raise Refused(f"This processor can't run {isa!r} kernels. It can run: {', '.join(usable)}.")
-    if not 1 <= threads <= MAX_THREADS:
-        raise Refused(f"A rank can use 1 to {MAX_THREADS} threads, not {threads}.")
+    require_usable(isa, threads)
     _Choice.isa, _Choice.threads = isa, threads
     _native.configure(
         _native.instruction_sets().index(usable[0] if isa == ORACLE else isa), threads

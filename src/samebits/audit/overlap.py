@@ -15,15 +15,20 @@ from samebits.config import Table
 from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.errors import Refused
 from samebits.job import Job
+from samebits.job.batches import BATCHES
 from samebits.spec import Spec
 
 _KEY = "trained_before"  # in a fork's sources
 
 
 def with_samples(job: Job) -> Table:
-    """The sources to record, by which `job`'s files are known wherever they are later."""
+    """The sources to record, by which `job`'s files are known wherever they are later.
+
+    They also say which batches an amendment may set, when the model's code is no longer at hand.
+    """
     files = [file for corpus in _corpora(job.spec, job.sources) for file in corpus.files]
-    return job.sources | {"samples": samples_of(files)}
+    batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
+    return job.sources | batches | {"samples": samples_of(files)}
 
 
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:

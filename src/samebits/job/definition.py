@@ -25,6 +25,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.job import recapture
+from samebits.job.batches import OtherBatches
 from samebits.job.comparison import ROWS_SEARCHED, most_rows, rows_with_a_target
 from samebits.job.earlier import Earlier
 from samebits.models.architecture import built_in_part, table_of
@@ -71,6 +72,7 @@ class Job:
     outdated: str | None = None
     _frozen_graph: Graph | None = None  # of a stored run, in which LoRA left new tokens frozen
     _earlier: "Earlier[Job] | None" = None
+    other_batches: OtherBatches | None = None
 
     def __init__(
         self,
@@ -101,12 +103,14 @@ class Job:
         again = partial(
             Job, data=self.data, train=train, optimizer=optimizer, weights=weights, lora=lora
         )
-        with thawed(() if lora is None else _parameters_of(model)) as frozen:
+        as_traced = partial(thawed, () if lora is None else list(_parameters_of(model)))
+        with as_traced() as frozen:
             captured = {}
             if isinstance(model, Imported):
                 captured = model.prepare(self.data.fields, train.batch, train.precision)
             graph, flaw = trace_with_flaw(model, self.data.fields, train)
         self._earlier = Earlier(again, model, frozen)
+        self.other_batches = OtherBatches(model, self.data.fields, train, graph, as_traced)
         weights = weights and weights.meant_for(model)
         sources = sources or ({"model": weights.origin} if weights else {})
         self.sources: dict[str, Any] = sources | captured | {"edition": _SOURCES_EDITION}

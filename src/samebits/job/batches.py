@@ -1,0 +1,99 @@
+"""A stored graph on another number of rows, where that is the graph that its model would give."""
+
+import copy
+import warnings
+from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from samebits import nn
+from samebits.config import Table, Train
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import Field
+from samebits.models.pytorch.model import Imported
+from samebits.spec import Spec
+from samebits.trained_model.model import Trained
+
+BATCHES = "batches"  # in the sources: the least and most rows for which the graph is the model's
+_FAR = 1024  # rows, at least, in the largest batch that is tried
+
+
+def with_batch(graph: Graph, batch: int) -> Graph:
+    """The same operations on another number of rows."""
+    nodes = list(graph.nodes)
+    for index, node in enumerate(nodes):
+        if node.op == "reshape" and graph.types[index].batch:
+            rows, *rest = node.ints
+            nodes[index] = replace(node, ints=(rows // graph.batch * batch, *rest))
+    return replace(graph, batch=batch, nodes=tuple(nodes))
+
+
+class OtherBatches:
+    """Traces a job's model at other sizes, in the context `as_traced`. No other process gets it."""
+
+    def __init__(
+        self,
+        model: nn.Module,
+        fields: Mapping[str, Field],
+        train: Train,
+        graph: Graph,
+        as_traced: Callable[[], AbstractContextManager[object]],
+    ) -> None:
+        self._model = copy.copy(model) if isinstance(model, Imported) else model
+        self._fields, self._train, self._graph, self._as_traced = fields, train, graph, as_traced
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return type(None), ()
+
+    @cached_property
+    def span(self) -> tuple[int, int]:
+        """The least and most rows at which `with_batch` gives what the model traces to.
+
+        A number of rows that the model uses shows at either end, and so does a threshold.
+        """
+        batch, leaf = self._train.batch, self._train.leaf_rows
+        most = 4 * batch + (_FAR // leaf + 1) * leaf
+        if not self._holds(most, far=True):
+            return batch, batch
+        # Code with squeeze(), say, may need more than one row.
+        small = (rows for rows in (leaf, 2 * leaf) if rows < batch and self._holds(rows))
+        return next(small, batch), most
+
+    def _holds(self, rows: int, far: bool = False) -> bool:
+        model, train = self._model, replace(self._train, batch=rows, ramp=())
+        try:
+            with self._as_traced(), warnings.catch_warnings(action="ignore"):
+                if isinstance(model, Imported):
+                    (model := copy.copy(model)).read(rows)
+                if nn.trace(model, self._fields, train) != with_batch(self._graph, rows):
+                    return False
+            if far and isinstance(model, Imported):
+                with model.eager.as_captured():
+                    model.capture.require_any_batch(rows)
+        except Exception:  # A model's own code may raise anything at a size that it doesn't take.
+            return False
+        return True
+
+
+def graph_for(train: Train, old: Spec, sources: Table) -> Graph:
+    """The graph that a fork would have, which differs from `old` only in its recipe."""
+    if train.batch % old.graph.leaf_rows:
+        raise Refused(f"train.batch must be a multiple of train.leaf_rows, {old.graph.leaf_rows}.")
+    sizes = {train.batch} - {old.train.batch}
+    if "captured_with" in sources and train.ramp != old.train.ramp:  # It is to follow PyTorch.
+        sizes |= {rows for _, rows in train.ramp}
+    least, most = sources.get(BATCHES, (old.train.batch,) * 2)
+    if all(least <= rows <= most for rows in sizes) or Trained.at_start("", old, {}, None).table:
+        return with_batch(old.graph, train.batch)
+    if BATCHES not in sources:
+        cause = "The release that began the run didn't check whether its model uses"
+    elif least == most:
+        cause = "The run's model uses"
+    else:
+        cause = f"Only from {least} to {most} rows is it known that the run's model doesn't use"
+    raise Refused(
+        f"{cause} the number of rows, as a sum does. For another batch or ramp, fork the run."
+    )
