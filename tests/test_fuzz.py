@@ -150,10 +150,10 @@ def token_files(folder, choose):
 
 def wire_frames(_, choose):
     payloads = [b"first", b"", bytes(range(200))]
-    sound = [
-        frames.pack_header(frames.Tag(1, step, 0), [memoryview(payload)]) + payload
-        for step, payload in enumerate(payloads)
-    ]
+    sound, signer = [], frames.Signer(frames.Keys().sending)
+    for step, payload in enumerate(payloads):
+        signer.sign(header := frames.unsigned_header(frames.Tag(1, step, 0), [memoryview(payload)]))
+        sound.append(bytes(header) + payload)
 
     class Receiver:
         limit = 1 << 20
@@ -171,8 +171,9 @@ def wire_frames(_, choose):
     def attempt():
         stream, receiver = mutate_bytes(choose, b"".join(sound)), Receiver()
         if choose.random() < 0.3:  # A size that passes the header's own checksum
-            fields = np.array([1, 0, 0, choose.choice(NUMBERS) % 2**64, 0], "<u8").tobytes()
-            stream = fields + frames.checksum([fields]).to_bytes(8, "little") + stream
+            fields = np.array([1, 0, 0, choose.choice(NUMBERS) % 2**64, 0, 0, 0, 0], "<u8")
+            frames.Signer(frames.Keys().sending).sign(fields.view(np.uint8).data)
+            stream = fields.tobytes() + stream
         ours, theirs = socket.socketpair()
         with ours, theirs, closing(Loop()) as loop:
             theirs.sendall(stream[:60_000])

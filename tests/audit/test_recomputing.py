@@ -66,6 +66,11 @@ def test_a_whole_replay_reports_each_step_once(amended):
     assert recomputed(amended, ranks=1) == list(range(1, 17))
 
 
+def test_hosts_that_share_a_scratch_store_get_past_one_too(amended, tmp_path):
+    damage(amended, 14)
+    assert recomputed(amended, 15, ranks=1, scratch=tmp_path / "scratch") == [13, 14, 15, 16]
+
+
 def test_the_way_round_is_checked_too(amended):
     rewrite(amended, with_step(10, loss=1.0))
     damage(amended, 12)

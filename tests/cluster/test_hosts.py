@@ -167,7 +167,7 @@ def test_train_listens_on_loopback_and_strangers_there_get_and_disturb_nothing(r
     run.goes_on()
     addresses = listening(session(launcher.pid))
     assert [address.ip for address in addresses] == ["127.0.0.1"] * 6
-    huge = frames.pack_header(frames.Tag(), [memoryview(bytes(1))]).replace(
+    huge = bytes(frames.unsigned_header(frames.Tag(), [memoryview(bytes(1))])).replace(
         b"\1\0\0\0", b"\xff" * 4
     )
     with ExitStack() as stack:

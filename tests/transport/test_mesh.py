@@ -55,9 +55,18 @@ class Network:
                 said.append(data)
 
         key = frames.derive_key(SECRET, f"generation 0 rank {rank}")
-        for (view,) in frames.greet(key, number, say):
+        for (view,) in self.greet(key, number, say):
             sock.recv_into(view, 0, socket.MSG_WAITALL)
         return sock
+
+    def greet(self, *arguments):
+        self._signer = frames.Signer((yield from frames.greet(*arguments)).sending)
+
+    def frame(self, payload, tag=None):
+        """The next one for the socket that last passed the handshake."""
+        header = frames.unsigned_header(tag or frames.Tag(), link.views([payload]))
+        self._signer.sign(header)
+        return bytes(header) + payload
 
 
 @pytest.fixture
@@ -228,7 +237,7 @@ def test_a_recorded_handshake_cant_be_played_again(network):
     b, said = network.start(1), []
     network.prove(1, 0, said)
     stranger = network.connect(1)
-    stranger.sendall(b"".join(said) + frame(b"forged"))
+    stranger.sendall(b"".join(said) + network.frame(b"forged"))
     assert len(heard(stranger)) <= 48
     assert b.received_bytes == 0 and not network.failures
 
@@ -247,20 +256,20 @@ def test_idle_strangers_are_bounded_in_number_and_time(network, monkeypatch):
 def test_a_flood_of_strangers_doesnt_push_out_a_peer_in_mid_proof(network, monkeypatch):
     monkeypatch.setattr(link, "MAX_STRANGERS", 4)
     b, sock = network.start(1), network.connect(1)
-    for (view,) in frames.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
+    for (view,) in network.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
         sock.recv_into(view, 0, socket.MSG_WAITALL)
         strangers = [network.connect(1) for _ in range(10)]
         assert heard(strangers[0]) == b""
-    sock.sendall(frame(b"in time", b._tag(0, "x")))
+    sock.sendall(network.frame(b"in time", b._tag(0, "x")))
     wait_for(lambda: b.received_bytes, "the frame", 30)
 
 
 def test_a_peer_that_is_starved_in_mid_proof_keeps_its_link(network):
     b, sock = network.start(1, timeout=1), network.connect(1)
-    for (view,) in frames.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
+    for (view,) in network.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
         assert sock.recv_into(view, 0, socket.MSG_WAITALL)
         assert heard(network.connect(1)) == b""  # so a time-out has passed
-    sock.sendall(frame(b"late", b._tag(0, "x")))
+    sock.sendall(network.frame(b"late", b._tag(0, "x")))
     wait_for(lambda: b.received_bytes, "the frame", 30)
 
 
@@ -287,31 +296,27 @@ def test_a_dialer_that_is_starved_between_two_hang_ups_dials_again(network):
     assert b.receive(0, 1, "x").wait() == b"late"
 
 
-def frame(payload, tag=None):
-    return frames.pack_header(tag or frames.Tag(), link.views([payload])) + payload
-
-
 @pytest.mark.parametrize("bit", range(0, 8 * (frames.HEADER_BYTES + 8), 29))
 def test_a_flipped_bit_anywhere_in_a_frame_is_caught(network, bit):
     b = network.start(1)
-    transfer = b.receive(0, 0, "x", [bytearray(8)])
-    damaged = bytearray(frame(b"8 bytes!", b._tag(0, "x")))
+    transfer, sock = b.receive(0, 0, "x", [bytearray(8)]), network.prove(1, 0)
+    damaged = bytearray(network.frame(b"8 bytes!", b._tag(0, "x")))
     damaged[bit // 8] ^= 1 << bit % 8
-    network.prove(1, 0).sendall(damaged)
+    sock.sendall(damaged)
     with pytest.raises(PeerLost, match="failed its checksum"):
         transfer.wait()
 
 
 def test_an_ack_that_nothing_asked_for_is_refused(network):
     transfer = network.start(1).receive(0, 0, "x")
-    network.prove(1, 0).sendall(frame(b"", frames.Tag(operation=0)))
+    network.prove(1, 0).sendall(network.frame(b"", frames.Tag(operation=0)))
     with pytest.raises(PeerLost, match="an ack that nothing had asked for"):
         transfer.wait()
 
 
 def test_a_frame_of_another_generation_is_refused(network):
     transfer = network.start(1).receive(0, 0, "x")
-    network.prove(1, 0).sendall(frame(b"x", frames.Tag(generation=9)))
+    network.prove(1, 0).sendall(network.frame(b"x", frames.Tag(generation=9)))
     with pytest.raises(PeerLost, match="a frame of generation 9"):
         transfer.wait()
 
@@ -320,7 +325,7 @@ def test_an_oversized_frame_is_refused_from_its_header(network):
     b = network.start(1)
     b.limit = 100
     transfer = b.receive(0, 0, "x")
-    network.prove(1, 0).sendall(frame(bytes(101))[: frames.HEADER_BYTES])
+    network.prove(1, 0).sendall(network.frame(bytes(101))[: frames.HEADER_BYTES])
     with pytest.raises(PeerLost, match="101 bytes is over the limit of 100"):
         transfer.wait()
 
@@ -332,15 +337,15 @@ def test_frames_that_come_together_are_told_apart_wherever_a_read_ends(network, 
     payloads = [chance.randbytes(size) for size in (0, 1, 52, 0, 0, 4, 99, 40_000, 7, 300)]
     rooms = [[bytearray(len(x) // 3), bytearray(len(x) - len(x) // 3)] for x in payloads]
     transfers = [b.receive(0, 0, "x", room) for room in rooms]
-    network.prove(1, 0).sendall(b"".join(frame(each, b._tag(0, "x")) for each in payloads))
+    network.prove(1, 0).sendall(b"".join(network.frame(each, b._tag(0, "x")) for each in payloads))
     transfers[-1].wait()
     assert [b"".join(room) for room in rooms] == payloads
 
 
 def test_nothing_is_delivered_from_behind_a_damaged_frame(network):
-    b = network.start(1)
-    behind, damaged = b.receive(0, 0, "y"), frame(b"bytes", b._tag(0, "x"))[:-1] + b"!"
-    network.prove(1, 0).sendall(damaged + frame(b"sound", b._tag(0, "y")))
+    b, sock = network.start(1), network.prove(1, 0)
+    behind, damaged = b.receive(0, 0, "y"), network.frame(b"bytes", b._tag(0, "x"))[:-1] + b"!"
+    sock.sendall(damaged + network.frame(b"sound", b._tag(0, "y")))
     with pytest.raises(PeerLost, match="checksum"):
         behind.wait()
     assert b.received_bytes == len(b"bytes")

@@ -112,6 +112,10 @@ class Hosts:
             scratch = self.scratch or open_store(
                 stack.enter_context(tempfile.TemporaryDirectory(prefix="samebits-replay-"))
             )
+            # A try that met a damaged checkpoint stays there, and another of that step needs room.
+            began = RunLog(open_store(scratch.path(name))).state.origin
+            if start and began and began.generation != start[1].generation:
+                name += f"-from-generation-{start[1].generation}"
             for number in range(1, MOST_TRIES + 1):
                 url = scratch.path(name + f"-try-{number}" * (number > 1))
                 try:

@@ -16,7 +16,7 @@ from typing import Protocol
 from samebits.system.loop import Callback, Loop
 from samebits.transport import frames
 from samebits.transport.addresses import Address
-from samebits.transport.frames import BadFrame, Header, Reader, Tag
+from samebits.transport.frames import BadFrame, Header, Keys, Reader, Signer, Tag
 from samebits.transport.liveness import Liveness, tune
 
 MAX_STRANGERS = 512
@@ -85,7 +85,8 @@ class Link:
         self._lock = threading.Lock()
         self._outgoing: deque[tuple[_Buffers, Callback | None]] = deque()
         self._incoming = _Buffers([])
-        self._reader = self._frames()
+        self._reader = self._frames(Keys())
+        self._signer: Signer | None = None
         self._redial: Callable[[str], None] | None = None
         self._peer_listens: tuple[Address, float] | None = None
 
@@ -95,13 +96,13 @@ class Link:
 
     def adopt(self, sock: socket.socket) -> None:
         """Use a private socket, whose other end needs no proof."""
-        self._attach(sock, self._frames())
+        self._attach(sock, self._frames(Keys()))
 
     def accept(self, sock: socket.socket, key: bytes, proved: Callback) -> None:
         def conversation() -> Reader[None]:
-            self.peer = yield from frames.answer(key, self._say)
+            self.peer, keys = yield from frames.answer(key, self._say)
             proved()
-            yield from self._frames()
+            yield from self._frames(keys)
 
         self._attach(sock, conversation())
 
@@ -111,9 +112,9 @@ class Link:
         dials = itertools.count(1)
 
         def conversation() -> Reader[None]:
-            yield from frames.greet(key, number, self._say)
+            keys = yield from frames.greet(key, number, self._say)
             self._redial = None
-            yield from self._frames()
+            yield from self._frames(keys)
 
         def connected(sock: socket.socket) -> None:
             if self._sock is not sock:
@@ -154,9 +155,11 @@ class Link:
 
     def send(self, tag: Tag, parts: list[memoryview], sent: Callback | None = None) -> None:
         """Queue a frame. `sent` runs once the kernel has it all, and `parts` are free again."""
-        frame = _Buffers([memoryview(frames.pack_header(tag, parts)), *parts])
+        frame = _Buffers([frames.unsigned_header(tag, parts), *parts])
         with self._lock:
             if not self._closed:
+                if self._signer:
+                    self._signer.sign(frame.parts[0])
                 self._outgoing.append((frame, sent))
                 if self.opened and not self._blocked:
                     self._write()
@@ -208,19 +211,23 @@ class Link:
             with suppress(OSError):
                 self._sock.send(proof, socket.MSG_NOSIGNAL)
 
-    def _frames(self) -> Reader[None]:
+    def _frames(self, keys: Keys) -> Reader[None]:
         if self._sock and self._peer_listens:
             Liveness(self._loop, self._sock, *self._peer_listens, self._fail)
         with self._lock:
+            self._signer = Signer(keys.sending)
+            for waiting, _ in self._outgoing:
+                self._signer.sign(waiting.parts[0])
             self.opened = True
             self._write()
+        incoming = Signer(keys.receiving)
         raw = bytearray(frames.HEADER_BYTES)
         for_header = [memoryview(raw)]
         while True:
             self._at_header = True
             yield for_header
             self._at_header = False
-            header = frames.unpack_header(raw, self.receiver.limit)
+            header = incoming.check(raw, self.receiver.limit)
             parts, arrived = self.receiver.frame(self, header)
             if header.size:
                 yield parts
