@@ -1,5 +1,6 @@
 """What is known about one step."""
 
+import re
 from collections.abc import Collection
 
 import msgspec
@@ -74,7 +75,15 @@ class StepRecord(msgspec.Struct, frozen=True):
             scalars["speed/hours_left"] = self.times.left / 3600
         if speeds := [speed for speed in against_median(rows_a_second([self])) if speed]:
             scalars |= {"speed/hosts": len(speeds), "speed/slowest_host": min(speeds)}
-        return {name: float(value) for name, value in scalars.items() if value is not None}
+        return {_tracked(name): float(x) for name, x in scalars.items() if x is not None}
+
+
+def _tracked(name: str) -> str:
+    """A layer may have any name, but a tracker takes few signs. Others are written as codes."""
+    kind, _, rest = name.partition("/")
+    # MLflow also refuses a name that, as a path, has a shorter form.
+    odd = re.compile(r"[^\w .:/-]|^/|/(?=/|$)|(?<![^/])\.(?=\.?(/|$))")
+    return f"{kind}/" + odd.sub(lambda found: f"_{ord(found[0]):x}_", rest)
 
 
 def tokens_a_second(records: Collection[StepRecord]) -> float | None:
