@@ -4,9 +4,11 @@ import copy
 import gc
 import itertools
 import random
+import sys
 import threading
 import time
 import types
+import warnings
 
 import numpy as np
 import pytest
@@ -124,6 +126,14 @@ def test_what_changes_from_pass_to_pass_is_refused_before_it_shows(number, messa
 
 def test_a_copy_of_a_generator_draws_the_same_in_every_pass():
     harness.trace(Model(lambda model: copy.copy(model.generators["noise"]).random()), BATCH)
+
+
+def test_a_librarys_own_counter_is_not_the_models():
+    def number(model):
+        with warnings.catch_warnings():
+            return len(warnings.__dict__) * 0 + len(sys.modules) * 0
+
+    harness.trace(Model(number), BATCH)
 
 
 def test_a_clock_is_refused_by_its_graphs():

@@ -214,8 +214,12 @@ class _Walker:
             yield from self.values(f"{place}[{number}]", name, item, depth - 1)
         for key, item in _enclosed(value).items():
             yield from self.values(f"{place}({key})", key or name, item, depth - 1)
+        # A library's module is followed only for its generators, as in `np.random.rand`.
+        library = _is(value, ModuleType) and _is_library(vars(value).get("__name__"))
         for key, item in self._attributes(value).items():
-            yield from self.values(f"{place}.{key}", f"{name}.{key}", item, depth - 1)
+            found = self.values(f"{place}.{key}", f"{name}.{key}", item, depth - 1)
+            if not library or _is(item, ModuleType, MethodType, BuiltinMethodType):
+                yield from found
 
     def _attributes(self, value: object) -> dict[str, object]:
         """They are read where they are stored, so that no code of the value's own runs."""
@@ -227,7 +231,7 @@ class _Walker:
             with suppress(AttributeError):
                 stored.update(object.__getattribute__(value, "__dict__"))
         found = {}
-        for key in sorted(self._names.intersection(stored)):
+        for key in sorted(self._names.intersection(stored) - {"__dict__"}):
             found[key] = stored[key]
             if type(stored[key]) is MemberDescriptorType and kind is not value:  # a slot
                 with suppress(AttributeError):
