@@ -19,9 +19,7 @@ from samebits.data import Memo
 from samebits.errors import Refused
 from samebits.graph.nodes import Data, ParameterInfo
 from samebits.models.architecture import built_in_part
-from samebits.models.places import Placed as Placed
-from samebits.models.places import SourceRows as SourceRows
-from samebits.models.places import given_places
+from samebits.models.places import Placed, SourceRows, given_places
 from samebits.models.places import source_places as source_places
 from samebits.models.vocabulary import can_grow, grown
 from samebits.text import first_few

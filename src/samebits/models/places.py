@@ -1,12 +1,11 @@
 """Where a source of weights has each of a model's parameters, and under which names."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
 from samebits import nn
-from samebits.config import Table
-from samebits.graph.nodes import Data, Field
+from samebits.graph.nodes import Data
 from samebits.models.architecture import built_in_part
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
@@ -31,10 +30,6 @@ class Placed(nn.Module):
     places: dict[str, SourceRows]
     aliases: dict[str, str]
     buffers: set[str]
-
-    def prepare(self, fields: Mapping[str, Field], batch: int) -> Table:
-        """Gets ready to be traced for such a batch. Returns what the run should record of that."""
-        raise NotImplementedError
 
 
 def published_places(prefix: str, model: Llama | GPT2) -> dict[str, SourceRows]:

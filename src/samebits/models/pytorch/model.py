@@ -11,8 +11,10 @@ from samebits import nn
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
-from samebits.models.arrays import FromArrays, Placed, SourceRows
+from samebits.models.arrays import FromArrays
+from samebits.models.places import Placed, SourceRows
 from samebits.models.pytorch import attention, losses, patterns, splits
+from samebits.models.pytorch.buffers import with_buffers
 from samebits.models.pytorch.calls import (
     MIXES_ROWS,
     UNFORESEEN,
@@ -89,14 +91,20 @@ class Imported(Placed):
         return "\n".join([title, *(f"  {k:{width}}  {split}" for k, split in self.splits.items())])
 
     def prepare(
-        self, fields: Mapping[str, Field], batch: int, precision: str = "fp32"
+        self,
+        fields: Mapping[str, Field],
+        batch: int,
+        precision: str = "fp32",
+        weights: object = None,
     ) -> dict[str, Any]:
         from samebits.models.pytorch.capture import Capture, WithLoss
         from samebits.models.pytorch.eager import Eager
 
         self._rounds = precision != "fp32" and mended()
         wrapped = WithLoss(self._module, fields, self._arguments)
-        self.eager = Eager(wrapped)
+        arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
+        with with_buffers(self._module, arrays) as self._own_buffers:
+            self.eager = Eager(wrapped)
         with self.eager.as_captured():
             self.capture = Capture(wrapped, fields)
         self.read(batch)
@@ -120,7 +128,7 @@ class Imported(Placed):
 
         The parameters that were `frozen` may have been thawed for its capture.
         """
-        with self.eager.as_captured():
+        with self.eager.as_captured(), with_buffers(self._module, self._own_buffers):
             for name, parameter in self.source_parameters():
                 parameter.requires_grad &= name not in frozen
             yield Imported(self._module, self._wishes, self._arguments)
