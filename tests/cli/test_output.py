@@ -157,7 +157,7 @@ def test_sigterm_saves_while_a_callback_is_stuck(training, caller):
     process.terminate()
     wait_for(lambda: samebits.status(training.run).condition == "stopped", "the job to stop")
     assert training.saved_all()
-    assert (process.communicate()[0], process.returncode) == (b"", 0)
+    assert (process.communicate()[0], process.returncode) == (b"", 75)
 
 
 def test_the_reference_saves_before_a_callbacks_exception_goes_on(training):

@@ -10,7 +10,13 @@ from samebits import store
 from samebits.api.training import OnEvent, OnStep, job_for, listener, resolve_for
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
-from samebits.cluster.host.launch import ECHO_SECONDS, Interrupted, Outcome, require_counts
+from samebits.cluster.host.launch import (
+    ECHO_SECONDS,
+    Interrupted,
+    Outcome,
+    require_counts,
+    unless_stopped,
+)
 from samebits.cluster.protocol.terms import not_default, with_given
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
@@ -74,7 +80,7 @@ def train_reference(
         raise Interrupted(outcome)
     if stop.signal:
         signal.raise_signal(stop.signal)
-    return outcome
+    return unless_stopped(outcome)
 
 
 class _Stop:
