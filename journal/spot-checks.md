@@ -72,15 +72,13 @@ in step 29. A call is now drawn from the fewest that its kind had in eight steps
 A rank without rows has no piece of a pass to give. Its turn used to count anyway once it had sat out eight rounds, so that it couldn't hold back the others.
 With rows claimed live, a very slow host gets a row now and then, and those rows were cleared unchecked: with rows in every 25th step and errors
 from step 50, step 66 was cleared. Waiting until a turn happens to meet a row would be safe, but would take many sweeps. Drawing every kind from each
-rare pass would need memory for all of them. So such a turn is **owed**: the rank draws it from its next pass, and gives it in the next round. A debt lapses
-after 1,000 steps without rows, as that of a host that has left does.
+rare pass would need memory for all of them. So such a turn is **owed**: the rank draws it from its next pass, and gives it in the next round. After 1,000 steps
+without rows the sweeps go on, and [its steps stay uncleared](bugs/owed_checks_lapse_into_cleared.md), as those of a host that has left do.
 
-## Integer sums between hosts are not covered
+## Integer sums
 
-An owner decodes and adds a host's frame in one C call, which is no kernel: its input is a coded stream, which can't be cut into a piece. With one bit flipped
-in each such call, three hosts finished 200 steps, passed 4,558 pieces and cleared 188 steps. `replay` differed at step 4.
-A wrapping sum of each frame's values would catch that, but costs another pass over every gradient, and can't say whether the sender or the owner erred,
-so it needs its own way to blame a host. It was not built, and the guide states the limit.
+Adding, coding and scaling integer sums are no C kernels, but [are pieces too](bugs/adding_of_integer_sums_is_not_checked.md). A coded stream can't be cut, so its piece is a whole
+call, of at most 2^20 values.
 
 ## No false alarms
 

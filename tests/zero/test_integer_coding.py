@@ -50,6 +50,16 @@ def test_one_value_at_an_edge_comes_back_from_any_place(value):
         round_trip([values])
 
 
+def test_every_instruction_set_writes_the_same_bytes():
+    """Spot checks compare them between hosts."""
+    random = np.random.default_rng(0)
+    scales = np.repeat(2.0 ** random.uniform(-2, 24, 400), 256)[:-77]
+    values = np.rint(random.standard_t(3, len(scales)).clip(-99, 99) * scales).astype(np.int32)
+    ours = Encoder().encode([values])
+    kernels.configure("plain")
+    assert Encoder().encode([values]) == ours
+
+
 def test_small_sums_take_about_their_entropy():
     values = np.rint(np.random.default_rng(0).normal(0, 8, 1 << 18)).astype(np.int32)  # 5.05 bits
     assert 8 * round_trip([values]) / values.size < 5.25

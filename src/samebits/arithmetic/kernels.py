@@ -51,6 +51,12 @@ def watch(watcher: Watcher | None) -> None:
     _Watching.watcher = watcher
 
 
+def watched(described: NativeCall, call: Call) -> Call:
+    """`call` as the watcher wraps it. With the oracle nothing is watched, so nothing is cleared."""
+    watcher = _Watching.watcher
+    return watcher(described, call) if watcher and instruction_set() != ORACLE else call
+
+
 class Kernel(Generic[P]):
     """Wraps a function that binds a kernel's arguments."""
 
@@ -79,8 +85,7 @@ def _bind(
     except ValueError as error:
         given = ", ".join("None" if x is None else f"{x.dtype}{list(x.shape)}" for x in arrays)
         raise ValueError(f"{name}: {error}. The arrays: {given}.") from None
-    watcher = _Watching.watcher
-    return watcher(NativeCall(name, arrays, integers, reals), call) if watcher else call
+    return watched(NativeCall(name, arrays, integers, reals), call)
 
 
 @Kernel

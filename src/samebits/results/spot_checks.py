@@ -59,6 +59,7 @@ class Round(msgspec.Struct, frozen=True):
     has agreed three times on every rank, or 0 until the run has done so.
     So a core that gets every call of some kernel wrong began that after `cleared`.
     `turns` has those steps for each kind, by its name, for a later generation to go on from.
+    Some rank's work up to step `lapsed` was never checked, and its turns count without that.
     Of several differences in a round, one is settled and reported.
     """
 
@@ -68,3 +69,4 @@ class Round(msgspec.Struct, frozen=True):
     cleared: int = 0
     difference: Difference | None = None
     turns: Turns = {}
+    lapsed: int = 0

@@ -27,12 +27,14 @@ class Passed(Struct, frozen=True):
     """The spot checks that came with some steps, in summary.
 
     Every kind of piece has since passed on every rank in a step after `cleared`, if that is set.
-    `turns` has the kinds that these checks moved on.
+    `turns` has the kinds that these checks moved on. They went on without a rank's checks of the
+    steps up to `lapsed`, so those of them that weren't cleared before never will be.
     """
 
     pieces: Count
     cleared: Count | None = None
     turns: Turns = {}
+    lapsed: Count = 0
 
 
 class Gap(Struct, frozen=True, array_like=True, order=True):
@@ -160,6 +162,9 @@ class Checks(Struct, frozen=True, omit_defaults=True):
 
     def after_pass(self, passed: Passed, hostnames: Collection[str]) -> "Checks":
         checks = replace(self, passed=self.passed + passed.pieces, turns=self.turns | passed.turns)
+        if passed.lapsed:
+            unchecked = Gap(self.cleared + 1, passed.lapsed)
+            checks = replace(checks, gaps=_joined((*self.gaps, unchecked)))
         if (mark := passed.cleared) is None:
             return checks
         cleared = max(self.cleared, mark)
@@ -173,7 +178,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             Gap(max(gap.first, mark + 1), gap.last, gap.machine)
             if gap.machine in swept
             else Gap(gap.first, gap.last, gap.machine if gap.machine in machines else "")
-            for gap in self.gaps
+            for gap in checks.gaps
         )
         suspects = tuple(s for s in self.suspects if s.confirmed or s.hostname not in swept)
         return replace(checks, cleared=cleared, machines=machines, gaps=gaps, suspects=suspects)

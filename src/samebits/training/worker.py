@@ -150,7 +150,7 @@ class Worker:
         self._checks.enter("update")
         with self._span("update"):
             partial_digest = self._update_and_all_gather(decision, buckets)
-        self._checks.end(step, decision.applies)
+        self._checks.end(step, decision.applies, total.compute)
         self._step = step
         record = self._record(decision, total, time.perf_counter() - began)
         return StepPart(record, partial_digest.tobytes(), total.flags, checked)

@@ -221,5 +221,7 @@ class CommitTracker:
             cleared = checks.cleared - 1 if checks.cleared > self._cleared else self._passed.cleared
             moved = {k: steps for k, steps in checks.turns.items() if steps != self._turns.get(k)}
             turns, self._turns = self._passed.turns | moved, self._turns | moved
-            self._passed = Passed(self._passed.pieces + checks.agreed, cleared, turns)
+            self._passed = Passed(
+                self._passed.pieces + checks.agreed, cleared, turns, checks.lapsed
+            )
             self._cleared = checks.cleared

@@ -5,7 +5,7 @@ backward pass, while the last gradients cross the link, and the outcome joins th
 """
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from functools import lru_cache
 from random import Random
 
@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from samebits.arithmetic import kernels
 from samebits.layout.layout import Layout
 from samebits.results.spot_checks import Difference, Kind, Phase, Result, Round, Turns
-from samebits.store.faults import STEPS_REMEMBERED
 from samebits.system import machine
 from samebits.training.spot_checks import pieces
+from samebits.training.spot_checks.debts import Debts
 from samebits.training.spot_checks.pieces import Piece, Redo
 from samebits.training.spot_checks.sampler import Sample, Sampler
 from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule, cleared_by
@@ -47,19 +47,23 @@ class SpotChecks:
         self._kinds: dict[int, list[Kind]] = {}  # of each open step's round
         self._given: list[Piece] | None = None  # in the step before, if that had a round
         self._last_pass = 0  # the last step in which this rank had rows
-        self._drawn: dict[Kind, int] = {}  # the last step that each kind was really drawn from
-        self._owed: list[Kind] = []  # whose turns came while it had no rows, after it had had some
+        # The last step of earlier generations, until this host has rows and so can be checked.
+        self._earlier_work = 0
+        self._debts = Debts()
         self._held: dict[Kind, Piece | None] = {}  # drawn, and to be given in the next round
 
     def begin(self, step: int) -> None:
         """Before the step's first pass. With a delay, the step before is still open."""
         if not self._kinds:
             self._began = self._clock()
+            if not self._steps:
+                self._earlier_work = step - 1
+        owed = self._debts.owed
         self._kinds[step] = kinds = self._schedule.choose(step)
-        if self._budget and (kinds or self._owed or not self._schedule.taken):
+        if self._budget and (kinds or owed or not self._schedule.taken):
             affordable = STEPS_A_PIECE * self._schedule.income / self._byte_seconds()
             room = max(MOST_KINDS - len(self._held), 0)
-            self._sampler.start(step, [*kinds, *self._owed[:room]], affordable)
+            self._sampler.start(step, [*kinds, *owed[:room]], affordable)
 
     def work_on(self, step: int | None) -> None:
         """This thread's next calls are of that step, or with None of no step."""
@@ -73,7 +77,7 @@ class SpotChecks:
     def redo(self, step: int) -> Tally:
         """Redo the pieces of the step before, and return this rank's part of the tally."""
         new = frozenset(self._sampler.kinds).difference(self._schedule.taken)
-        tally = Tally(self._seconds, new_kinds=new)
+        tally = Tally(self._seconds, new_kinds=new, lapsed=self._debts.lapsed)
         if self._given is None:
             return tally
         with self._mesh.timeline.span("spot checks"):
@@ -106,15 +110,20 @@ class SpotChecks:
             return None
         turns = {} if difference else total.turns
         self._cleared = max(self._cleared, cleared_by(turns))
-        return Round(step - 1, tuple(kinds), total.agreed, self._cleared, difference, turns)
+        return Round(
+            step - 1, tuple(kinds), total.agreed, self._cleared, difference, turns, total.lapsed
+        )
 
-    def end(self, step: int, updated: bool) -> None:
+    def end(self, step: int, updated: bool, with_rows: Container[int]) -> None:
+        """`with_rows` has the hosts that ran a pass."""
+        if self._host in with_rows:
+            self._earlier_work = 0
         kinds = self._kinds.pop(step)
         if sample := self._sampler.stop(step):
             self._hold(sample, updated)
         if sample and kinds:
             for kind in self._held:
-                self._coverage.add(self._drawn[kind], [kind])
+                self._coverage.add(self._debts.drawn[kind], [kind])
             began = time.thread_time()
             self._given = list(filter(None, self._held.values()))
             self._held = {}
@@ -128,19 +137,21 @@ class SpotChecks:
     def _hold(self, sample: Sample, updated: bool) -> None:
         """Notes which kinds have had their turn. One that this rank doesn't compute has had it too.
 
-        But a skipped step says nothing of the update, and one without rows says nothing of the
-        passes before it. Such a turn is owed until the rank has rows again, or they are long past.
+        But a skipped step says nothing of the update, and one that the rank sat out says nothing
+        of its work before.
         """
         found = {piece.recipe.kind: piece for piece in sample.pieces}
-        lately = self._last_pass > sample.step - STEPS_REMEMBERED
         for kind in sample.kinds:
-            if sample.sat_out(kind) and lately and self._last_pass > self._drawn.get(kind, 0):
-                if kind not in self._owed:
-                    self._owed.append(kind)
-            elif not sample.missed(kind) and (updated or kind.phase != "update"):
-                self._owed = [each for each in self._owed if each != kind]
-                self._drawn[kind] = sample.step
+            if sample.missed(kind) or (kind.phase == "update" and not updated):
+                continue
+            unchecked_work = self._last_work(kind) if sample.sat_out(kind) else 0
+            if self._debts.settle(kind, sample.step, unchecked_work):
                 self._held[kind] = found.get(kind, self._held.get(kind))
+
+    def _last_work(self, kind: Kind) -> int:
+        if kind.phase == "reduction":
+            return self._sampler.last_summed.get(kind.kernel, 0)
+        return self._last_pass or self._earlier_work
 
     def _byte_seconds(self) -> float:
         _, held_seconds = self._mesh.held  # for which the link was the limit

@@ -1,4 +1,4 @@
-"""A piece: one real call of a C kernel, with copies of its inputs and a hash of its outputs.
+"""A piece: one real call of a kernel, with copies of its inputs and a hash of its outputs.
 
 It needs no weights, program or layout, so any rank can redo it, with any instruction set. Of a
 large call it is a random block, cut along the axes that the kernel's threads may split.
@@ -18,6 +18,7 @@ from samebits.arithmetic.floats import BF16, F32, Array, widened
 from samebits.arithmetic.kernels import NativeCall
 from samebits.graph.nodes import padded_size
 from samebits.results.spot_checks import Kind, Result
+from samebits.zero.integer.operations import ADD, ADD_CODED, ENCODE, OPERATIONS
 
 MOST_BYTES = 1 << 23  # of a piece's arrays, as far as its kernel can be cut
 LEAST_BYTES = 1 << 18  # below which a smaller piece is hardly cheaper
@@ -28,6 +29,8 @@ IN_PLACE = {
     "cross_entropy_leaves": (1,),
     "adamw": (0, 1, 2),
     "sgd": (0, 1),
+    ADD: (0,),
+    ADD_CODED: (0,),
 }
 # Panels differ between instruction sets. A product that is redone without them checks them too.
 # Flags stand for whole rows, so a piece of some columns can't give them.
@@ -56,7 +59,7 @@ class Slot(msgspec.Struct, frozen=True, array_like=True):
     """One array of a piece. It has an `offset` in the piece's inputs if the kernel reads it."""
 
     shape: tuple[int, ...]
-    dtype: Annotated[str, msgspec.Meta(pattern=r"\A<(f4|u2|i4|u4)\Z")]
+    dtype: Annotated[str, msgspec.Meta(pattern=r"\A(<(f4|u2|i4|u4)|\|u1)\Z")]
     transposed: bool
     offset: int | None
     written: bool
@@ -100,7 +103,7 @@ class Capture:
             MOST_BYTES if call.name in _PRODUCTS else min(max(affordable, LEAST_BYTES), MOST_BYTES)
         )
         arguments = list(_arguments(call))
-        _, split = _native.signature(call.name)
+        _, split = _signature(call.name)
         window = _window([x for x in arguments if x], split, most, random)
         slots: list[Slot | None] = []
         nbytes, self._outputs, sources = 0, [], []
@@ -126,7 +129,7 @@ class Capture:
             slot.on(self.inputs)[...] = x
 
     def hash(self) -> str:
-        return _hash(self._outputs)
+        return _hash(self.recipe.kind, self._outputs)
 
 
 class Redo:
@@ -141,11 +144,13 @@ class Redo:
                 arrays[place] = output = array if slot.offset is None else array.copy()
                 self._outputs.append(output)
         try:
-            call = _native.bind(recipe.kind.kernel, tuple(arrays), recipe.integers, recipe.reals)
-        except TypeError:
+            if operation := OPERATIONS.get(recipe.kind.kernel):
+                operation.run(*arrays)
+            else:
+                _native.bind(recipe.kind.kernel, tuple(arrays), recipe.integers, recipe.reals)()
+        except (TypeError, AttributeError, IndexError):
             raise ValueError(f"a call of {recipe.kind.kernel} lacks an array") from None
-        call()
-        self.hash = _hash(self._outputs)
+        self.hash = _hash(recipe.kind, self._outputs)
 
     def is_defined(self) -> bool:
         """Whether all processors give these bits. They differ in their NaNs' bits, and in how far
@@ -175,8 +180,12 @@ def decode(frame: bytearray) -> list[Piece]:
     return pieces
 
 
+def _signature(name: str) -> tuple[str, str]:
+    return OPERATIONS[name].signature if name in OPERATIONS else _native.signature(name)
+
+
 def _arguments(call: NativeCall) -> Iterator[_Argument | None]:
-    once, _, repeated = _native.signature(call.name)[0].partition("*")
+    once, _, repeated = _signature(call.name)[0].partition("*")
     rules = once.split() + repeated.split() * len(call.arrays)
     for place, (array, rule) in enumerate(zip(call.arrays, rules, strict=False)):
         if array is None or place in _PRODUCTS.get(call.name, ()):
@@ -205,7 +214,10 @@ def _window(arguments: Sequence[_Argument], split: str, most: float, random: Ran
     return window
 
 
-def _hash(arrays: Sequence[Array]) -> str:
+def _hash(kind: Kind, arrays: Sequence[Array]) -> str:
+    if kind.kernel == ENCODE:  # It fills only the start of its room.
+        room, count = arrays
+        arrays = [room[: count[0]]]
     state = xxh3_64()
     for array in arrays:
         state.update(np.ascontiguousarray(array).data)

@@ -1,5 +1,6 @@
 """Picks pieces from the kernel calls that a rank really makes, in any of its threads."""
 
+import copy
 import threading
 import time
 from collections import deque
@@ -10,6 +11,7 @@ from random import Random
 from samebits.arithmetic.kernels import Call, NativeCall
 from samebits.results.spot_checks import Kind, Phase, Result
 from samebits.training.spot_checks.pieces import PACK, Capture, Piece
+from samebits.zero.integer.operations import OPERATIONS
 
 Key = tuple[Phase, str]  # a `Kind` that is quick to make
 # How many calls a kind has may depend on the data. One is drawn from the fewest in so many steps.
@@ -28,13 +30,21 @@ class Sample:
         self.pieces: list[Piece] = []
         self.seconds = 0.0
 
+    def as_it_is(self) -> "Sample":
+        """A copy that no call changes which another thread is still in."""
+        fixed = copy.copy(self)
+        fixed.pieces, fixed.counts = list(self.pieces), dict(self.counts)
+        return fixed
+
     def missed(self, kind: Kind) -> bool:
-        """Whether a wanted kind had calls, but too few to reach the one to take."""
-        key = kind.phase, kind.kernel
-        return key in self.wanted and key in self.counts
+        """Whether a wanted kind had calls, but the one to take didn't come, or hasn't ended."""
+        drawn = any(piece.recipe.kind == kind for piece in self.pieces)
+        return kind in self.kinds and not drawn and (kind.phase, kind.kernel) in self.counts
 
     def sat_out(self, kind: Kind) -> bool:
-        """Whether it is a kind of the passes, and the rank had no rows."""
+        """Whether the kind had no calls because of who had rows in this step."""
+        if kind.kernel in OPERATIONS:
+            return (kind.phase, kind.kernel) not in self.counts
         idle = not any(phase == "forward" for phase, _ in self.counts)
         return idle and kind.phase in ("forward", "backward")
 
@@ -53,10 +63,13 @@ class Sampler:
         self.place, self._result = Place(), result
         self._samples: dict[int | None, Sample] = {}
         self._oldest = 0
+        self.last_summed: dict[str, int] = {}  # the step of each one's last call, of `OPERATIONS`
         self._counts = deque[dict[Key, int]](maxlen=_STEPS_COUNTED)
 
     def watched(self, described: NativeCall, call: Call) -> Call:
         """For `kernels.watch`."""
+        if described.name in OPERATIONS:  # Each is bound for one call.
+            self.last_summed[described.name] = self._oldest
         return call if described.name == PACK else partial(self._run, described, call)
 
     def start(self, step: int, kinds: Collection[Kind], affordable: float) -> None:
@@ -72,7 +85,8 @@ class Sampler:
     def stop(self, step: int) -> Sample | None:
         self._oldest = step + 1
         if sample := self._samples.pop(step, None):
-            self._counts.append(dict(sample.counts))
+            sample = sample.as_it_is()
+            self._counts.append(sample.counts)
         return sample
 
     @property

@@ -16,6 +16,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     turns: Turns = {}  # unless there is a difference
     new_kinds: frozenset[Kind] = frozenset()  # that a rank computes, and the schedule lacks
     difference: Difference | None = None
+    lapsed: int = 0  # as in `Debts`
 
 
 def merge(parts: Sequence[Tally]) -> Tally:
@@ -27,6 +28,7 @@ def merge(parts: Sequence[Tally]) -> Tally:
         _oldest([part.turns for part in parts]),
         frozenset[Kind]().union(*(part.new_kinds for part in parts)),
         next((part.difference for part in parts if part.difference), None),
+        max(part.lapsed for part in parts),
     )
 
 

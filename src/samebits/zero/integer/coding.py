@@ -7,32 +7,39 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
-from samebits.arithmetic._native import add_integers, encode_integers
 from samebits.arithmetic.kernels import Array
+from samebits.zero.integer import operations
 
 _SLACK = bytes(48)  # as in job.h: the decoder reads past the last byte that it needs
 _AT_ONCE = 1 << 20  # values
-_ROOM = 5 * (_AT_ONCE + 256) + len(_SLACK)
 
 
 class Encoder:
     """For one thread."""
 
     def __init__(self) -> None:
-        self._room = np.empty(_ROOM, np.uint8)
+        self._room = np.empty(_most_bytes(_AT_ONCE), np.uint8)
 
     def encode(self, arrays: Sequence[Array]) -> list[bytes]:
         """A frame for contiguous arrays of int32."""
-        room = self._room
-        return [*(room[: encode_integers(run, room)].tobytes() for run in _runs(arrays)), _SLACK]
+        frame = []
+        for run in _runs(arrays):
+            room = self._room[: _most_bytes(len(run))]
+            frame.append(room[: operations.encode(room, run)].tobytes())
+        return [*frame, _SLACK]
 
 
 def add(sums: Sequence[Array], frame: memoryview) -> None:
     """Add a frame to arrays like those that it was made of. Raises ValueError if it doesn't fit."""
     for run in _runs(sums):
-        frame = frame[add_integers(run, frame) :]
+        code = np.frombuffer(frame[: _most_bytes(len(run))], np.uint8)
+        frame = frame[operations.add_coded(run, code) :]
     if frame != _SLACK:
         raise ValueError(f"{len(frame)} bytes are left over, and not {len(_SLACK)} zeros")
+
+
+def _most_bytes(values: int) -> int:
+    return 5 * (values + 256) + len(_SLACK)
 
 
 def _runs(arrays: Iterable[Array]) -> Iterator[Array]:

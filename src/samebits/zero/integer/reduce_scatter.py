@@ -7,7 +7,7 @@ a bucket is whole when its leaves add up to the step's.
 
 import struct
 import threading
-from functools import partial, reduce
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +19,7 @@ from samebits.spec import Spec
 from samebits.system.loop import Callback
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh, Transfer
-from samebits.zero.integer import coding
+from samebits.zero.integer import coding, operations
 from samebits.zero.integer.memory import IntegerMemory
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
@@ -104,7 +104,7 @@ class IntegerReduceScatter:
                 for piece, sums in zip(pieces, total.parts, strict=True):
                     name = piece.info.name
                     gradient = self._optimizer.gradients.dense[name]
-                    quanta.gradient(gradient, sums, self._optimizer.quanta[name])
+                    operations.scale(gradient, sums, self._optimizer.quanta[name])
                     peaks[name] = quanta.peak(gradient)
                     sums.fill(0)
                 total.leaves = 0
@@ -125,14 +125,14 @@ class IntegerReduceScatter:
         if total := self._totals.get((step % self._in_flight, bucket)):
             with total.changed:
                 for piece, sums in zip(self._own[bucket], total.parts, strict=True):
-                    sums += self._host_sum(bucket, piece)
+                    operations.add(sums, self._host_sum(bucket, piece))
                 total.count(leaves)
 
     def _host_sum(self, bucket: int, piece: Piece) -> Array:
         """No other rank reads a piece's rows, so their sum can overwrite the first replica's."""
         rows, name = piece.local_rows(self._tp), piece.info.name
         parts = [each.of[name][rows] for each in self._replicas if each.leaves[bucket]]
-        return reduce(partial(np.add, out=parts[0]), parts)
+        return reduce(operations.add, parts)
 
     def _room_for(self, size: int) -> tuple[list[object], Callback]:
         frame = np.empty(size, np.uint8).data
