@@ -15,11 +15,7 @@ from samebits.cli.display import show
 @click.option("--ranks", type=options.COUNT, help="Processes on this host. [default: one a core]")
 @click.option("--min-hosts", type=options.COUNT, help="Train only while this many hosts are up.")
 @options.address
-@click.option(
-    "--secret-file",
-    type=options.FILE,
-    help="A file with the secret that hosts prove. [default: one kept in the store]",
-)
+@options.secret_file
 @options.tp
 @options.threads
 @options.until

@@ -27,6 +27,11 @@ hosts = click.option("--hosts", type=COUNT, default=1, help="Agents to start her
 address = click.option(
     "--address", metavar="HOST[:PORT]", help="Where other hosts can reach this one."
 )
+secret_file = click.option(
+    "--secret-file",
+    type=FILE,
+    help="A file with the secret that hosts prove. [default: one kept in the store]",
+)
 plain = click.option(
     "--plain",
     is_flag=True,

@@ -151,12 +151,13 @@ class Saved(Struct, frozen=True, tag="saved"):
 class Retired(Struct, frozen=True, tag="retired"):
     """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay.
 
-    It also retires the suspicion of the `readmitted` hostnames.
+    It also retires the suspicion of the `readmitted` hostnames, and keeps the `pinned` steps.
     """
 
     checkpoints: tuple[Checkpoint, ...]
     damage: str = ""
     readmitted: tuple[str, ...] = ()
+    pinned: tuple[Number, ...] = ()
 
 
 class Ended(Struct, frozen=True, tag="ended"):
@@ -334,6 +335,7 @@ def fold(state: RunState, entry: Entry) -> RunState:
         case Retired():
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())
             checks = state.checks.after_readmitting(entry.readmitted)
+            state = _pin(state, entry.pinned)
             return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
         case Ended():
             _require_live(state, entry.generation)
@@ -413,6 +415,13 @@ def _save(state: RunState, checkpoint: Checkpoint) -> RunState:
         f"generation {state.generation} has already saved step {checkpoint.step} or a later one",
     )
     return replace(state, checkpoints=(*state.checkpoints, checkpoint))
+
+
+def _pin(state: RunState, steps: tuple[int, ...]) -> RunState:
+    if not (steps and state.current and (retention := state.retention)):
+        return state
+    retention = replace(retention, pinned=tuple(sorted({*retention.pinned, *steps})))
+    return replace(state, current=replace(state.current, retention=retention))
 
 
 def _retire(state: RunState, retired: tuple[Checkpoint, ...]) -> RunState:

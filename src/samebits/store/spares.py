@@ -22,10 +22,11 @@ class Spares(Struct, frozen=True):
     later: str = ""
 
 
-def find_spares(log: RunLog) -> Spares:
+def find_spares(log: RunLog, before: int = 2**48) -> Spares:
+    """Only one `before` a job's last step leaves it a step to take and to save."""
     state = log.state
     found = sorted(unkept_checkpoints(log.store, state), key=lambda c: c.step)
-    within = [c for c in found if state.first_step < c.step <= state.step]
+    within = [c for c in found if state.first_step < c.step <= min(state.step, before - 1)]
     logged = log.steps_after(within[0].step - 1) if within else {}
     proven = (c for c in within if c.step in logged and logged[c.step].digest == c.digest)
     later = [log.store.path(c.folder) for c in found if c.step > state.step]

@@ -1,5 +1,6 @@
 """Starts a run's agents on this machine, passes signals down to them, and passes their news up."""
 
+import copy
 import signal
 import time
 from collections.abc import Callable, Sequence
@@ -25,6 +26,7 @@ from samebits.errors import Refused, Unavailable
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Store, open_store
+from samebits.store.endings import damage_at_the_end, pin
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Callback, Loop
@@ -113,10 +115,11 @@ def run_hosts(
     if min(ranks_per_host) < 1:
         raise Refused(f"Each host needs at least one rank, but they have {list(ranks_per_host)}.")
     job.seal()
+    store = store if isinstance(store, Store) else open_store(store)
     launch = Launch(
         job,
         settings,
-        store if isinstance(store, Store) else open_store(store),
+        store,
         tuple(ranks_per_host),
         until,
         resolve(address),
@@ -125,10 +128,13 @@ def run_hosts(
         joining,
         named,
         inherits,
+        damage_at_the_end(copy.copy(store), job.spec, until),  # The agents open their own client.
     )
     end = run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
     if isinstance(end, Interrupted):
         raise end
+    if until and end.reason == "until":
+        pin(copy.copy(store), until)
     return end
 
 

@@ -33,7 +33,7 @@ from samebits.job import Job
 from samebits.job.amended import Change, change_for
 from samebits.planning.choose import choose_layout
 from samebits.spec import Spec, differences
-from samebits.store import Amended, RunLog, Store, probe
+from samebits.store import Amended, Checkpoint, RunLog, Store, probe
 from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
@@ -59,6 +59,7 @@ class Launch(msgspec.Struct, frozen=True):
     joining: bool
     named: frozenset[str] = frozenset()  # the keys of the settings that the user gave
     inherits: bool = False  # whether the other settings are the last generation's
+    damaged: dict[Checkpoint, str] = {}
 
 
 class Broken(msgspec.Struct, frozen=True):
@@ -158,6 +159,7 @@ class Host:
             joining=launch.joining,
             terms=terms_of(job, launch.settings, launch.named, launch.inherits),
             store=launch.store.url,
+            damaged=launch.damaged,
             place=self._place,
             differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),
             versions={

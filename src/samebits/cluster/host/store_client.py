@@ -1,6 +1,7 @@
 """Does the store operations that an agent's protocol asks for."""
 
 import time
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -8,8 +9,8 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
-from samebits.errors import SamebitsError
-from samebits.store import Entry, RunLog, RunState, Store
+from samebits.errors import Damaged, SamebitsError
+from samebits.store import Entry, Generation, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.downtime import times_at
 from samebits.store.folders import last_generation
@@ -60,10 +61,10 @@ class StoreClient:
             case requests.ReadDigests(after):
                 digests = {step: r.digest for step, r in self._log.steps_after(after).items()}
                 return digests, times_at(self._log, after, time.time())
-            case requests.ReadLastGeneration():
-                return last_generation(self._store)
-            case requests.FindSpares():
-                return find_spares(self._log)
+            case requests.ReadPast():
+                return last_generation(self._store), self._savers()
+            case requests.FindSpares(before):
+                return find_spares(self._log, before)
             case requests.StartRun():
                 return self._log.state if self._log.start(self._spec, self._sources) else None
             case requests.Append(slot, entry):
@@ -82,6 +83,20 @@ class StoreClient:
         if log.append(entry):
             return log.state
         return requests.Overtaken(log.state) if log.pass_harmless(head) else None
+
+    def _savers(self) -> tuple[str, ...]:
+        """The hosts of the generation that made the last checkpoint."""
+        state = self._log.state
+        with suppress(Damaged):  # No start should fail for an old entry.
+            for record in self._log.records(reversed(state.elections) if state.latest else ()):
+                began = record.entry
+                if (
+                    isinstance(began, Generation)
+                    and state.latest
+                    and began.number <= state.latest.generation
+                ):
+                    return tuple(host.name for host in began.hosts)
+        return ()
 
     def _take_proof(self, name: str) -> bool:
         if there := self._store.read(f"{PROOFS}/{name}") is not None:

@@ -12,7 +12,7 @@ from samebits.cluster.protocol.requests import Append, ReadLog, Reply, Request
 from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store.entries import Amended, RunState
+from samebits.store.entries import Amended, Checkpoint, RunState
 
 Event = (
     m.Envelope
@@ -38,7 +38,8 @@ class Setup(Struct, frozen=True):
     `expected` hosts were launched together with this one, itself included. `place(hosts, resizing)`
     gives a layout and the ranks that it uses on each host, or raises `Refused`. `differences`
     describes how two encoded specs differ. A host that is `joining` was started on its own, so
-    more may follow it. `store` is where this host sees the run.
+    more may follow it. `store` is where this host sees the run. It found the `damaged` checkpoints
+    before it started, and a run that ends at one of those has not ended.
     """
 
     me: m.Peer
@@ -54,6 +55,7 @@ class Setup(Struct, frozen=True):
     joining: bool = False
     terms: m.Terms = m.Terms(PROTOCOL)
     store: str = ""
+    damaged: dict[Checkpoint, str] = {}
 
     @property
     def last_step(self) -> int:
@@ -65,7 +67,8 @@ class Setup(Struct, frozen=True):
 
     def release(self, state: RunState, until: int, leaving: bool = False) -> m.Outcome | None:
         """The outcome for a host that is to train up to `until`, unless it should carry on."""
-        saved, steps = state.saved, self.steps_in(state)
+        saved = next((c.step for c in reversed(state.checkpoints) if c not in self.damaged), 0)
+        steps = self.steps_in(state)
         if saved >= min(until, steps):
             return m.Outcome(state.step, saved, "finished" if saved >= steps else "until")
         return m.Outcome(state.step, saved, "stopped") if leaving else None
@@ -169,6 +172,10 @@ class Context:
 
     def asking(self, queue: str) -> bool:
         return bool(self._queues[queue].waiting)
+
+    def waited(self, queue: str) -> float:
+        """How long its first request has been without an answer."""
+        return self.now - self._queues[queue].began if self.asking(queue) else 0.0
 
     def on_reply(self, reply: Reply) -> None:
         queue = self._queues[reply.queue]

@@ -83,17 +83,22 @@ class _Case:
 
 
 class FailurePolicy:
-    """One leader's memory of failures. The next inherits only the quarantine, and so retries."""
+    """One leader's memory of failures. The next has only what is in the log, and so retries."""
 
     def __init__(self, context: Context, membership: Membership) -> None:
         self._context, self._membership = context, membership
         self.quarantine = Quarantine(context)
-        self.damaged: dict[Checkpoint, str] = {}
-        self.spares: Spares | None = Spares()  # None from each new damage until they are listed
+        self.damaged = dict(context.setup.damaged)
+        # None from each new damage until they have been listed.
+        self.spares: Spares | None = None if self.damaged else Spares()
         self._cases: dict[tuple[str, object], _Case] = {}
         self._proven: set[str] = set()  # the hosts that made the last checkpoint
         self._link_ends: set[str] = set()
         self._turn = 0
+
+    def restore(self, savers: Iterable[str]) -> None:
+        """The hosts that made the last checkpoint, under another leader."""
+        self._proven = set(savers)
 
     def on_saved(self, workers: Iterable[str]) -> None:
         self._proven, self._link_ends = set(workers), set()

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
-from samebits.cluster.protocol.requests import WriteProof
+from samebits.cluster.protocol.requests import ReadLease, WriteProof
 from samebits.cluster.protocol.wrong_hosts import finding_of
 
 
@@ -28,6 +28,7 @@ class Follower:
         self._plan: m.GenerationPlan | None = None
         self._finding: m.Finding | None = None
         self._greeted = False
+        self._probe_at = 0.0
         self.leaving = False
         self.step = 0
         self.saved = 0
@@ -109,6 +110,7 @@ class Follower:
             self.tell(event)
         elif not isinstance(event, m.Trouble):
             self._reports += 1
+            self._probe_later()
             self.tell(event)
         elif self._trouble is None or event.order < self._trouble.order:
             self._trouble = event
@@ -124,6 +126,9 @@ class Follower:
             self.halt()
             if self.leaving:
                 context.finish(m.Outcome(self.step, self.saved, "stopped"))
+        if self._has_ranks and context.now > self._probe_at and not context.asking("lease"):
+            self._probe_later()  # A mount that hangs under one rank holds up every host's.
+            context.ask(ReadLease(), lambda _: None)
         if self.leader and context.now > self._warn_at:
             self._warn_at = float("inf")
             text = (
@@ -132,6 +137,13 @@ class Follower:
                 " other: check the network, or give --address. Still trying."
             )
             context.actions.append(m.Show(m.Notice(text)))
+
+    @property
+    def _probe_seconds(self) -> float:
+        return self._context.setup.settings.cluster.watchdog / 3
+
+    def _probe_later(self) -> None:
+        self._probe_at = self._context.now + self._probe_seconds
 
     def _greet(self, ping: m.Ping) -> None:
         """A newcomer would be silent until the next generation, which can take minutes.
@@ -161,6 +173,7 @@ class Follower:
         self._running = self._context.generation = plan.generation
         self._plan, self._reports, self._trouble = plan, 0, None
         self._orders = m.Orders(plan.step)
+        self._probe_later()
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(m.Show(plan))
         host = plan.hosts.index(self._context.setup.me)
@@ -190,5 +203,6 @@ class Follower:
                 None if self._ping.spec == setup.spec_hash else setup.spec,
                 waited=self._waited,
                 finding=self._finding,
+                store_hangs=self._context.waited("lease") > self._probe_seconds,
             )
         )

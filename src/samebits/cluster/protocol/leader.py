@@ -161,10 +161,11 @@ class Leader:
         else:
             self._cause = "resumed" if state.generation else "started"
         self._admission.on_log(state)
-        self._log.ask(requests.ReadLastGeneration(), self._on_last_generation)
+        self._log.ask(requests.ReadPast(), self._on_past)
 
-    def _on_last_generation(self, number: int) -> None:
-        self._last_generation = number
+    def _on_past(self, past: tuple[int, tuple[str, ...]]) -> None:
+        self._last_generation, savers = past
+        self._policy.restore(savers)
 
     # Between generations.
 
@@ -255,7 +256,8 @@ class Leader:
             policy.spares = spares
 
         if policy.spares is None:
-            self._log.ask(requests.FindSpares(), found)
+            untils = (member.pong.until for member in self.membership.members.values())
+            self._log.ask(requests.FindSpares(min(self._setup.steps_in(state), *untils)), found)
         elif state.checkpoints and not policy.checkpoint(state):
             self._end(m.Failure.of(none_whole(policy.damaged.values(), state, policy.spares)))
         else:

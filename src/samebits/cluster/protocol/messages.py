@@ -246,6 +246,7 @@ class Pong(Struct, frozen=True, tag=True):
     It has passed on `reports` of its ranks in `generation`, so a loss on the way shows. A `veteran`
     has been in a generation. `spec` is sent only if the leader's differs. It has `waited` so
     many seconds in all for heartbeats that were late. `finding` is the last that its ranks made.
+    With `store_hangs`, its ranks are quiet, and the store doesn't answer this host.
     """
 
     serial: int
@@ -259,6 +260,7 @@ class Pong(Struct, frozen=True, tag=True):
     spec: bytes | None = None
     waited: float = 0.0
     finding: Finding | None = None
+    store_hangs: bool = False
 
 
 class Begin(Struct, frozen=True, tag=True):

@@ -164,7 +164,13 @@ class GenerationMonitor:
             return False
         failure = m.Failure(f"{text} (if they need longer, raise cluster.watchdog)")
         self._own_trouble = m.Trouble(tracker.plan.generation, "stuck", failure)
-        if 2 * len(slow := tracker.unwritten()) <= len(tracker.workers):
+        members = self._membership.members
+        if hanging := [name for name in tracker.workers if members[name].pong.store_hangs]:
+            text = f"the store didn't answer {some(hanging)}, and the ranks were stuck"
+            failure = m.Failure(text, Unavailable.exit_code)
+            self._own_trouble = m.Trouble(tracker.plan.generation, "error", failure)
+            self._stuck = hanging
+        elif 2 * len(slow := tracker.unwritten()) <= len(tracker.workers):
             self._stuck = slow
         return True
 

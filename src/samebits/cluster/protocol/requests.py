@@ -55,12 +55,14 @@ class ReadDigests(Request, frozen=True):
     step: int
 
 
-class ReadLastGeneration(Request, frozen=True):
-    """Answers with the highest generation that has a checkpoint's folder."""
+class ReadPast(Request, frozen=True):
+    """Answers with the highest generation that has a folder, and the last checkpoint's hosts."""
 
 
 class FindSpares(Request, frozen=True):
-    """Answers with the `Spares` of the log as it was last read."""
+    """Answers with the `Spares` of the log as it was last read, `before` this step."""
+
+    before: int
 
 
 class StartRun(Request, frozen=True):

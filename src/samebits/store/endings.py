@@ -1,0 +1,45 @@
+"""What a command owes a run whose last step, or whose `--until`, is saved already."""
+
+from contextlib import suppress
+
+from samebits.errors import Damaged, Unavailable
+from samebits.spec import Spec
+from samebits.store.contents import CheckpointReader
+from samebits.store.entries import Checkpoint, Retired
+from samebits.store.files import Store
+from samebits.store.log import RunLog
+from samebits.store.retention import kept_for_good
+
+_ATTEMPTS = 100
+
+
+def damage_at_the_end(store: Store, spec: Spec, until: int | None) -> dict[Checkpoint, str]:
+    """What is wrong with the checkpoint that a job would end at, which no rank would load."""
+    try:
+        state = RunLog(store).state
+    except Damaged:  # The job's start reports that.
+        return {}
+    steps = state.amendments[-1].steps if state.amendments else spec.train.steps
+    if not state.latest or (state.saved < steps and state.saved != until):
+        return {}
+    with suppress(Damaged):  # It is read twice before it is called damaged.
+        CheckpointReader(store, spec, state.latest).check()
+        return {}
+    try:
+        CheckpointReader(store, spec, state.latest).check()
+    except Damaged as error:
+        return {state.latest: " ".join(str(error).splitlines())}
+    return {}
+
+
+def pin(store: Store, step: int) -> None:
+    """Keeps the checkpoint of `step` for good, if the run has one."""
+    for _ in range(_ATTEMPTS):
+        log = RunLog(store)
+        found = {checkpoint for checkpoint in log.state.checkpoints if checkpoint.step == step}
+        if not found or found & kept_for_good(log.state) or log.append(Retired((), pinned=(step,))):
+            return
+    raise Unavailable(
+        f"Step {step} is saved, but isn't kept for good yet: something wrote to {store.url} "
+        f"first, {_ATTEMPTS} times. Run the same command again."
+    )
