@@ -23,7 +23,7 @@ def test_it_resumes_and_replays_from_its_stored_graph(name, tmp_path):
     assert (replayed.ok, replayed.equal) == (True, 4)
 
 
-@pytest.mark.parametrize("name", ["tied", "own", "buffers"])
+@pytest.mark.parametrize("name", NAMES)
 def test_its_script_resumes_it(name, tmp_path):
     if name == "buffers":
         needs.module("torch")

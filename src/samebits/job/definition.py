@@ -5,7 +5,7 @@ import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from fnmatch import fnmatchcase
 from functools import partial
-from os import PathLike, fspath
+from os import PathLike
 from pathlib import Path
 from typing import Any
 
@@ -18,9 +18,11 @@ from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Train
 from samebits.data.corpus import corpora_of
+from samebits.data.document_ends import document_ends
 from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
 from samebits.data.tokens import unread_boundaries
+from samebits.data.unchanged import tokenizer_hashes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
@@ -28,18 +30,17 @@ from samebits.job import recapture
 from samebits.job.batches import OtherBatches
 from samebits.job.comparison import ROWS_SEARCHED, most_rows, rows_with_a_target
 from samebits.job.earlier import Earlier
-from samebits.models.architecture import built_in_part, table_of
-from samebits.models.arrays import FromArrays, kept_in_the_run, source_places
-from samebits.models.hf.load import PublishedWeights
+from samebits.job.starting import as_weights, flaw_of, moved_branch, parts_and_ties
+from samebits.models.arrays import FromArrays, kept_in_the_run
 from samebits.models.lora import chosen, thawed, with_adapters
 from samebits.models.peft import FromAdapter
+from samebits.models.places import source_places
 from samebits.models.pytorch.model import Imported
 from samebits.nn.mending import mended
 from samebits.nn.tracing import trace_with_flaw
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 from samebits.text import first_few
-from samebits.trained_model.naming import starting_arrays
 
 _SOURCES_EDITION = 2  # Sources without it are those of release 0.1.0, and are read by its rules.
 _MENDED = "mended"  # in the sources of a run whose graph has the fixes of nn/mending.py
@@ -72,6 +73,7 @@ class Job:
     outdated: str | None = None
     _frozen_graph: Graph | None = None  # of a stored run, in which LoRA left new tokens frozen
     _earlier: "Earlier[Job] | None" = None
+    _moved: str | None = None  # what to say if it isn't the run's job, since a branch has moved
     other_batches: OtherBatches | None = None
 
     def __init__(
@@ -88,26 +90,19 @@ class Job:
         held_out_sets: Mapping[str, Any] | None = None,
         sources: dict[str, Any] | None = None,
     ) -> None:
-        if isinstance(weights, str | PathLike):
-            weights = starting_arrays(models.resolve({"weights": fspath(weights)}, Path.cwd()))[0]
-        if isinstance(weights, Mapping):
-            weights = FromArrays(weights)
-        if weights is not None and not hasattr(weights, "fitted"):
-            raise Refused(
-                "weights come from samebits.pretrained or from_torch, or are a dict of arrays or "
-                f"a path, not a {type(weights).__name__}."
-            )
+        given = FromArrays(weights) if isinstance(weights, Mapping) else weights
+        weights = as_weights(given, model)
         self.data = datasets.as_dataset(data)
         self.held_out = None if held_out is None else datasets.as_dataset(held_out)
         train = config.convert(train, Train, "train")
         again = partial(
-            Job, data=self.data, train=train, optimizer=optimizer, weights=weights, lora=lora
+            Job, data=self.data, train=train, optimizer=optimizer, weights=given, lora=lora
         )
         as_traced = partial(thawed, () if lora is None else list(_parameters_of(model)))
         with as_traced() as frozen:
             captured = {}
             if isinstance(model, Imported):
-                captured = model.prepare(self.data.fields, train.batch, train.precision)
+                captured = model.prepare(self.data.fields, train.batch, train.precision, weights)
             graph, flaw = trace_with_flaw(model, self.data.fields, train)
         self._earlier = Earlier(again, model, frozen)
         self.other_batches = OtherBatches(model, self.data.fields, train, graph, as_traced)
@@ -129,8 +124,7 @@ class Job:
         self.weights = weights and weights.fitted(self.graph.parameters)
         self.unchecked = Unchecked(copy.copy(model) if isinstance(model, Imported) else None)
         self._sealed = False
-        if self._spec.model is None and (part := built_in_part(model)):
-            self.sources["architecture"] = {"prefix": part[0], "model": table_of(part[1])}
+        self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
             self._adapt(model, config.convert(lora, models.LoRA, "lora"), frozen)
         if isinstance(self.weights, FromAdapter):
@@ -140,8 +134,7 @@ class Job:
         self.hold_out(held_out_sets or {})
         self.outdated = flaw or unread_boundaries(self.data, self._held_out().values())
         self.outdated = self.outdated or mispaired_masks([self.data, *self._held_out().values()])
-        if isinstance(self.weights, PublishedWeights):
-            self.outdated = self.outdated or self.weights.ambiguity
+        self.outdated = flaw_of(self.weights) or self.outdated
         if self.weights and (unused := self.weights.unused):
             kind = "given" if isinstance(self.weights, FromArrays) else "published"
             warnings.warn(
@@ -194,8 +187,11 @@ class Job:
 
         It takes the run's place in the data. The caller compares the specs.
         """
-        self.seal()
-        own = self if stored.graph == self.graph else self._with_graph(stored.graph, sources())
+        same = (self.seal().weights, self.graph) == (stored.weights, stored.graph)
+        own = self if same else self._as_stored(stored, sources())
+        alike = own and (own._spec.weights, own._spec.model) == (stored.weights, stored.model)
+        if self._moved and not alike and stored.train == self._spec.train:
+            raise Refused(self._moved)
         job = own or self
         spec = msgspec.structs.replace(job.seal(), start=stored.start, amends=stored.amends)
         job = job.with_spec(spec)
@@ -203,11 +199,13 @@ class Job:
             job.outdated = None
         return job
 
-    def _with_graph(self, stored: Graph, sources: Mapping[str, Any]) -> "Job | None":
+    def _as_stored(self, spec: Spec, sources: Mapping[str, Any]) -> "Job | None":
         """This job with a run's graph, unless its model has been edited since."""
-        for job in self._tracings(sources):
-            if job.graph == stored:
-                return job
+        stored = spec.graph
+        for weights_too in (True, False):
+            for job in self._tracings(sources):
+                if job.graph == stored and (job._spec.weights == spec.weights or not weights_too):
+                    return job
         if recapture.libraries_differ(sources, self.sources):
             for job in self._tracings(sources):
                 if recapture.alike(stored, job.graph) and job._computes_as(stored):
@@ -231,8 +229,10 @@ class Job:
         job = self.with_spec(msgspec.structs.replace(self.seal(), **traced))
         job.sources = {key: each for key, each in self.sources.items() if key != _MENDED}
         job._frozen_graph = earlier._frozen_graph
-        if isinstance(earlier.weights, FromArrays):  # Its splits may have been others.
+        if earlier.weights and isinstance(self.weights, FromArrays):  # It placed them otherwise.
             job.weights = earlier.weights
+            if "beside" in self.weights.origin:
+                job.sources["model"] = earlier.weights.origin
             job._spec = msgspec.structs.replace(job._spec, weights=earlier.weights.seal())
         yield from job._with_either_adapters()
 
@@ -311,22 +311,44 @@ class Job:
             if "data" not in self.sources:
                 corpora = msgspec.to_builtins(corpora_of(self.data, self._spec.data))
                 self.sources = self.sources | {"corpora": corpora}
+                if ends := document_ends(self.data):
+                    self.sources = self.sources | {"documents": ends}
+            if hashes := tokenizer_hashes(self.sources):
+                self.sources = {"tokenizer_hashes": hashes} | self.sources
             self._sealed = True
         return self._spec
 
     def continuing(self, recorded: Recorded) -> "Job":
         """This job, with its published weights found as the run first found them."""
-        if self.weights is None or kept_in_the_run(self.sources):
+        if self.weights is None or "pretrained" not in (own := self.weights.origin):
             return self
-        if "pretrained" not in self.weights.origin or not (earlier := recorded()):
+        if "weights" in own or not (earlier := recorded().get("model")):
             return self
-        origin = models.as_recorded(self.weights.origin, earlier.get("model", {}))
-        if origin == self.weights.origin:
-            return self
-        job, weights = copy.copy(self), models.from_table(origin, Path())[1]
-        job.weights = weights and weights.fitted(self.graph.parameters)
-        job.sources, job._sealed = self.sources | {"model": origin}, False
+        origin, job = models.as_recorded(own, earlier), copy.copy(self)
+        job._moved = moved_branch(own, earlier)
+        if job._moved and (pinned := self._from_published(origin)):
+            traced = {"graph": pinned.graph, "model": pinned._spec.model}
+            job._spec = msgspec.structs.replace(self._spec, **traced)
+            job._earlier, job._frozen_graph = pinned._earlier, pinned._frozen_graph
+            job.other_batches, job.unchecked = pinned.other_batches, pinned.unchecked
+            job.weights, job._moved = pinned.weights, None
+            job.sources, job._sealed = self.sources | pinned.sources, False
+        elif origin != own and not kept_in_the_run(self.sources):
+            weights = models.from_table(origin, Path())[1]
+            job.weights = weights and weights.fitted(self.graph.parameters)
+            job.sources, job._sealed = self.sources | {"model": origin}, False
         return job
+
+    def _from_published(self, origin: config.Table) -> "Job | None":
+        """This job with another published model, if it has its own just as that was published."""
+        if self._earlier is None or self.weights is None:
+            return None
+        plain = self._earlier.of_published(self.weights.origin)
+        if plain is None or plain.graph != self.graph:
+            return None
+        if isinstance(plain.weights, FromArrays) and plain.weights.seal() != self.weights.seal():
+            return None
+        return self._earlier.of_published(origin)
 
     def initial_rows(self, info: ParameterInfo, start: int, stop: int) -> NDArray[np.float32]:
         """Rows of a stored parameter before the first step. Padding is zero."""

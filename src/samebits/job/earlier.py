@@ -5,9 +5,11 @@ import warnings
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, suppress
 from functools import cached_property
+from pathlib import Path
 from typing import Generic, TypeVar
 
-from samebits import nn
+from samebits import models, nn
+from samebits.config import Table
 from samebits.errors import Refused
 from samebits.models.pytorch.model import Imported
 from samebits.nn.mending import unmended
@@ -19,13 +21,20 @@ class Earlier(Generic[AnyJob]):
     """`make` gives the job of a model. Other processes get None in its place."""
 
     def __init__(
-        self, make: Callable[[nn.Module], AnyJob], model: nn.Module, frozen: Collection[str]
+        self, make: Callable[..., AnyJob], model: nn.Module, frozen: Collection[str]
     ) -> None:
         self._make, self._frozen = make, frozen
         self._model = copy.copy(model) if isinstance(model, Imported) else model
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return type(None), ()
+
+    def of_published(self, origin: Table) -> AnyJob | None:
+        """The job with a published model as it comes, such as that of an earlier commit."""
+        with suppress(Refused), warnings.catch_warnings(action="ignore"):
+            model, weights = models.from_table(origin, Path())
+            return self._make(model, weights=weights)
+        return None
 
     @cached_property
     def job(self) -> AnyJob | None:

@@ -1,9 +1,7 @@
 """What a job takes from its starting weights, and what its run records for reading them back."""
 
-from collections.abc import Mapping
 from os import PathLike, fspath
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -17,16 +15,14 @@ from samebits.models.several import from_each_source
 from samebits.nn.mending import mended
 from samebits.trained_model.naming import starting_arrays
 
-Given = models.Weights | Mapping[str, Any] | str | PathLike[str]
 
-
-def as_weights(given: Given | None, model: nn.Module) -> models.Weights | None:
+def as_weights(
+    given: models.Weights | str | PathLike[str] | None, model: nn.Module
+) -> models.Weights | None:
     if given is None:
         return None
     if isinstance(given, str | PathLike):
         return starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))[0]
-    if isinstance(given, Mapping):
-        return FromArrays(given)
     if not hasattr(given, "fitted"):
         raise Refused(
             "weights come from samebits.pretrained or from_torch, or are a dict of arrays or "
@@ -39,6 +35,21 @@ def flaw_of(weights: models.Weights | None) -> str | None:
     """Why no new run may start from these."""
     if isinstance(weights, FromArrays | PublishedWeights):
         return weights.flaw or weights.ambiguity
+    return None
+
+
+def moved_branch(own: Table, recorded: Table) -> str | None:
+    """Advice for a script that got another commit of a published model than its run began with."""
+    commits: dict[str, str] = {}
+    for table in (recorded, *recorded.get("beside", ())):
+        commits |= table.get("commits", {})
+    for table in (own, *own.get("beside", ())):
+        for key, commit in table.get("commits", {}).items():
+            if commits.get(key, commit) != commit:
+                return (
+                    f"This job is not the run's, and {key} has moved on the hub since the run "
+                    f'began. Pass revision="{commits[key]}" to samebits.pretrained.'
+                )
     return None
 
 

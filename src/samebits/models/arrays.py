@@ -20,7 +20,6 @@ from samebits.errors import Refused
 from samebits.graph.nodes import Data, ParameterInfo
 from samebits.models.architecture import built_in_part
 from samebits.models.places import Placed, SourceRows, given_places
-from samebits.models.places import source_places as source_places
 from samebits.models.vocabulary import can_grow, grown
 from samebits.text import first_few
 

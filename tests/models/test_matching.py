@@ -1,0 +1,166 @@
+"""Each starting tensor reaches its own parameter, and comes back trained under all its names."""
+
+import json
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Optimizer, Refused, Train, nn
+from samebits.data import Zipf
+from samebits.models.files import read_arrays
+from samebits.models.gpt2 import GPT2, GPT2Config
+from samebits.models.llama import Llama, LlamaConfig
+from tests.frozen.starting_weights import SQUARE, STORED, TwoLayers
+
+pytestmark = pytest.mark.filterwarnings("error:.*not used")
+TOKENS = Zipf(seq=5, vocab=11)
+ROWS = {"inputs": np.arange(10).reshape(2, 5)}
+POINTS = {"x": SQUARE[::-1]}
+HEAD, EMBEDDING = "lm_head.weight", "model.embed_tokens.weight"
+
+
+def llama(layers=1, tied=False, dim=8):
+    return Llama(LlamaConfig(dim, layers, 2, 8, 11, tied=tied, init_std=0.5))
+
+
+def trained(run, model, data=TOKENS, seed=0, **options):
+    job = Job(model, data, Train(2, 2, seed=seed), Optimizer(lr=0.05), **options)
+    samebits.train_reference(job, run)
+    return run
+
+
+def exported(folder, model, seed=0):
+    samebits.export(trained(folder.with_suffix(".run"), model, seed=seed), folder)
+    return folder
+
+
+def logits(source, step=None):
+    return samebits.predict(source, ROWS, step=step, ranks=1)
+
+
+@pytest.mark.parametrize("kind", ["llama", "gpt2"])
+def test_a_tied_head_comes_back_trained(tmp_path, kind):
+    def model():
+        return llama(tied=True) if kind == "llama" else GPT2(GPT2Config(8, 1, 2, 11, 5))
+
+    arrays = read_arrays(exported(tmp_path / "base", model()))
+    embedding = EMBEDDING if kind == "llama" else "transformer.wte.weight"
+    run = trained(tmp_path / "run", model(), weights=arrays | {HEAD: arrays[embedding]})
+    back = samebits.state_dict(run)
+    assert np.array_equal(back[HEAD], back[embedding])
+    assert not np.array_equal(back[HEAD], arrays[embedding])
+
+
+def test_so_does_that_of_a_stored_run():
+    back = samebits.state_dict(STORED / "tied")
+    assert np.array_equal(back[HEAD], back[EMBEDDING])
+
+
+def test_tied_weights_may_have_any_of_their_names_but_only_one_value(tmp_path):
+    base = exported(tmp_path / "base", llama(tied=True))
+    arrays = read_arrays(base)
+    arrays[HEAD] = arrays.pop(EMBEDDING)
+    run = trained(tmp_path / "run", llama(tied=True), weights=arrays)
+    assert np.array_equal(logits(run, 0), logits(base))
+    with pytest.raises(Refused, match=f"{EMBEDDING} and {HEAD} differ"):
+        trained(tmp_path / "no", llama(tied=True), weights=arrays | {EMBEDDING: arrays[HEAD] + 1})
+
+
+@pytest.mark.parametrize("names", [("up",), ("down",), ("up", "down")])
+def test_a_shared_weight_is_laid_out_as_the_layer_that_names_it(tmp_path, names):
+    given = {f"{name}.weight": SQUARE if name == "up" else SQUARE.T for name in names}
+    run = trained(tmp_path / "run", TwoLayers(shared=True), POINTS, weights=given)
+    back = samebits.state_dict(run)
+    assert back.keys() == given.keys()
+    for step, arrays in ((0, given), (2, back)):
+        for name, array in arrays.items():
+            up = array if name == "up.weight" else array.T
+            found = samebits.predict(run, POINTS, step=step, ranks=1)
+            np.testing.assert_allclose(found, np.tanh(POINTS["x"] @ up.T) @ up, atol=1e-5)
+
+
+@pytest.mark.parametrize("source", ["shared", "shared.export"])
+def test_a_shared_weight_that_an_earlier_release_wrote_is_not_transposed(tmp_path, source):
+    run = trained(tmp_path / "run", TwoLayers(shared=True), POINTS, weights=STORED / source)
+    wanted = samebits.predict(STORED / "shared", POINTS, ranks=1)
+    assert np.array_equal(samebits.predict(run, POINTS, step=0, ranks=1), wanted)
+
+
+def test_a_run_that_added_a_layer_gives_all_its_weights_to_the_next(tmp_path):
+    base = exported(tmp_path / "base", llama())
+    with pytest.warns(UserWarning, match="parameters are missing"):
+        first = trained(tmp_path / "first", llama(2), weights=base)
+    assert all(name.startswith(("model.", "lm_head.")) for name in samebits.state_dict(first))
+    second = trained(tmp_path / "second", llama(2), weights=first)
+    assert np.array_equal(logits(second, 0), logits(first))
+
+
+class Holder(nn.Module):
+    def __init__(self, model):
+        self.model = model  # so that its `model.norm.weight` is transformers' name too
+
+    def forward(self, batch):
+        return self.model(batch)
+
+
+def test_each_parameter_is_found_under_either_of_its_names(tmp_path):
+    base = exported(tmp_path / "base", llama())
+    arrays = read_arrays(base)
+    arrays["model.head.weight"] = arrays.pop(HEAD)
+    run = trained(tmp_path / "run", Holder(llama()), weights=arrays)
+    assert np.array_equal(logits(run, 0), logits(base))
+
+
+def test_quantized_weights_are_refused(tmp_path):
+    base = exported(tmp_path / "base", llama())
+    arrays = read_arrays(base)
+    with pytest.raises(Refused, match=f"quantized: {HEAD}"):
+        trained(tmp_path / "run", llama(), weights=arrays | {HEAD: arrays[HEAD].astype(np.int8)})
+    (base / "config.json").write_text(json.dumps({"quantization_config": {"bits": 4}}))
+    with pytest.raises(Refused, match="quantization_config"):
+        trained(tmp_path / "run", llama(), weights=base)
+
+
+class Distillation(nn.Module):
+    def __init__(self, first, **parts):
+        vars(self).update({first: parts[first]} | parts)
+        self.teacher.requires_grad_(False)
+
+    def forward(self, batch):
+        wanted = self.teacher.logits(batch["inputs"])
+        return ((self.student.logits(batch["inputs"]) - wanted) ** 2).mean()
+
+
+@pytest.mark.parametrize("first", ["student", "teacher"])
+@pytest.mark.parametrize("dim", [8, 16])
+def test_a_teacher_has_its_own_weights_and_the_export_holds_the_student(tmp_path, first, dim):
+    small = exported(tmp_path / "small", llama())
+    large = exported(tmp_path / "large", llama(2, dim=dim), seed=1)
+    (student, weights), (teacher, _) = map(samebits.pretrained, (small, large))
+    model = Distillation(first, student=student, teacher=teacher)
+    run = trained(tmp_path / "run", model, ROWS, weights=weights)
+    wanted = ((logits(small) - logits(large)) ** 2).mean()
+    assert samebits.committed_steps(run)[0].loss == pytest.approx(wanted, rel=1e-5)
+    samebits.export(run, tmp_path / "start", step=0)
+    assert np.array_equal(logits(tmp_path / "start"), logits(small))
+    samebits.export(run, tmp_path / "out")
+    out = read_arrays(tmp_path / "out")
+    assert np.array_equal(out[HEAD], samebits.state_dict(run)["student.head.weight"])
+    assert samebits.verify_export(tmp_path / "out").ok
+    assert samebits.replay(run, data=ROWS, ranks=1).ok
+
+
+def test_two_models_that_both_train_are_both_exported(tmp_path):
+    model = Distillation("teacher", student=llama(), teacher=llama())
+    samebits.export(trained(tmp_path / "run", model.requires_grad_(), ROWS), tmp_path / "out")
+    assert {"student.head.weight", "teacher.head.weight"} <= read_arrays(tmp_path / "out").keys()
+
+
+def test_an_own_models_export_has_one_layout_whatever_it_began_from(tmp_path):
+    first = trained(tmp_path / "first", TwoLayers(shared=False), POINTS)
+    second = trained(tmp_path / "second", TwoLayers(shared=False), POINTS, weights=first)
+    samebits.export(first, tmp_path / "a")
+    samebits.export(second, tmp_path / "b", step=0)
+    files = [(tmp_path / name / "model.safetensors").read_bytes() for name in "ab"]
+    assert files[0] == files[1]
