@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits import job as jobs
+from samebits.audit.history import step_record
 from samebits.audit.interject import interject
 from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
@@ -136,6 +137,10 @@ def fork(
     `supersede` ends the parent at that step, so that no host goes on training it.
     """
     source, voided = open_named(parent, step)
+    target = RunLog(open_store(run))
+    if supersede and (forked := _forked_already(source, target, voided, step, job, overrides)):
+        _supersede(source, target, forked[0].step)
+        return forked
     voided = voided or _rewound(source, step)
     checkpoint = voided or source.checkpoint(step)
     head, state = when_kept(source, voided) if voided else (source.head, source.state)
@@ -148,7 +153,6 @@ def fork(
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
     _require_steps_after(checkpoint, new)
     sources = checked_sources(old, source.sources(amendments), checkpoint.step, job, reshuffle)
-    target = RunLog(open_store(run))
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:
         raise taken
@@ -183,28 +187,52 @@ def fork(
     with _remains(target.store):
         commit_checkpoint(target, manifest, start)
     if supersede:
-        _end_at(
-            open_store(source.store.url),
-            manifest.step,
-            f"superseded by the fork {target.store.url}",
-        )
+        _supersede(source, target, manifest.step)
     if jump := next(rate_jumps(old, new, manifest.step), None):
         warnings.warn(jump, stacklevel=2)
     return parentage, differences(old, replace(new, start=old.start))
 
 
-def _end_at(store: Store, step: int, reason: str) -> None:
+def _forked_already(
+    source: RunLog,
+    target: RunLog,
+    voided: Checkpoint | None,
+    step: int | None,
+    job: jobs.Job | str | PathLike[str],
+    overrides: config.Overrides,
+) -> tuple[Parent, list[str]] | None:
+    """What `fork` returned, if `target` is this same fork, which may have been cut off."""
+    parentage = target.state.start.parent if target.state.start else None
+    if not parentage or parentage.url != source.store.url:
+        return None
+    if (voided.step if voided else step) not in (None, parentage.step):
+        return None
+    stored = target.spec_after(())
+    given = jobs.resolve(job, overrides, target.sources)[0]
+    if differences(stored, given.resuming(stored, target.sources).spec):
+        return None
+    old = source.spec_after(source.state.amendments_before(parentage.step))
+    return parentage, differences(old, replace(stored, start=old.start))
+
+
+def _supersede(source: RunLog, target: RunLog, step: int) -> None:
     """Amends a run's length to a step that it has saved, which its hosts take for its end."""
+    store = open_store(source.store.url)
+    reason = printable(f"superseded by the fork {target.store.url}")
+    if any(each.reason == reason for each in source.state.amendments[-1:]):
+        return
 
     def entry(log: RunLog) -> Amended:
         state = log.state
         earlier = state.amendments_through(state.step)
         old = log.spec_after(earlier)
-        steps = min(step, state.latest.step) if state.latest else step
-        new = replace(old, train=replace(old.train, steps=steps))
+        steps = min(step, state.saved)
+        # With no checkpoint it ends at step 0, which only the entry can say.
+        new = replace(old, train=replace(old.train, steps=max(steps, 1)))
         after, changes = None if state.live else state.step, differences(old, new, "{} to {}")
+        changes += [f"withdrew ({'; '.join(x.changes)})" for x in state.amendments[len(earlier) :]]
         files = describe(store, new, log.sources(earlier))
-        return Amended(after, *files, steps, state.settings, tuple(changes), printable(reason))
+        return Amended(after, *files, steps, state.settings, tuple(changes), reason)
 
     interject(store, entry)
 
@@ -247,14 +275,16 @@ def _require_steps_after(checkpoint: Checkpoint, new: Spec) -> None:
 
 
 def _rewound(source: RunLog, step: int | None) -> Checkpoint | None:
-    """A checkpoint of `step` that a user's rewind left."""
+    """A checkpoint of `step` that a user's rewind left, unless the run has taken another path."""
     voided = [checkpoint for checkpoint in source.state.voided if checkpoint.step == step]
     voided = [checkpoint for checkpoint in voided if checkpoint in source.state.stored]
     if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
         return None
-    if source.store.size(manifest_name(voided[-1])) is None:  # The user may delete a voided one.
-        return None
-    return voided[-1]
+    if record := step_record(source, voided[-1].step):
+        voided = [checkpoint for checkpoint in voided if checkpoint.digest == record.digest]
+    # The user may delete a voided one.
+    there = [each for each in voided if source.store.size(manifest_name(each)) is not None]
+    return there[-1] if there else None
 
 
 def misfits(old: Spec, new: Spec) -> Iterator[str]:

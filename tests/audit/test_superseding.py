@@ -1,0 +1,58 @@
+"""Which state a fork takes, and what becomes of a parent that it supersedes."""
+
+import pytest
+
+import samebits
+from samebits.audit import branch
+from samebits.errors import Refused, Unavailable
+from samebits.store import RunLog
+from tests.audit.runs import make_run
+
+
+@pytest.fixture
+def line(tmp_path):
+    return make_run(tmp_path), tmp_path / "job.toml", tmp_path / "fork"
+
+
+@pytest.mark.parametrize("amended", [False, True])
+def test_a_step_never_selects_a_state_that_the_run_has_abandoned(line, amended):
+    run, config, fork = line
+    samebits.rewind(run, 4)
+    if amended:
+        samebits.amend(run, ["train.skip=[5]"])
+    samebits.train_reference(config, run, until=10, overrides=["checkpoint.every=100"])
+    if amended:
+        with pytest.raises(Refused, match="no checkpoint of step 8"):
+            samebits.fork(run, config, fork, step=8)
+    else:
+        samebits.fork(run, config, fork, step=8)
+        assert RunLog.open(fork).state.origin.digest == samebits.committed_steps(run)[7].digest
+
+
+def test_a_supersede_that_was_cut_off_can_be_run_again(line, monkeypatch):
+    run, config, _ = line
+
+    def outage(*_):
+        raise Unavailable("The store is down.")
+
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(branch, "interject", outage)
+        samebits.fork(*line, supersede=True, overrides=["train.seed=1"])
+    for other in ({"overrides": ["train.seed=2"]}, {"overrides": ["train.seed=1"], "step": 8}):
+        with pytest.raises(Refused, match="holds a run already"):
+            samebits.fork(*line, supersede=True, **other)
+    for _ in range(2):
+        parent, changes = samebits.fork(*line, supersede=True, overrides=["train.seed=1"])
+        assert (parent.step, changes) == (12, ["train.seed: 0 against 1"])
+    assert len(RunLog.open(run).state.amendments) == 1
+    assert samebits.train(config, run, ranks=1).step == 12
+
+
+@pytest.mark.parametrize("train", [samebits.train, samebits.train_reference])
+def test_a_superseded_run_with_no_checkpoint_trains_no_step(line, train):
+    run, config, _ = line
+    samebits.rewind(run, 2)
+    samebits.fork(*line, step=8, supersede=True)
+    seen = []
+    train(config, run, on_step=seen.append)
+    assert not seen and samebits.verify(run).ok
