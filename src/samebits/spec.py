@@ -23,6 +23,7 @@ from samebits.errors import Damaged, Refused
 from samebits.graph.graph import Graph
 from samebits.models import LoRA, to_table
 from samebits.nn import Module
+from samebits.nn.mending import mended
 
 ARITHMETIC = 1
 
@@ -212,7 +213,10 @@ def model_table(model: Module) -> Table | None:
     """A built-in model's table as a spec holds it."""
     if (table := to_table(model)) is None:
         return None
-    return {"kind": table["kind"], **_written(vars(model)["config"], table["kind"])}
+    keys = _written(vars(model)["config"], table["kind"])
+    if not mended():
+        keys.pop("pad_token", None)
+    return {"kind": table["kind"], **keys}
 
 
 def _written(value: Any, table: str) -> Any:

@@ -20,7 +20,7 @@ def name(request):
 
 def test_its_script_resumes_and_replays_it_though_a_new_run_differs(tmp_path, name):
     run = shutil.copytree(STORED / name, tmp_path / "run")
-    assert name == "padded" or JOBS[name]().graph != Spec.decode(RunLog.open(run).spec()).graph
+    assert JOBS[name]().graph != Spec.decode(RunLog.open(run).spec()).graph
     samebits.train(JOBS[name](), run, ranks=2)
     assert steps_of(run) == (STORED / f"{name}.txt").read_text()
     replayed = samebits.replay(run, job=JOBS[name](), ranks=1)

@@ -87,3 +87,48 @@ def test_an_import_is_the_same_in_the_callers_mode(tmp_path, mode):
         job = job_of(*samebits.from_torch(module))
         samebits.train_reference(job, tmp_path)
     assert job.graph == job_of(*samebits.from_torch(module)).graph
+
+
+class Classifier(nn.Module):
+    def __init__(self):
+        self.up, self.down = nn.ColumnLinear(4, 8), nn.RowLinear(8, 4)
+        self.head = nn.ColumnLinear(4, 5, padded=True)
+
+    def forward(self, batch):
+        logits = self.head(self.down(self.up(batch["x"]).tanh()))
+        label = nn.argmax(batch["y"], -1)
+        nn.metric("accuracy", nn.argmax(logits, -1) == label)
+        return nn.cross_entropy(logits / 2, label, label_smoothing=0.1)
+
+
+def test_an_output_layer_takes_an_adapter_whatever_reads_it(tmp_path):
+    job = Job(Classifier(), DATA, Train(3, 8), lora=LoRA(2, layers=("head",)))
+    samebits.train(job, tmp_path / "many", ranks=2, tp=2)
+    samebits.train_reference(job, tmp_path / "one", plain=True)
+    many, one = (samebits.committed_steps(tmp_path / name) for name in ("many", "one"))
+    assert many[-1].digest == one[-1].digest and one[-1].loss < one[0].loss
+
+
+def test_a_weight_of_both_a_column_and_a_row_layer_is_refused_by_name():
+    model = Classifier()
+    model.down.weight = model.up.weight
+    with pytest.raises(samebits.Refused, match=r"up\.weight is the weight of both"):
+        Job(model, DATA, Train(1, 8), lora=LoRA(2))
+
+
+@pytest.mark.parametrize("as_layers", [True, False])
+def test_a_modules_own_adapters_come_back_as_they_were(tmp_path, as_layers):
+    torch, module = needs.module("torch"), imported()
+    linear, tuned = torch.nn.functional.linear, module.net[1]
+    tuned.lora_A, tuned.lora_B = torch.nn.Linear(8, 2, False), torch.nn.Linear(2, 4, False)
+
+    def forward(x):
+        if as_layers:
+            return linear(x, tuned.weight) + tuned.lora_B(tuned.lora_A(x))
+        return linear(x, tuned.weight) + linear(linear(x, tuned.lora_A.weight), tuned.lora_B.weight)
+
+    tuned.forward = forward
+    samebits.train_reference(job_of(*samebits.from_torch(module)), tmp_path)
+    back = samebits.state_dict(tmp_path)
+    assert back.keys() == module.state_dict().keys()
+    assert np.array_equal(back["net.1.weight"], tuned.weight.detach())

@@ -22,7 +22,7 @@ from samebits.trained_model.model import Trained
 # layers that an adapter holds.
 _SAME_BASE = re.compile(
     r"pretrained|revision|commits|ignore|fresh|beside|splits|vocab|init_std|initializer_range"
-    r"|num_labels|id2label|label2id|problem_type|use_cache|\w*(drop|implementation)\w*"
+    r"|num_labels|id2label|label2id|problem_type|use_cache|pad_token|\w*(drop|implementation)\w*"
 )
 _COMPARED = 8  # values, by which a matrix is known for one that was drawn
 

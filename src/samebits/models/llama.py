@@ -12,6 +12,8 @@ from samebits.arithmetic import elementary
 from samebits.config import Count, Decay, NonNegative, Positive, Section, Whole
 from samebits.errors import Refused
 from samebits.models.packing import packing_of
+from samebits.nn.mending import mended
+from samebits.nn.tensor import Operand, as_tensor
 
 
 class RopeScaling(Section, frozen=True):
@@ -54,6 +56,7 @@ class LlamaConfig(Section, frozen=True):
     layers_without_window: tuple[Whole, ...] = ()
     layers_without_rope: tuple[Whole, ...] = ()
     yarn: Yarn | None = None
+    pad_token: Whole | None = None
 
 
 def frequencies(config: LlamaConfig, head_dim: int) -> NDArray[np.float64]:
@@ -97,6 +100,20 @@ def _yarn_scale(yarn: Yarn, head_dim: int) -> float:
 def _log(x: float) -> float:
     """The same on every machine, as `math.log` is not."""
     return float(elementary.log(np.array([x], np.float64))[0])
+
+
+class TokenEmbedding(nn.Embedding):
+    """As in transformers, a lookup gives the padding token's row no gradient."""
+
+    def __init__(self, config: LlamaConfig) -> None:
+        super().__init__(config.vocab, config.dim, init=nn.normal(config.init_std))
+        self.pad_token = config.pad_token
+
+    def forward(self, ids: Operand) -> nn.Tensor:
+        rows = super().forward(ids)
+        if self.pad_token is None or not mended():
+            return rows
+        return nn.where((as_tensor(ids) == self.pad_token).unsqueeze(-1), rows.detach(), rows)
 
 
 class Attention(nn.Module):
@@ -163,7 +180,7 @@ class Llama(nn.Module):
                 )
         init = nn.normal(config.init_std)
         self.config = config
-        self.embed = nn.Embedding(config.vocab, config.dim, init=init)
+        self.embed: nn.Embedding = TokenEmbedding(config)
         self.blocks: list[nn.Module] = [Block(config, layer) for layer in range(config.layers)]
         self.norm = nn.RMSNorm(config.dim, config.norm_eps)
         self.head = nn.ColumnLinear(config.dim, config.vocab, bias=False, init=init, padded=True)

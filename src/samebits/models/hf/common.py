@@ -10,8 +10,7 @@ from samebits.errors import Refused
 SPECIAL_TOKENS = ("bos_token_id", "eos_token_id", "pad_token_id")
 # Keys that say how to tokenize, generate or label, and change nothing that a model computes.
 _INERT = (
-    *SPECIAL_TOKENS,
-    "max_position_embeddings",
+    *("bos_token_id", "eos_token_id", "max_position_embeddings"),
     *("architectures", "dtype", "torch_dtype", "transformers_version", "transformers.js_config"),
     *("use_cache", "gradient_checkpointing", "return_dict", "torchscript", "use_bfloat16"),
     *("output_attentions", "output_hidden_states", "output_past", "chunk_size_feed_forward"),

@@ -43,6 +43,7 @@ def read(settings: ConfigJson, model_type: str) -> Table:
     settings.skip("n_ctx", "reorder_and_upcast_attn")  # we always take scores in float32
     settings.skip("summary_type", "summary_use_proj", "summary_activation")  # for other heads
     settings.skip("summary_proj_to_labels", "summary_first_dropout")
+    settings.skip("pad_token_id")  # Its embedding has no padding row.
     settings.skip("n_special", "predict_special_tokens")  # published, but never read
     dropout, at_start = settings.take("resid_pdrop", 0.1), settings.take("embd_pdrop", 0.1)
     if at_start != dropout:

@@ -40,6 +40,7 @@ _SCALINGS: dict[str, tuple[str, type[msgspec.Struct]]] = {
     "yarn": ("yarn", Yarn),
 }
 _RENAMED = {"original_positions": "original_max_position_embeddings"}
+_SMOLLM3_PAD = 128_004
 _MOST_LAYERS = 10_000
 _FULL, _SLIDING = "full_attention", "sliding_attention"
 
@@ -65,6 +66,7 @@ def read(settings: ConfigJson, model_type: str) -> Table:
     settings.skip("is_llama_config", "pretraining_tp")
     layers = _count(settings, "num_hidden_layers")
     without_rope = _read_layers_without_rope(settings, layers) if model_type == "smollm3" else []
+    vocab = settings.take("vocab_size")
     return {
         "kind": "llama",
         "dim": settings.take("hidden_size"),
@@ -73,7 +75,8 @@ def read(settings: ConfigJson, model_type: str) -> Table:
         "kv_heads": settings.take("num_key_value_heads", None),
         "head_dim": settings.take("head_dim", 128 if model_type == "qwen3" else None),
         "ffn": settings.take("intermediate_size"),
-        "vocab": settings.take("vocab_size"),
+        "vocab": vocab,
+        "pad_token": _read_pad_token(settings, model_type, vocab),
         "tied": settings.take("tie_word_embeddings", model_type == "smollm3"),
         "qkv_bias": biased or model_type == "qwen2",
         "norm_eps": settings.take("rms_norm_eps", 1e-6),
@@ -90,6 +93,14 @@ def _count(settings: ConfigJson, key: str, default: object = ...) -> int:
     if type(count) is not int or not 0 <= count <= _MOST_LAYERS:
         raise settings.refusal(key, count, f"It must be a whole number up to {_MOST_LAYERS}.")
     return count
+
+
+def _read_pad_token(settings: ConfigJson, model_type: str, vocab: object) -> int | None:
+    """It may count from the end. One outside the vocabulary is never looked up."""
+    usual = _SMOLLM3_PAD if model_type == "smollm3" and "pad_token_id" not in settings else None
+    token = settings.take("pad_token_id", usual)
+    known = type(token) is int and type(vocab) is int and -vocab <= token < vocab
+    return token % vocab if known else None
 
 
 def _by_layer(settings: ConfigJson, key: str, default: list[Any], *supported: object) -> list[Any]:

@@ -255,9 +255,7 @@ class Eager:
         return {name: np.array(x.item(), float) for name, x in results.items()}
 
     def _forward_only(self, batch: Mapping[str, Array]) -> None:
-        """A pass as in training, which keeps nothing for a backward pass."""
-        keeping_nothing = saved_tensors_hooks(lambda _: None, lambda _: None)
-        with keeping_nothing, _Plain(True, self._ignored, jitter=False):
+        with _spilling(self._trains), _Plain(True, self._ignored, jitter=False):
             self._results(batch)
 
     def evaluate(

@@ -167,7 +167,7 @@ class Reader:
             parts = [self._typed(*pair) for pair in zip(result, larger, strict=True)]
             if in_place:
                 raise self._here.like(op).refusal("It writes to several tensors.")
-            if op == "split":
+            if op == "split" and not any(part.op == "?" for part in parts):
                 return self._parts(name, first, args["dim"], parts)
             if op == "broadcast_tensors":
                 pairs = zip(first, parts, strict=True)
@@ -325,8 +325,6 @@ class Reader:
         return self._viewed(part, out.like("reshape"))
 
     def _parts(self, name: str, slot: _Slot, dim: int, parts: list[Call]) -> list[_Slot]:
-        if slot.call.args.get("flaw") == "?":
-            return [slot] * len(parts)
         dim %= len(slot.call.shape)
         if name == "unbind":
             return [self._selected(slot, dim, index, part) for index, part in enumerate(parts)]
