@@ -44,7 +44,7 @@ def base_keys(trained: Trained, notes: list[str]) -> Table:
 
 
 def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
-    """The tensors that the base hasn't, or has with fewer rows. They may be frozen all the same."""
+    """The tensors that the base hasn't, such as a new head's. They may be frozen all the same."""
     origin = _origin(trained)
     found = {places[name].tensor for name in origin.get("fresh", ()) if name in places}
     deviation = trained.sources.get("transformers", {}).get("initializer_range", 0.02)
@@ -52,9 +52,7 @@ def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
         if info.name not in places or len(info.shape) != 2:
             continue
         place = places[info.name]
-        if info.rows == origin.get("vocab") and info.padded:
-            found.add(place.tensor)
-        elif trained.imported and trained.starting and not place.start:
+        if trained.imported and trained.starting and not place.start:
             rows = trained.starting.read(info.name, 0, min(info.rows, _COMPARED))
             first = (rows.T if place.transposed else rows)[0, :_COMPARED]
             if np.array_equal(first, drawn(place.tensor, len(first), deviation)):
