@@ -25,6 +25,7 @@ from samebits.job.amended import change_for
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
+from samebits.store.endings import pin
 from samebits.store.folders import last_generation
 from samebits.store.lease import require_idle
 from samebits.store.spares import Spares, best_first, find_spares, none_whole
@@ -72,6 +73,8 @@ def train_reference(
         if stop.asked or reference.steps >= last:
             break
     reason = "finished" if reference.steps >= steps else "until"
+    if until and reason == "until" and reference.steps >= until:
+        pin(place, until)
     outcome = Outcome(
         reference.steps, reference.steps, "stopped" if reference.steps < last else reason
     )

@@ -54,6 +54,7 @@ def train(
     ranks: int | None = None,
     tp: int | None = None,
     hosts: int = 1,
+    secret_file: str | PathLike[str] | None = None,
     threads: int | None = None,
     until: int | None = None,
     overrides: Overrides = (),
@@ -78,6 +79,7 @@ def train(
         fspath(run),
         spread(ranks, hosts),
         until=until,
+        secret_file=None if secret_file is None else Path(secret_file),
         named=named,
         on_event=listener(on_step, on_event),
     )

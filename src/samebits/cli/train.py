@@ -15,6 +15,7 @@ from samebits.cli.display import show
 @click.option("--ranks", type=options.COUNT, help="Processes in all. [default: one a core]")
 @options.tp
 @options.hosts
+@options.secret_file
 @options.threads
 @options.until
 @options.overrides

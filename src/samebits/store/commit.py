@@ -18,6 +18,7 @@ from samebits.store.entries import (
     Retired,
     RunState,
     Saved,
+    Steps,
     checkpoint_folder,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
@@ -146,5 +147,9 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
 def _is_in_the_log(store: Store, state: RunState) -> bool:
     """A folder that was restored since has another log, which may keep what `state` has retired."""
     index = state.entries - 1
-    data = store.read(entry_name(index))
-    return data is not None and parse(store, index, data).state in (None, state)
+    if (data := store.read(entry_name(index))) is None:
+        return False
+    last = parse(store, index, data)
+    if last.state is None and isinstance(steps := last.entry, Steps):
+        return steps.generation == state.generation and steps.records[-1].step == state.position
+    return last.state == state

@@ -13,6 +13,7 @@ from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
 from samebits.store.entries import Amended, Start
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
+from samebits.store.lost_sources import rebuilt_sources
 
 
 def write_by_hash(store: Store, folder: str, data: bytes) -> str:
@@ -71,9 +72,12 @@ def read_sources(store: Store, start: Start | Amended) -> dict[str, Any]:
 def _read_by_hash(store: Store, folder: str, hash: str) -> bytes:
     name = f"{folder}/{hash}.json"
     data = store.read(name)
-    if data is None or blake3(data).hexdigest() != hash:
-        raise Damaged(
-            f"{store.path(name)} is {'missing' if data is None else 'damaged'}. "
-            "Copy that file from a backup, or from a new run of the same config."
-        )
-    return data
+    if data is not None and blake3(data).hexdigest() == hash:
+        return data
+    if folder == "sources" and (rebuilt := rebuilt_sources(store, hash)):
+        return rebuilt
+    raise Damaged(
+        f"{store.path(name)} is {'missing' if data is None else 'damaged'}. Copy that file from a "
+        "backup. With none, start a new run of the same config and inputs, give it the same "
+        f"amendments in the same order, and copy all that its {folder} folder holds."
+    )

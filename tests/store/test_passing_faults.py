@@ -1,0 +1,125 @@
+"""What has worked and then fails is waited for. No one answer makes a file missing or damaged."""
+
+import errno
+import os
+import signal
+import threading
+import time
+
+import pytest
+
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.store import RunLog, open_store, read_manifest
+from tests.store.servers import use_azure
+from tests.store.test_rejections import UNANSWERED, server  # noqa: F401
+from tests.store.writer import Writer, load, spied
+
+NOTHING = {"read": None, "size": None, "read_into": 0, "list": []}
+
+
+@pytest.fixture
+def saved(store):
+    return Writer(store).save(1, 2).log.state.latest
+
+
+def opened(store, around, patience):
+    """`store` behind `around`, which sees only the calls after the log has been read."""
+    ready = []
+    watched = spied(store, lambda *call: around(*call) if ready else call[2](), patience)
+    ready.append(RunLog(watched))
+    return watched
+
+
+@pytest.mark.parametrize("answers", [1, 2, 3, 4, 9])
+def test_a_store_that_looks_empty_for_a_while_has_lost_nothing(store, saved, answers):
+    left = [None] * answers
+
+    def around(method, name, call):
+        return left.pop() or NOTHING[method] if left else call()
+
+    load(opened(store, around, 30), saved)
+
+
+def test_a_store_that_stays_empty_is_unavailable(store, saved):
+    with pytest.raises(Unavailable, match="unmounted"):
+        load(opened(store, lambda method, *_: NOTHING[method], 0.05), saved)
+
+
+@pytest.mark.parametrize("number", [errno.EROFS, errno.EACCES, errno.EPERM])
+def test_a_directory_that_has_worked_is_waited_for(local, number):
+    failures = [1]
+
+    def around(method, name, call):
+        if failures[0]:
+            failures[0] -= 1
+            raise OSError(number, os.strerror(number))
+        return call()
+
+    with pytest.raises(Refused, match="must be a directory"):
+        spied(local, around, patience=0).create("a", [b"1"])
+    store = spied(local, around)
+    store.create("a", [b"1"])
+    failures[0] = 3
+    assert store.create("b", [b"1"])
+    store.patience, failures[0] = 0.05, 10**6
+    with pytest.raises(Unavailable):
+        store.create("c", [b"1"])
+
+
+@pytest.mark.parametrize(("unreadable", "kind"), [("one", Damaged), ("all", Unavailable)])
+def test_a_shard_that_stays_unreadable_is_damaged_if_others_read(store, saved, unreadable, kind):
+    suffix = read_manifest(store, saved).shards[0].name if unreadable == "one" else ".shard"
+
+    def around(method, name, call):
+        if method == "read_into" and name.endswith(suffix):
+            raise OSError(errno.EIO, "Input/output error")
+        return call()
+
+    with pytest.raises(kind, match="Input/output error"):
+        load(opened(store, around, 0.05), saved)
+
+
+@pytest.mark.parametrize("answer", [(404, ""), (404, "NoSuchBucket")])
+def test_only_the_stores_own_word_makes_an_object_missing(server, answer):  # noqa: F811
+    store = open_store("s3://runs/a", patience=0.05)
+    store.create("a", [b"1"])
+    calls = store.read, store.size, lambda name: store.read_into(name, 0, [bytearray(1)])
+    for call in *calls, lambda name: store.create(name, [b"1"]):
+        server.errors = [answer] * 1000
+        with pytest.raises(Unavailable):
+            call("a")
+    server.errors = [(404, "NoSuchKey")] * 1000
+    assert [call("a") for call in calls] == [None, None, 0]
+
+
+def test_a_bucket_that_never_answered_is_refused(server):  # noqa: F811
+    server.errors = [(404, "NoSuchBucket")] * 1000
+    with pytest.raises(Refused, match="Create it first"):
+        open_store("s3://runs/a", patience=0.05).read("a")
+
+
+def test_a_wrong_clock_on_azure_is_worth_a_retry(server, monkeypatch):  # noqa: F811
+    use_azure(monkeypatch, server.server_port)
+    server.errors = [(403, "AuthenticationFailed: Request date header too old")] * 1000
+    with pytest.raises(Unavailable, match="clock"):
+        open_store("az://runs/a", patience=0.05).create("a", [b"1"])
+
+
+def test_a_signal_is_handled_while_the_bucket_is_silent(server):  # noqa: F811
+    server.errors = [(UNANSWERED, "")]
+    handled, in_time = threading.Event(), []
+
+    def press():
+        while not server.requests:
+            time.sleep(0.01)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        in_time.append(handled.wait(30))
+        server.over.set()
+
+    before = signal.signal(signal.SIGUSR1, lambda *_: handled.set())
+    try:
+        threading.Thread(target=press).start()
+        open_store("s3://runs/a").create("a", [b"1"])
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert in_time == [True]

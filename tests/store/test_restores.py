@@ -1,0 +1,299 @@
+"""Backups, restores and repairs, each followed as a message or a guide gives it."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+
+import samebits
+from samebits.cluster.events import Saved
+from samebits.errors import Damaged, Refused
+from samebits.store import RunLog, open_store
+from samebits.store.contents import CheckpointReader
+from tests.jobs import small_job
+from tests.store.writer import flip
+
+SAVING = {"checkpoint.every": 2, "checkpoint.keep": 2, "cluster.spot_checks": 0}
+
+
+@pytest.fixture(scope="module")
+def job():
+    return small_job()
+
+
+@pytest.fixture(scope="module")
+def digests(job, tmp_path_factory):
+    steps = []
+    samebits.train_reference(job, tmp_path_factory.mktemp("plain"), on_step=steps.append)
+    return {record.step: record.digest for record in steps}
+
+
+@pytest.fixture
+def run(tmp_path):
+    return tmp_path / "run"
+
+
+@pytest.fixture(params=["hosts", "reference"])
+def train(request, job):
+    def train(run, until=None):
+        if request.param == "reference":
+            return samebits.train_reference(job, run, until=until, overrides=SAVING)
+        return samebits.train(job, run, ranks=2, threads=1, until=until, overrides=SAVING)
+
+    return train
+
+
+@pytest.fixture
+def prepare(job):
+    return lambda run, until=None: samebits.train_reference(job, run, until=until, overrides=SAVING)
+
+
+def state_of(run):
+    return RunLog.open(run).state
+
+
+def kept(run):
+    return [checkpoint.step for checkpoint in state_of(run).checkpoints]
+
+
+def files_of(run, steps):
+    found = (path for step in steps for path in run.glob(f"checkpoints/step-{step:09d}-*/*"))
+    return {path: path.read_bytes() for path in found}
+
+
+def unchanged(files):
+    return files and all(path.exists() and path.read_bytes() == files[path] for path in files)
+
+
+def replace_folder(source, run, name):
+    shutil.rmtree(run / name)
+    shutil.copytree(source / name, run / name)
+
+
+def spoil(run, step):
+    flip(max(run.glob(f"checkpoints/step-{step:09d}-*/*.shard")), 100)
+
+
+def is_finished(run, digests):
+    return state_of(run).latest.digest == digests[12] and samebits.verify(run).ok
+
+
+def backup_at(job, run, step, backup, until):
+    """Trains, and copies the run as it is just after the save of `step`."""
+
+    def copy(event):
+        if event == Saved(step):
+            shutil.copytree(run, backup)
+
+    samebits.train_reference(job, run, until=until, overrides=SAVING, on_event=copy)
+    return backup
+
+
+def test_an_older_log_costs_no_newer_checkpoint(prepare, train, run, tmp_path, digests):
+    prepare(run, 4)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 9)
+    newer = files_of(run, (8, 9))
+    shutil.rmtree(run / "log")
+    with pytest.raises(Damaged, match="Restore its log folder"):
+        train(run)
+    shutil.copytree(backup / "log", run / "log")
+    train(run, 10)
+    train(run)  # They stay once the run has passed their steps, and in later generations.
+    assert unchanged(newer) and state_of(run).latest.digest == digests[12]
+
+
+def test_a_backup_whose_log_is_newer_resumes_from_a_retired_one(job, train, run, tmp_path, digests):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    replace_folder(run, backup, "log")
+    train(backup, 11)
+    assert state_of(backup).current.checkpoint.step == 4
+    train(backup)
+    assert state_of(backup).latest.digest == digests[12]
+
+
+def test_a_retired_checkpoint_of_another_history_is_never_revived(job, train, run, tmp_path):
+    samebits.train_reference(job, run, until=4, overrides=SAVING)
+    other = shutil.copytree(run, tmp_path / "other")
+    samebits.amend(other, {"optimizer.lr": 0.5})
+    for each, until in (other, 6), (run, 10):
+        samebits.train_reference(job, each, until=until, overrides=SAVING)
+    replace_folder(other, run, "checkpoints")
+    shutil.rmtree(next(run.glob("checkpoints/step-000000004-*")))
+    there = files_of(run, [6])
+    with pytest.raises(Damaged, match="No whole checkpoint is left"):
+        train(run)
+    assert unchanged(there)
+
+
+def test_skipping_a_damaged_end_of_the_log_deletes_nothing(prepare, train, run, digests):
+    prepare(run, 10)
+    newest = files_of(run, (8, 10))
+    for entry in sorted(run.glob("log/*/*.json"))[-9:]:
+        entry.write_bytes(b"")
+    with pytest.raises(Damaged, match="--skip-damaged"):
+        train(run)
+    samebits.skip_damaged(run)
+    assert samebits.verify(run).ok
+    train(run)
+    assert unchanged(newest) and is_finished(run, digests)
+
+
+def test_skipping_the_entry_of_a_prune_doesnt_bring_its_checkpoint_back(prepare, run):
+    prepare(run, 4)
+    prepare(run, 8)
+    samebits.prune(run, [4])
+    max(run.glob("log/*/*.json")).write_bytes(b"")
+    samebits.skip_damaged(run)
+    assert samebits.verify(run).checkpoints == (6, 8) and samebits.verify(run).ok
+
+
+def test_a_save_after_a_restore_takes_no_file_of_the_lost_history(
+    prepare, train, run, tmp_path, digests
+):
+    prepare(run, 8)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    train(run)
+    spoil(run, 12)
+    shutil.rmtree(run / "log")
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    train(run)
+    assert is_finished(run, digests)
+
+
+@pytest.mark.parametrize("trained_with_the_link", [True, False])
+def test_a_copy_with_a_linked_folder_harms_no_original(
+    prepare, train, run, tmp_path, digests, trained_with_the_link
+):
+    (large := tmp_path / "large").mkdir()
+    run.mkdir()
+    if trained_with_the_link:
+        (run / "checkpoints").symlink_to(large)
+    prepare(run, 5)
+    if not trained_with_the_link:
+        (run / "checkpoints").rename(large)
+        (run / "checkpoints").symlink_to(large)
+    copy = shutil.copytree(run, tmp_path / "copy", symlinks=True)
+    first, second = (run, copy) if trained_with_the_link else (copy, run)
+    if not trained_with_the_link:  # Nothing says yet whose the folder is.
+        train(first)
+    with pytest.raises(Refused, match="is a link") as refusal:
+        train(second)
+    assert samebits.verify(run).ok
+    subprocess.run(re.search("`(.*)`", str(refusal.value))[1], shell=True, check=True)
+    for each in first, second:
+        train(each)
+        assert is_finished(each, digests)
+
+
+def test_until_keeps_a_step_that_was_saved_already(prepare, train, run):
+    prepare(run, 7)
+    samebits.rewind(run, 6)
+    assert train(run, 6).reason == "until"
+    entries = state_of(run).entries
+    train(run, 6)
+    assert state_of(run).entries == entries
+    train(run)
+    assert kept(run) == [6, 10, 12] and samebits.verify(run).ok
+
+
+@pytest.mark.parametrize("until", [8, None])
+def test_training_again_repairs_the_checkpoint_that_a_job_ended_at(prepare, train, run, until):
+    prepare(run, until)
+    spoil(run, until or 12)
+    assert train(run, until).saved == (until or 12)
+    assert samebits.verify(run).ok and kept(run)[-1] == (until or 12)
+
+
+@pytest.mark.parametrize("repair", ["restore", "rewind"])
+def test_both_repairs_of_a_run_with_no_whole_checkpoint(
+    prepare, train, run, tmp_path, digests, repair
+):
+    prepare(run)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    for step in kept(run):
+        spoil(run, step)
+    with pytest.raises(Damaged, match=r"Restore one from a copy, or .*rewind RUN --to 0"):
+        train(run)
+    if repair == "restore":
+        folder = state_of(run).checkpoints[0].folder
+        shutil.copytree(backup / folder, run / folder, dirs_exist_ok=True)
+    else:
+        samebits.rewind(run, 0)
+    train(run)
+    assert is_finished(run, digests)
+
+
+def test_a_fork_with_no_whole_checkpoint_is_not_told_to_rewind(prepare, train, job, run, tmp_path):
+    prepare(tmp_path / "parent", 4)
+    samebits.fork(tmp_path / "parent", job, run)
+    spoil(run, 4)
+    with pytest.raises(Damaged, match="fork its parent again"):
+        train(run)
+
+
+@pytest.mark.parametrize("repair", ["restore", "skip"])
+def test_both_repairs_of_a_missing_entry(prepare, train, run, digests, repair):
+    prepare(run, 8)
+    data = (entry := sorted(run.glob("log/*/*.json"))[3]).read_bytes()
+    entry.unlink()
+    with pytest.raises(Damaged, match=r"Restore it from a copy, or .*--skip-damaged"):
+        train(run)
+    if repair == "restore":
+        entry.write_bytes(data)
+    else:
+        samebits.skip_damaged(run)
+    train(run)
+    assert is_finished(run, digests)
+
+
+@pytest.mark.parametrize("folder", ["specs", "sources"])
+def test_a_new_run_gives_back_the_files_of_an_amended_one(prepare, run, tmp_path, folder):
+    def amended(place, steps):
+        for step, change in zip(steps, ({"optimizer.lr": 0.01}, {"train.batch": 4}), strict=True):
+            prepare(place, step)
+            samebits.amend(place, change)
+        return place
+
+    shutil.rmtree(amended(run, (3, 6)) / folder)
+    assert "give it the same amendments" in samebits.verify(run).problems[0]
+    shutil.copytree(amended(tmp_path / "new", (3, 6)) / folder, run / folder)
+    prepare(run)
+    assert samebits.verify(run).ok
+
+
+def test_a_new_run_gives_back_the_sources_that_an_earlier_release_wrote(job, run, tmp_path):
+    samebits.train_reference(job, new := tmp_path / "new", until=1)
+    fewer = {
+        key: RunLog.open(new).sources()[key] for key in job.sources if key in ("model", "data")
+    }
+    RunLog(open_store(run)).start(job.spec.encode(), fewer)
+    replace_folder(new, run, "sources")
+    assert RunLog.open(run).sources() == fewer
+
+
+def test_a_fork_that_fails_deletes_nothing_of_the_same_fork(
+    prepare, job, run, tmp_path, monkeypatch
+):
+    prepare(parent := tmp_path / "parent", 4)
+    check = CheckpointReader.check
+
+    def overtaken(reader, visit):
+        monkeypatch.undo()
+        check(reader, visit)
+        samebits.fork(parent, job, run)
+        raise Damaged("The parent has deleted it.")
+
+    monkeypatch.setattr(CheckpointReader, "check", overtaken)
+    with pytest.raises(Damaged):
+        samebits.fork(parent, job, run)
+    assert samebits.verify(run).checkpoints == (4,)
+
+
+def test_train_takes_the_secret_file_that_it_asks_for(job, run, tmp_path):
+    (secret := tmp_path / "secret").write_text("a dummy secret of some length")
+    samebits.join(job, run, ranks=1, address="127.0.0.1", secret_file=secret, until=2)
+    with pytest.raises(Refused, match="--secret-file"):
+        samebits.train(job, run, ranks=1)
+    assert samebits.train(job, run, ranks=1, secret_file=secret).reason == "finished"

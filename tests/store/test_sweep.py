@@ -1,0 +1,145 @@
+"""What a writer may delete, what it vouches for, and what it does when its log changes."""
+
+import os
+import shutil
+
+import numpy as np
+import pytest
+
+from samebits.errors import Damaged
+from samebits.store import (
+    Manifest,
+    RunLog,
+    Saved,
+    Steps,
+    collect_garbage,
+    commit_checkpoint,
+    open_store,
+    write_shards,
+)
+from samebits.store.description import write_by_hash
+from samebits.store.log import survey
+from samebits.store.records import Flaw, entry_name
+from tests.store.writer import Writer, flip, load, record_of
+
+
+def steps_in(store):
+    folders = (name for name in store.list("checkpoints") if store.files(f"checkpoints/{name}"))
+    return [int(name.split("-")[1]) for name in folders]
+
+
+def copy_of(store, folder):
+    return {f"{folder}/{name}": store.read(f"{folder}/{name}") for name in store.files(folder)}
+
+
+def put_back(store, files):
+    for name, data in files.items():
+        store.create(name, [data])
+
+
+def cut_log(store, entries):
+    for index in range(entries, RunLog(store).state.entries):
+        store.delete(entry_name(index))
+
+
+def commit(writer, step):
+    writer.train(step)
+    spec, digest = writer.log.state.start.spec, record_of(step).digest
+    manifest = Manifest(spec, step, writer.generation, digest, tuple(writer.shards(step)))
+    commit_checkpoint(writer.log, manifest, writer.append)
+
+
+def test_a_save_that_the_log_lacks_is_cleared_only_if_it_never_was_committed(store):
+    """Both logs end with the step committed, and its checkpoint not."""
+    writer = Writer(store, keep=9).save(1).train(3)
+    entries = writer.log.state.entries
+    writer.save(2)
+    reported = writer.log.state.latest
+    writer.manifest(3, writer.shards(3))
+    cut_log(store, entries)
+    Writer(store, keep=9).save(4)
+    assert steps_in(store) == [1, 2, 4]
+    load(store, reported)
+
+
+def test_a_save_deletes_nothing_that_is_being_restored(store):
+    writer = Writer(store).save(1, 2)
+    first, second = (copy_of(store, c.folder) for c in writer.log.state.checkpoints)
+    writer.save(3, 4)
+    put_back(store, first | {name: second[name] for name in second if name.endswith(".shard")})
+    commit(writer, 5)
+    assert steps_in(store) == [1, 2, 4, 5]
+
+
+@pytest.mark.parametrize("step", [1, 63, 64, 130])
+def test_a_retired_checkpoint_goes_only_once_a_newer_one_is_whole(local, step):
+    writer = Writer(local).train(step, batch=1).save(step)
+    retired = copy_of(local, writer.log.state.latest.folder)
+    state = Writer(local).train(200, batch=1).save(200, 201).log.state
+    newest = copy_of(local, state.latest.folder)
+    put_back(local, retired)
+    local.delete(max(newest))
+    collect_garbage(local, state)
+    assert steps_in(local) == [step, 200, 201]
+    put_back(local, newest)
+    collect_garbage(local, state)
+    assert steps_in(local) == [200, 201]
+
+
+def test_a_sweep_deletes_nothing_under_another_log_of_the_same_length(tmp_path):
+    run, other = tmp_path / "run", tmp_path / "other"
+    writer = Writer(open_store(run)).save(1, 2, 3)
+    Writer(open_store(other), keep=9).save(1, 2, 3, 4)
+    shutil.rmtree(run)
+    other.rename(run)
+    collect_garbage(writer.store, writer.log.state, {"checkpoints/step-000000001-gen-000001"})
+    assert steps_in(writer.store) == [1, 2, 3, 4]
+
+
+def test_a_shard_that_is_there_already_is_compared(local, tmp_path):
+    blocks = [(0, [np.ones(64, np.float32)])]
+    (shard,) = write_shards(local, 1, 1, 0, blocks)
+    assert write_shards(local, 1, 1, 0, blocks) == (shard,)
+    flip(tmp_path / "run" / shard.name, 100)
+    with pytest.raises(Damaged, match="other bytes"):
+        write_shards(local, 1, 1, 0, blocks)
+
+
+def test_a_file_that_is_named_by_its_hash_is_mended_when_it_is_written_again(store):
+    name = f"specs/{write_by_hash(store, 'specs', b'{}')}.json"
+    store.replace(name, b"{ }")
+    write_by_hash(store, "specs", b"{}")
+    assert store.read(name) == b"{}"
+
+
+def test_a_restore_that_lists_and_then_deletes_leaves_no_hole(store):
+    writer = Writer(store).save(1)
+    backup = writer.log.state
+    listed = writer.train(9, batch=1).log.state.entries
+    checkpoint = writer.train(10).manifest(10, writer.shards(10))
+    for index in range(backup.entries, listed):
+        store.delete(entry_name(index))
+    with pytest.raises(Damaged, match="is missing"):
+        writer.append(Saved(checkpoint))
+    assert RunLog(store).state == backup and len(store.files("log-set-aside")) == 1
+
+
+def test_one_lost_entry_stops_a_writer_but_costs_no_later_entry(local):
+    writer = Writer(local).save(1, 2).train(5, batch=1)
+    local.delete(entry_name(2))
+    with pytest.raises(Damaged, match="is missing"):
+        writer.train(100, batch=1)
+    assert RunLog(local).state == writer.log.state
+    assert [flaw.index for flaw in survey(local) if isinstance(flaw, Flaw)] == [2]
+
+
+def test_a_backup_of_hard_links_doesnt_win_a_lost_slot(local, tmp_path, monkeypatch):
+    writer, late, link = Writer(local), RunLog(local), os.link
+    writer.train(1)
+
+    def snapshot_first(hidden, path):
+        link(hidden, tmp_path / hidden.name)
+        link(hidden, path)
+
+    monkeypatch.setattr(os, "link", snapshot_first)
+    assert not late.append(Steps(1, (record_of(1), record_of(2))))
