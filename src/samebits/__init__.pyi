@@ -5,6 +5,7 @@ from samebits import models as models
 from samebits import nn as nn
 from samebits.api.kernels import check_kernels as check_kernels
 from samebits.api.reference import train_reference as train_reference
+from samebits.api.stored import stored_job as stored_job
 from samebits.api.template import init as init
 from samebits.api.tracking import TensorBoard as TensorBoard
 from samebits.api.training import join as join
@@ -17,7 +18,6 @@ from samebits.audit.branch import rewind as rewind
 from samebits.audit.branch import skip_damaged as skip_damaged
 from samebits.audit.diff import diff as diff
 from samebits.audit.history import committed_steps as committed_steps
-from samebits.audit.inputs import stored_job as stored_job
 from samebits.audit.inspect import inspect as inspect
 from samebits.audit.replay import replay as replay
 from samebits.audit.report import report as report

@@ -116,7 +116,8 @@ def test_a_spike_is_redone_after_a_rewind_and_every_command_shows_it():
     command("rewind run --to 5")
     assert "--withdraw" in command("amend run --set train.skip=[6]", 2)
     said = command("amend run --set train.skip=[6] --withdraw --reason spike").strip()
-    assert said == "Amended from step 6 (spike): train.skip: the default to [6]."
+    withdrawn = "withdrew (optimizer.lr: 0.001 to 0.5)."
+    assert said == "Amended from step 6 (spike): train.skip: the default to [6]; " + withdrawn
     samebits.train(None, "run", ranks=1)
     assert bits("run") == forks((5, {"train.skip": [6]}))
     lines = command("log run").splitlines()

@@ -54,7 +54,7 @@ def test_a_sample_finds_a_forged_step_only_in_its_stretches(run):
 def test_a_sample_hashes_the_data_once(run, monkeypatch):
     built, build = [], samebits.data.from_record
     monkeypatch.setattr(
-        samebits.data, "from_record", lambda *a, **k: built.append(a) or build(*a, **k)
+        samebits.data.recorded, "from_record", lambda *a, **k: built.append(a) or build(*a, **k)
     )
     assert replay(run, sample=3, seed=1).equal == 12 and len(built) == 1
 

@@ -43,9 +43,9 @@ def an_amendment_begins_where_it_should(history):
     }
     afters, step = [], 0
     for entry in history.entries:
-        step = history.ledger.heads[entry["hash"]]["step"]
-        if entry["type"] in ("generation", "ended", "rewound"):
+        if entry["type"] in ("generation", "ended", "rewound"):  # A rewind moves none.
             afters = [step if after is None else after for after in afters]
+        step = history.ledger.heads[entry["hash"]]["step"]
         if entry["type"] == "amended":
             after = entry["after"]
             if after != asked.get(entry["reason"], None if after is None else step):
@@ -53,7 +53,8 @@ def an_amendment_begins_where_it_should(history):
             if after is not None and after < step:
                 yield f"entry {entry['index']} amends the committed step {after + 1}"
             first = step if after is None else after
-            afters = [each for each in afters if each is None or each <= first] + [after]
+            afters = [each for each in afters if each is None or each <= first]
+            afters = [*afters[: entry["kept"]], after]
     if afters != [after for after, _ in in_force(history)]:
         yield f"the run's amendments don't begin after the steps {afters}"
 

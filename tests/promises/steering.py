@@ -77,7 +77,9 @@ class Steering(Storm):
             if after is None or after > last:
                 break
             self._train_reference(links[self._forks][1], after)
-            parent, self._forks = self._reference(), self._forks + 1
+            # An amendment that had no step of its own is no link of the chain.
+            before = max([first for first, _ in links].index(after) - 1, 0)
+            parent, self._forks = self.folder / f"reference-{before}", self._forks + 1
             self.call(
                 "follow", "fork", parent, self.config, "--run", self._reference(), *sets(keys)
             )

@@ -21,12 +21,13 @@ from samebits.cluster.protocol.terms import not_default, with_given
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
-from samebits.job.amended import change_for
+from samebits.job.amended import change_for, held_out_record
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store.endings import pin
 from samebits.store.folders import last_generation
+from samebits.store.held_out import with_held_out
 from samebits.store.lease import require_idle
 from samebits.store.spares import Spares, best_first, find_spares, none_whole
 from samebits.system.processes import Guard
@@ -177,7 +178,7 @@ class _Generation:
             skipped=self._number - state.generation - 1,
             revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
         )
-        self._append(entry)
+        self._append(with_held_out(self._log.store, entry, held_out_record(self.reference.job)))
         if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
             self._append(store.Retired(damaged, damage))
         store.collect_garbage(self._log.store, self._log.state)

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.audit.inputs import stored_job
+from samebits.api.stored import from_the_run, records_settings
 from samebits.audit.overlap import with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread, unless_stopped
@@ -18,7 +18,8 @@ from samebits.config import Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
-from samebits.job.amended import as_at_the_start, later_specs, open_data, spec_once_had
+from samebits.job.amended import HostJob, for_the_run, has_spec
+from samebits.job.finding import stages_of
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
@@ -42,8 +43,10 @@ _RECAPTURED = (
     "The model traces to other operations than when the run began, because of an upgrade. The run "
     "goes on with its stored graph, and keeps its bits. A new run gets this release's fixes."
 )
-
-_OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
+_NO_SETTINGS = (
+    "An earlier release didn't record this run's settings, such as [eval] and [checkpoint], so "
+    "they are at their defaults. To keep its own, give its config once, or give them with --set."
+)
 
 
 @fatal_by_default()
@@ -148,7 +151,7 @@ def resolve_for(
 ) -> tuple[Job, Settings]:
     """A job and its settings, with whatever the run has fixed since it began."""
     if job is None:
-        return _from_the_run(run, overrides, joining)
+        return from_the_run(run, overrides, joining)
 
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run)
@@ -156,35 +159,6 @@ def resolve_for(
         return spec, stored_weights(log.store, spec.weights)
 
     return resolve(job, overrides, partial(recorded_sources, run), stored)
-
-
-def _from_the_run(
-    run: str | PathLike[str], overrides: Overrides, joining: bool
-) -> tuple[Job, Settings]:
-    """Only settings can be set, and where the data is now. The others are the last generation's.
-
-    Its layout and its least number of hosts hold only for a host that is `joining` it.
-    """
-    log = RunLog.open(run)
-    last = log.state.current.settings if log.state.current else {}
-    if not joining:
-        last = {key: last[key] for key in last if not key.startswith(_OF_THE_CLUSTER)}
-    tables = config.override(config.override({}, last), overrides)
-    moved = config.dotted({"data": tables.pop("data", {})})
-    if fixed := tables.keys() & {"model", "train", "optimizer", "schedule", "lora"}:
-        raise Refused(f"Without a config, {min(fixed)} can't be set here. Use samebits amend.")
-    settings = config.convert(tables, Settings)
-    if "data" not in (sources := log.sources()):
-        raise Refused(
-            f"The data of {log.store.url} came from a script. Run that script, with "
-            "samebits.stored_job(run, data) as its job if the model's code has changed."
-        )
-    data = open_data(log.spec_after(()), config.override(sources, moved))
-    memo = StoreMemo(log.store)
-    job = stored_job(
-        run, data.training, held_out=data.held_out, held_out_sets=data.held_out_sets, memo=memo
-    )
-    return job, settings
 
 
 def recorded_sources(run: str | PathLike[str]) -> config.Table:
@@ -237,21 +211,20 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         job = _with_kept_weights(store, job)
         job.sources = with_samples(job)
         return job
-    had = log.spec_after(())
-    resumed = job.resuming(had, log.sources)
-    if resumed.seal().hash == had.hash:
-        if resumed.graph != job.graph and on_event:
-            on_event(Notice(_RECAPTURED))
-    elif later := spec_once_had(job, log):
-        had, resumed = later, as_at_the_start(job.resuming(later, log.sources), log)
-    else:
-        _require_same_graph(had, resumed.seal())
+    stages = stages_of(log)
+    had = next((stage for stage in (stages[0], *stages[:0:-1]) if has_spec(job, stage)), None)
+    resumed = job.resuming((had or stages[0]).spec, log.sources)
+    if had is None:
+        _require_same_graph(stages[0].spec, resumed.seal())
         return resumed
-    known = later_specs(log).index(had) + 1 if had.amends else 0
-    if (since := log.state.amendments[known:]) and on_event:
+    if resumed.graph != job.graph and on_event:
+        on_event(Notice(_RECAPTURED))
+    if (since := log.state.amendments[len(had.amendments) :]) and on_event:
         changes = " ".join(each.describe() for each in since)
         on_event(Notice(f"This host follows the amendments since its config. {changes}"))
-    return _with_kept_weights(store, resumed)
+    if isinstance(job, HostJob) and on_event and not records_settings(log):
+        on_event(Notice(_NO_SETTINGS))
+    return _with_kept_weights(store, for_the_run(resumed, stages))
 
 
 def _seal(job: Job, log: RunLog) -> None:
@@ -260,7 +233,7 @@ def _seal(job: Job, log: RunLog) -> None:
     if log.state.start is None:
         job.seal(afresh(memo))
         return
-    specs = [log.spec_after(()), *later_specs(log)]
+    specs = [stage.spec for stage in stages_of(log)]
     confirmed(job.data.seal, {spec.data for spec in specs}, memo)
     if job.weights is not None:
         confirmed(job.weights.seal, {specs[0].weights}, memo)

@@ -3,29 +3,25 @@
 import copy
 import operator
 import warnings
-from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from samebits import config
-from samebits import data as datasets
+from samebits.arithmetic import machine
+from samebits.audit.amended_data import with_data
 from samebits.audit.branch import misfits, rate_jumps
 from samebits.audit.interject import interject
-from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
-from samebits.cluster.protocol.terms import TIMEOUT, flatten
+from samebits.cluster.protocol.terms import TIMEOUT, flatten, with_given
 from samebits.config import Settings, Table
-from samebits.data.memo import afresh
-from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.errors import Refused
-from samebits.graph.graph import Graph
-from samebits.job import Job, vocab_of
+from samebits.job.batches import graph_for
 from samebits.job.definition import check_recipe
+from samebits.job.finding import Stage, stage_after
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
 from samebits.store.description import describe
-from samebits.store.memo import StoreMemo
 from samebits.text import printable
 
 _RECIPE: dict[str, type[config.Section]] = {
@@ -35,7 +31,6 @@ _RECIPE: dict[str, type[config.Section]] = {
 }
 # The other keys of [train] decide the graph, or what a checkpoint holds.
 _TRAIN_KEYS = ("steps", "batch", "ramp", "skip", "seed", "non_finite")
-_OF_THE_STATE = ("delay", "gradients")  # which no fork can change either
 
 
 def amend(
@@ -49,31 +44,33 @@ def amend(
 ) -> Amended:
     """Sets keys of the config from `step` on, or from the first step that isn't computed yet.
 
-    A live job follows. `withdraw` drops the amendments that were to begin later, and `reshuffle` is
-    as in `fork`. Returns the log's entry, whose `after` is None if a live job is to fix it.
+    A live job follows. `withdraw` drops the amendments that were to begin at that step or later,
+    and `reshuffle` is as in `fork`. Returns the log's entry, whose `after` is None if a live job is
+    to fix it.
     """
     tables = config.override({}, overrides)
     if not tables and not withdraw:
         raise Refused("Say what to change, as in --set optimizer.lr=1e-4.")
     step = None if step is None else operator.index(step)
-    store = open_store(run)
     drafts: dict[bytes, Amended] = {}  # New data takes long to check, so do it once.
 
     def entry(log: RunLog) -> Amended:
-        after = _last_step_before(log.state, step)
-        earlier = log.state.amendments_through(after)
-        if len(earlier) < len(log.state.amendments) and not withdraw:
-            raise Refused(
-                f"An amendment is to begin later: {log.state.amendments[len(earlier)].describe()} "
-                "Amend from that step or after, or pass --withdraw to drop it and any that follow."
-            )
-        basis = msgspec.json.encode([replace(each, after=None) for each in earlier])
+        state, after = log.state, _last_step_before(log.state, step)
+        kept = _kept(state, after, withdraw)
+        basis = msgspec.json.encode([(each.spec, each.sources) for each in state.amendments])
+        basis += b"%d" % len(kept)
         if basis not in drafts:
-            drafts[basis] = _draft(log, earlier, after, copy.deepcopy(tables), reshuffle)
-        open_ended = step is None and log.state.live
-        return replace(drafts[basis], after=None if open_ended else after, reason=printable(reason))
+            stage = stage_after(log, kept)
+            drafts[basis] = _draft(stage, after, copy.deepcopy(tables), reshuffle)
+        draft = replace(drafts[basis], kept=len(kept), reason=printable(reason))
+        if draft.by is not None and draft.by < after:  # The job went on while this was checked.
+            raise _too_late_to_skip(draft.by + 1, after, state)
+        # A generation that follows a withdrawn amendment may not commit another step.
+        if step is None and state.live and len(kept) >= state.followed:
+            return replace(draft, after=None)
+        return replace(draft, after=after, by=None)
 
-    return interject(store, entry)[1]
+    return interject(open_store(run), entry)[1]
 
 
 def _last_step_before(state: RunState, step: int | None) -> int:
@@ -85,50 +82,107 @@ def _last_step_before(state: RunState, step: int | None) -> int:
     return state.step if step is None else step - 1
 
 
-def _draft(
-    log: RunLog, earlier: tuple[Amended, ...], after: int, tables: Table, reshuffle: bool
-) -> Amended:
+def _kept(state: RunState, after: int, withdraw: bool) -> tuple[Amended, ...]:
+    """The amendments that stay, under one that begins `after` a step."""
+    if withdraw:
+        return state.amendments_before(after)
+    kept = state.amendments_through(after)
+    if len(kept) < len(state.amendments):
+        raise Refused(
+            f"An amendment is to begin later: {state.amendments[len(kept)].describe()} "
+            "Amend from that step or after, or pass --withdraw to drop it and any that follow."
+        )
+    return kept
+
+
+def _draft(stage: Stage, after: int, tables: Table, reshuffle: bool) -> Amended:
     """Checks the change, and only then stores the files that its entry names."""
-    old, sources = log.spec_after(earlier), log.sources(earlier)
+    log, old, sources = stage.log, stage.spec, stage.sources
+    dropped = log.state.amendments[len(stage.amendments) :]
+    if not tables and not dropped:
+        raise Refused(f"No amendment is to begin at step {after + 1} or later.")
     for section, table in tables.items():
         if not isinstance(table, dict):
             raise Refused(f"Can't set {section}. Name a key in a section, as in optimizer.lr.")
     recipe = {name: tables.pop(name) for name in (*_RECIPE, "data") if name in tables}
-    was = earlier[-1].settings if earlier else {}
-    settings = was | _checked_settings(tables, old)
-    new = _with_recipe(old, recipe, after)
+    was = stage.amendments[-1].settings if stage.amendments else {}
+    settings = _with_settings(stage, was, tables)
+    new = _with_recipe(stage, recipe, after)
+    if recipe or tables:  # A withdrawal alone may leave no step to come.
+        _require_steps(old, new, after, log.state)
     lines = differences(old, new, "{} to {}")
     if keys := config.dotted(recipe.get("data", {})):
-        new, sources = _with_data(log, old, new, sources, keys, after, reshuffle)
-        if (new.data, new.mixture) != (old.data, old.mixture):
+        evaluation = with_given(_last_settings(log.state), settings).eval
+        new, sources = with_data(stage, new, keys, after, reshuffle, evaluation)
+        if _data_of(new, sources) != _data_of(old, stage.sources):
             lines += [f"data.{key}: {value!s:.80}" for key, value in keys.items()]
-    lines += [
-        f"{key}: {value}" for key, value in settings.items() if (key, value) not in was.items()
-    ]
-    if not lines and len(earlier) == len(log.state.amendments):
-        raise Refused("That would change nothing, since the run has those values already.")
+    lines += [f"{key}: {settings[key]}" for key in settings if _is_news(key, settings, was)]
+    if not lines and not dropped:
+        moved = " To say where files have moved, name them to train or join." if keys else ""
+        raise Refused(f"That would change nothing, since the run has those values already.{moved}")
+    lines += [f"withdrew ({'; '.join(each.changes)})" for each in dropped]
     if after and (jump := next(rate_jumps(old, new, after), None)) and "optimizer" not in recipe:
         warnings.warn(jump, stacklevel=5)
     files = describe(log.store, new, sources)
-    return Amended(after, *files, new.train.steps, settings, tuple(map(printable, lines)))
+    changes = tuple(map(printable, lines))
+    return Amended(after, *files, new.train.steps, settings, changes, by=_by(old, new, after))
 
 
-def _checked_settings(tables: Table, spec: Spec) -> Table:
-    if fixed := tables.keys() & {"model", "lora", "held_out"}:
+def _data_of(spec: Spec, sources: Table) -> tuple[object, ...]:
+    return spec.data, spec.mixture, sources.get("held_out")
+
+
+def _is_news(key: str, settings: Table, was: Table) -> bool:
+    if key == "trace.last" and settings[key] is None:
+        return was.get(key) is not None
+    return (key, settings[key]) not in was.items()
+
+
+def _by(old: Spec, new: Spec, after: int) -> int | None:
+    """The last step that a live job may commit without the change, if it skips a later one."""
+    named = [step for step in set(new.train.skip) - set(old.train.skip) if step > after]
+    return min(named) - 1 if named else None
+
+
+def _last_settings(state: RunState) -> Settings:
+    return with_given(Settings(), state.current.settings if state.current else {})
+
+
+def _with_settings(stage: Stage, was: Table, tables: Table) -> Table:
+    """All that amendments will have set. They must be valid over any host's own settings."""
+    if fixed := tables.keys() & {"model", "lora"}:
         raise Refused(
             f"An amendment can't change [{min(fixed)}]. Fork the run, or if its parameters "
             "would change, start a new run from its weights."
         )
-    settings = config.convert(tables, Settings)
-    keys = [f"{section}.{key}" for section, table in tables.items() for key in table]
-    if TIMEOUT in keys:
+    if "held_out" in tables:
+        raise Refused("To change a named held-out set, start all hosts again with the new one.")
+    given = {f"{section}.{key}": table[key] for section, table in tables.items() for key in table}
+    if TIMEOUT in given:
         raise Refused(f"Hosts use {TIMEOUT} before they meet. Start them all again to change it.")
-    if settings.layout.tp:
-        spec.graph.check_degree(settings.layout.tp)
-    return {key: flatten(settings)[key] for key in keys}
+    before = with_given(_last_settings(stage.log.state), was)
+    if given.keys() & {"trace.first", "trace.last"}:  # Each is valid only with the other.
+        given = {"trace.first": before.trace.first, "trace.last": None} | given
+    settings = with_given(before, given)
+    layout = settings.layout
+    if layout.tp and "layout.tp" in given:
+        stage.spec.graph.check_degree(layout.tp)
+    if given.keys() & {"layout.isa", "layout.threads"}:
+        _require_kernels(layout.isa if "layout.isa" in given else None, layout.threads)
+    return was | {key: flatten(settings)[key] for key in given}
 
 
-def _with_recipe(old: Spec, recipe: Table, after: int) -> Spec:
+def _require_kernels(isa: str | None, threads: int | None) -> None:
+    """A host that can't run them would end the job, and so would every restart."""
+    try:
+        machine.require_usable(isa, threads or 1)
+    except Refused as problem:
+        way = " Amend layout.isa on a machine like the job's hosts." if isa else ""
+        raise Refused(f"{problem}{way}") from None
+
+
+def _with_recipe(stage: Stage, recipe: Table, after: int) -> Spec:
+    old = stage.spec
     sections = {
         name: config.convert(
             msgspec.to_builtins(getattr(old, name)) | recipe.get(name, {}), kind, name
@@ -139,61 +193,31 @@ def _with_recipe(old: Spec, recipe: Table, after: int) -> Spec:
     train = new.train
     for key in recipe.get("train", {}):
         if key not in _TRAIN_KEYS and getattr(train, key) != getattr(old.train, key):
-            way = "Start a new run from its weights" if key in _OF_THE_STATE else "Fork the run"
+            quanta = key == "gradients" and "integer" in (train.gradients, old.train.gradients)
+            way = "Start a new run from its weights" if quanta or key == "delay" else "Fork the run"
             raise Refused(f"An amendment can't change train.{key}. {way}.")
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The run's state doesn't fit the new spec: {misfit}.")
-    if after > old.train.steps or after >= train.steps:
+    if late := [step for step in train.skip if step <= after and step not in old.train.skip]:
+        raise _too_late_to_skip(min(late), after, stage.log.state)
+    check_recipe(new)
+    return replace(new, graph=graph_for(train, old, stage.sources))
+
+
+def _require_steps(old: Spec, new: Spec, after: int, state: RunState) -> None:
+    """A live job may have passed a length that it saw too late, and can go on from there."""
+    if after > max(old.train.steps, state.step) or after >= new.train.steps:
         raise Refused(
             f"The amendment would begin at step {after + 1}, but the run ends at step "
-            f"{min(old.train.steps, train.steps)}. Set a larger train.steps, from an earlier step."
+            f"{min(old.train.steps, new.train.steps)}. Set a larger train.steps, from an earlier "
+            "step."
         )
-    if late := [step for step in train.skip if step <= after and step not in old.train.skip]:
-        raise Refused(
-            f"Step {late[0]} can't be skipped by an amendment that begins at step {after + 1}. "
-            f"Rewind the run to step {late[0] - 1} first."
-        )
-    check_recipe(new)
-    return replace(new, graph=_with_batch(new.graph, train.batch))
 
 
-def _with_batch(graph: Graph, batch: int) -> Graph:
-    """The same operations on another number of rows."""
-    if batch % graph.leaf_rows:
-        raise Refused(f"train.batch must be a multiple of train.leaf_rows, {graph.leaf_rows}.")
-    nodes = list(graph.nodes)
-    for index, node in enumerate(nodes):
-        if node.op == "reshape" and graph.types[index].batch:
-            rows, *rest = node.ints
-            nodes[index] = replace(node, ints=(rows // graph.batch * batch, *rest))
-    return replace(graph, batch=batch, nodes=tuple(nodes))
-
-
-def _with_data(
-    log: RunLog, old: Spec, new: Spec, sources: Table, keys: Table, after: int, reshuffle: bool
-) -> tuple[Spec, Table]:
-    shares = {f"sources.{share.name}.weight": share for share in new.mixture}
-    table = config.override(copy.deepcopy(sources.get("data", {})), keys)
-    if keys.keys() <= shares.keys():  # They are in the spec, so no file need be read.
-        for key, value in keys.items():
-            shares[key] = replace(shares[key], weights=checked_weights(shares[key].name, value))
-        require_a_weight(mixture := tuple(shares.values()))
-        recorded = sources | {"data": table} if "data" in sources else sources
-        return replace(new, mixture=mixture), recorded
-    if "data" not in sources:
-        raise Refused(
-            "The run's data came from a script, so only the weights of a mixture's sources can be "
-            "amended. Fork the run."
-        )
-    table = datasets.pin(datasets.resolve(table, Path.cwd()), sources["model"], sources["data"])
-    data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
-    if any(data.fields.get(name) != field for name, field in new.graph.fields.items()):
-        raise Refused("An amendment can't change the length or fields of the rows. Fork the run.")
-    job = Job.stored(new, data, sealed=False)
-    job.held_out, job.sources = held_out, sources | {"data": table}
-    new = replace(job.seal(afresh(StoreMemo(log.store))), weights=old.weights)
-    if new.data == old.data and job.sources.get("held_out") != sources.get("held_out"):
-        raise Refused("To change only the held-out data, start all hosts again with the new files.")
-    recorded = checked_sources(old, sources, after, job, reshuffle)
-    job.with_spec(new.after(old, after)).require_targets(after)
-    return new, recorded
+def _too_late_to_skip(step: int, after: int, state: RunState) -> Refused:
+    way = f"Rewind the run to step {step - 1} first"
+    if step > state.step:
+        way = f"Give --step {step}, or an earlier one"
+    return Refused(
+        f"Step {step} can't be skipped by an amendment that begins at step {after + 1}. {way}."
+    )

@@ -17,6 +17,7 @@ from samebits.audit.history import step_record
 from samebits.audit.interject import interject
 from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
+from samebits.cluster.protocol.terms import not_default
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import schedules
@@ -67,7 +68,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
             )
         if state.origin and all(checkpoint.step > step for checkpoint in state.checkpoints):
             raise Refused(f"This fork has no checkpoint left at or before step {step}.")
-        return Rewound(step, printable(reason))
+        return Rewound(step, printable(reason), settles=True)
 
     latest = interject(open_store(run), entry)[0].latest
     return latest.step if latest else 0
@@ -153,6 +154,7 @@ def fork(
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
     _require_steps_after(checkpoint, new)
     sources = checked_sources(old, source.sources(amendments), checkpoint.step, job, reshuffle)
+    sources["settings"] = not_default(settings)  # for a start without the config
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:
         raise taken
@@ -232,7 +234,7 @@ def _supersede(source: RunLog, target: RunLog, step: int) -> None:
         after, changes = None if state.live else state.step, differences(old, new, "{} to {}")
         changes += [f"withdrew ({'; '.join(x.changes)})" for x in state.amendments[len(earlier) :]]
         files = describe(store, new, log.sources(earlier))
-        return Amended(after, *files, steps, state.settings, tuple(changes), reason)
+        return Amended(after, *files, steps, state.settings, tuple(changes), reason, len(earlier))
 
     interject(store, entry)
 

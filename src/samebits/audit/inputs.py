@@ -2,29 +2,26 @@
 
 import runpy
 import sys
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
-from dataclasses import dataclass, field
-from functools import partial
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from os import PathLike
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from samebits import config, models
 from samebits import data as datasets
+from samebits.data.memo import confirmed
+from samebits.data.recorded import names_held_out_files
 from samebits.errors import Diverged, Refused
-from samebits.job import Job, vocab_of
-from samebits.job.amended import later_specs
-from samebits.spec import Place, Spec, differences
-from samebits.store import Amended, RunLog
+from samebits.job import Job
+from samebits.job.finding import DataFinder, OtherData, Stage
+from samebits.spec import Spec, differences
 from samebits.store.starting import stored_weights
 from samebits.text import printable
 
 Kind = Literal["data", "model code", "spec", "state"]
-Input = TypeVar("Input", datasets.Dataset, models.Weights)
 
 
 class Difference(Struct, frozen=True):
@@ -47,18 +44,21 @@ class Mismatch(Exception):
         self.difference = Difference(kind, step, detail)
 
 
-@dataclass(frozen=True)
 class Inputs:
-    """What the auditor brought. Whatever is missing is looked for where the run recorded it."""
+    """What the auditor brought. Whatever is missing is looked for where the run recorded it.
 
-    data: datasets.Dataset | None = None
-    weights: models.Weights | None = None
-    overrides: config.Overrides = ()
-    memo: datasets.Memo | None = None  # An audit has none, and hashes every byte anew.
-    _data: dict[str, datasets.Dataset] = field(default_factory=dict, init=False)  # by fingerprint
+    An audit has no `memo`, and hashes every byte anew.
+    """
 
-    def __post_init__(self) -> None:
-        for section, table in config.override({}, self.overrides).items():
+    def __init__(
+        self,
+        data: datasets.Dataset | None = None,
+        weights: models.Weights | None = None,
+        overrides: config.Overrides = (),
+        memo: datasets.Memo | None = None,
+    ) -> None:
+        tables = config.override({}, overrides)
+        for section, table in tables.items():
             if not isinstance(table, dict):
                 raise Refused(f"Can't set {section}. Name a key in a section, as in data.files.")
             if section != "data" and (section, list(table)) != ("model", ["pretrained"]):
@@ -66,110 +66,88 @@ class Inputs:
                     "A replay computes the run's own spec, so it can set only data.* and "
                     f"model.pretrained, not {section}.{', '.join(table)}."
                 )
+        keys = config.dotted(tables.get("data", {}))
+        if any(names_held_out_files(key, value) for key, value in keys.items()):
+            raise Refused("A replay reads no held-out files, so leave out data.held_out.")
+        self._finder = DataFinder(data, keys, memo, option="--data ")
+        self._weights, self._model, self._memo = weights, tables.get("model", {}), memo
 
-    def job(
-        self,
-        log: RunLog,
-        spec: Spec,
-        from_start: bool,
-        ancestor: bool,
-        amendments: Sequence[Amended] = (),
-    ) -> Job:
-        """A job that computes `spec`. Every byte of its data is hashed anew, once a run."""
-        build = partial(_training_set, vocab_of(spec))
-        if (data := self._data.get(spec.data)) is None:
-            wanted = spec.data if ancestor or self._may_be_for_other_steps(log) else None
-            data = self._find(log, "data", self.data, build, wanted, amendments)
-            self._data[spec.data] = data
-        if (found := data.seal(self.memo)) != spec.data:
-            raise Mismatch("data", f"Its fingerprint is {found}, and the run's is {spec.data}.")
-        if not from_start or spec.weights is None:
-            return Job.stored(spec, data)
-        weights = stored_weights(log.store, spec.weights) or self._find(
-            log, "model", self.weights, _weights, spec.weights if ancestor else None
-        )
-        if (found := weights.seal(self.memo)) != spec.weights:
-            detail = f"The starting weights have fingerprint {found}, not {spec.weights}."
-            raise Mismatch("state", detail)
-        return Job.stored(spec, data, weights)
+    def require_used(self, stages: Sequence[Stage]) -> None:
+        """Whatever was brought must be an input of some of these stages, or it isn't checked."""
+        with _data_compared():
+            self._finder.require_used(stages)
+        if self._model:
+            self._weights = named_weights(stages, self._model, self._memo)
 
-    def _may_be_for_other_steps(self, log: RunLog) -> bool:
-        """Whether amendments changed the data, and what was brought is some of the run's."""
-        if not (later := later_specs(log)):
-            return False
-        known = {spec.data for spec in (log.spec_after(()), *later)}
-        return len(known) > 1 and (self.data is None or self.data.seal(self.memo) in known)
-
-    def _find(
-        self,
-        log: RunLog,
-        section: str,
-        given: Input | None,
-        build: Callable[[config.Table], Input],
-        inherited: str | None,
-        amendments: Sequence[Amended] = (),
-    ) -> Input:
-        """The input of a section. `inherited` is the fingerprint that these steps need.
-
-        A fork or an amendment may have changed the data, so what was brought may not suit a step.
-        """
-        if given is not None and inherited in (None, given.seal(self.memo)):
-            return given
-        sources = log.sources(amendments)
-        if not isinstance(sources.get(section), dict):
-            raise Refused(
-                f"The {section} of {log.store.url} came from a script, so it must be brought: "
-                "pass --script FILE, which sets `job`, or call replay(job=...)."
-            )
-        with suppress(Refused):
-            if inherited and (recorded := build(sources[section])).seal(self.memo) == inherited:
-                return recorded
-        table = config.override(sources, self.overrides)[section]
-        try:
-            return build(table)
-        except Refused as error:
-            option = "--data PATH" if section == "data" else "--set model.pretrained=FOLDER"
-            if "sources" in table:
-                option = "--set data.sources.NAME.files=PATH"
-            if table.get("mask"):
-                option += ", and for masks with --set data.mask=PATH"
-            if table.get("kind") in ("text", "pydoc") and table.get("tokenizer"):
-                option += ", and for the tokenizer with --set data.tokenizer=FOLDER"
-            raise Refused(f"{error} If it has moved, say where with {option}.") from None
+    def job(self, stage: Stage, from_start: bool) -> Job:
+        """A job that computes the steps of a stage."""
+        with _data_compared():
+            data = self._finder.dataset(stage)
+        weights = starting_weights(stage, self._weights, self._memo) if from_start else None
+        return Job.stored(stage.spec, data, weights)
 
 
-def stored_job(
-    run: str | PathLike[str],
-    data: Any = None,
-    *,
-    weights: models.Weights | None = None,
-    held_out: Any = None,
-    held_out_sets: Mapping[str, Any] | None = None,
-    memo: datasets.Memo | None = None,
-) -> Job:
-    """A run's own job, from its stored graph, which `train` resumes without the model's code.
-
-    The data and any starting weights must be the run's. What is not given is looked for where the
-    run recorded it.
-    """
-    log = RunLog.open(run)
-    if data is None and "data" not in log.sources():
-        raise Refused(f"The data of {log.store.url} came from a script, so pass it as `data`.")
-    spec = replace(log.spec_after(()), start=Place())  # Resuming takes that from the run.
-    inputs = Inputs(None if data is None else datasets.as_dataset(data), weights, memo=memo)
+@contextmanager
+def _data_compared() -> Iterator[None]:
     try:
-        job = inputs.job(log, spec, from_start=True, ancestor=False)
-    except Mismatch as found:
-        what = "data is" if found.difference.kind == "data" else "weights are"
-        raise Refused(f"The {what} not the run's. {found}") from None
-    job.sources = log.sources()
-    if held_out is not None:
-        job.held_out = datasets.as_dataset(held_out)
-        job.held_out_fingerprint = job.held_out.seal()
-    job.hold_out(held_out_sets or {})
-    sealed = {name: each.seal() for name, each in job.held_out_sets.items()}
-    job.sources = job.sources | {"held_out_sets": sealed}
-    return job
+        yield
+    except OtherData as error:
+        raise Mismatch("data", str(error)) from None
+
+
+def starting_weights(
+    stage: Stage, given: models.Weights | None, memo: datasets.Memo | None
+) -> models.Weights | None:
+    """The run's own copy, or those that were `given`, or those that it recorded."""
+    if (wanted := stage.spec.weights) is None:
+        return None
+    if stored := stored_weights(stage.log.store, wanted):
+        return stored
+    if given is not None and confirmed(given.seal, {wanted}, memo) == wanted:
+        return given
+    weights = _published(stage, {})
+    require_fingerprint(weights, {wanted}, memo)
+    return weights
+
+
+def named_weights(
+    stages: Sequence[Stage], keys: config.Table, memo: datasets.Memo | None
+) -> models.Weights:
+    """The starting weights of one of these stages, where `keys` of `[model]` say that they are."""
+    published = [
+        stage
+        for stage in stages
+        if stage.spec.weights and not stored_weights(stage.log.store, stage.spec.weights)
+    ]
+    if not published:
+        raise Refused("The run needs no weights from elsewhere, so leave out model.pretrained.")
+    weights = _published(published[-1], keys)
+    require_fingerprint(weights, {stage.spec.weights for stage in published}, memo)
+    return weights
+
+
+def _published(stage: Stage, keys: config.Table) -> models.Weights:
+    weights = None
+    if isinstance(table := stage.log.sources().get("model"), dict):
+        try:
+            weights = models.from_table(table | keys, Path.cwd())[1]
+        except Refused as error:
+            option = "--set model.pretrained=FOLDER"
+            raise Refused(f"{error} If it has moved, say where with {option}.") from None
+    if weights is None:
+        raise Refused(
+            "The run started from weights, but doesn't say where they were. "
+            "Bring its job, with --config or --script."
+        )
+    return weights
+
+
+def require_fingerprint(
+    weights: models.Weights, wanted: set[str | None], memo: datasets.Memo | None
+) -> None:
+    if (found := confirmed(weights.seal, wanted, memo)) not in wanted:
+        known = " or ".join(sorted(map(str, wanted)))
+        raise Mismatch("state", f"The starting weights have fingerprint {found}, not {known}.")
 
 
 def compare_specs(stored: Spec, given: Spec) -> None:
@@ -200,17 +178,3 @@ def from_script(path: str | PathLike[str]) -> dict[str, Any]:
     if "data" in names:
         return {"data": names["data"]}
     raise Refused(f"{path} must set `job` or `data` at its top level, outside any __main__ test.")
-
-
-def _training_set(vocab: int, table: config.Table) -> datasets.Dataset:
-    return datasets.from_record(table, vocab, held_out=False)[0]
-
-
-def _weights(table: config.Table) -> models.Weights:
-    weights = models.from_table(table, Path.cwd())[1]
-    if weights is None:
-        raise Refused(
-            "The run started from weights, but doesn't say where they were. "
-            "Bring its job, with --config or --script."
-        )
-    return weights

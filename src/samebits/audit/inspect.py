@@ -29,6 +29,7 @@ from samebits.audit.stretches import Stretch, forget_passing_checkpoints, go_bac
 from samebits.cluster.events import Notice, Started
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
+from samebits.job.finding import stages_of
 from samebits.reference.plain.interpreter import Leaf
 from samebits.results.record import StepRecord
 from samebits.store import RunLog
@@ -220,7 +221,7 @@ def inspect(
     log = RunLog.open(run)
     last = min(log.state.step + 1, log.spec_after(log.state.all_amendments).train.steps)
     step = own_step(log, last if step is None else step, last)
-    loaded, records = tokenizer_for(log, tokenizer), list(log.history())
+    loaded, records = tokenizer_for(log, step, tokenizer), list(log.history())
     if meeting:
         request = Request(log.head, log.spec_after(()).hash, step, step, None, None)
         records = go_back(log, records, agree_on_head(meeting, request, [log.store.url]))
@@ -230,8 +231,8 @@ def inspect(
     on_event(Notice(_cost(stretch, ranks, (min_hosts or 1) if meeting else 1)))
     before = StateBefore(log.spec_after(stretch.amendments))
     try:
-        inputs = replay.brought_inputs(log, job, data, computers.overrides)
-        recomputer = Recomputer(log, inputs, computers.compute, on_step, on_event)
+        inputs = replay.brought_inputs(log, stages_of(log), job, data, computers.overrides)
+        recomputer = Recomputer(inputs, computers.compute, on_step, on_event)
         stored = recomputer.recompute(stretch, before.put)
         selftest.check()
         cores = ranks * (computers.wishes.threads or max(1, machine.core_count() // ranks))

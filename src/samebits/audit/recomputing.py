@@ -12,6 +12,7 @@ from samebits.cluster.events import Notice
 from samebits.errors import Damaged, Refused
 from samebits.graph.blocks import Block
 from samebits.job import Job
+from samebits.job.finding import stage_after
 from samebits.optim.optimizer import Floats
 from samebits.results.record import StepRecord
 from samebits.store import Manifest, RunLog, Shard, open_store, read_manifest, write_shards
@@ -25,9 +26,8 @@ Compute = Callable[[Job, int, Start, OnStep, OnBlock | None], None]
 
 @dataclass(frozen=True)
 class Recomputer:
-    """`log` is the audited run's, and `matched` gets each step that has the log's bits."""
+    """`matched` gets each step that has the log's bits."""
 
-    log: RunLog
     inputs: Inputs
     compute: Compute
     matched: OnStep
@@ -58,9 +58,7 @@ class Recomputer:
             return self._from(self._carried(before, job, folder), job, stretch, on_block)
 
     def _job(self, stretch: Stretch, from_start: bool) -> Job:
-        log, amendments = stretch.log, stretch.amendments
-        ancestor = log.state.start != self.log.state.start
-        return self.inputs.job(log, log.spec_after(amendments), from_start, ancestor, amendments)
+        return self.inputs.job(stage_after(stretch.log, stretch.amendments), from_start)
 
     def _from(self, start: Start, job: Job, stretch: Stretch, on_block: OnBlock | None) -> Job:
         self.compute(job, stretch.last, start, partial(self._compare, stretch), on_block)

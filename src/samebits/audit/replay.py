@@ -24,9 +24,10 @@ from samebits.audit.stretches import (
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
 from samebits.errors import Refused
-from samebits.job.amended import spec_once_had
+from samebits.job.amended import has_spec
+from samebits.job.finding import Stage, stage_after, stages_of
 from samebits.results.record import StepRecord
-from samebits.spec import Spec
+from samebits.spec import differences
 from samebits.store import RunLog, open_store
 from samebits.system import machine
 from samebits.text import printable
@@ -83,6 +84,7 @@ def replay(
         records = go_back(log, records, agree_on_head(shared, request, _runs_read(log, parents)))
     first, last = _range(log, first, last)
     stretches, among = list(stretches_of(log, records, first, last, parents)), None
+    stages = [stage_after(stretch.log, stretch.amendments) for stretch in stretches]
     if shared or sample:
         for stretch in stretches:
             forget_passing_checkpoints(stretch.log)
@@ -98,8 +100,8 @@ def replay(
 
     difference = None
     try:
-        inputs = brought_inputs(log, job, data, computers.overrides)
-        recomputer = Recomputer(log, inputs, computers.compute, matched, on_event or _ignore)
+        inputs = brought_inputs(log, stages, job, data, computers.overrides, on_event or _ignore)
+        recomputer = Recomputer(inputs, computers.compute, matched, on_event or _ignore)
         for stretch in stretches:
             stretch.require_digest(stretch.last)
             recomputer.recompute(stretch)
@@ -152,14 +154,44 @@ def _range(log: RunLog, first: int | None, last: int | None) -> tuple[int, int]:
 
 
 def brought_inputs(
-    log: RunLog, job: jobs.Job | str | PathLike[str] | None, data: Any, overrides: config.Overrides
+    log: RunLog,
+    stages: Sequence[Stage],
+    job: jobs.Job | str | PathLike[str] | None,
+    data: Any,
+    overrides: config.Overrides,
+    on_event: Callable[[Notice], None] = _ignore,
+    memo: datasets.Memo | None = None,
 ) -> Inputs:
-    """What the caller brought. Raises `Mismatch` if that is a job with another spec."""
+    """What the caller brought, which must be of some of these `stages`.
+
+    Raises `Mismatch` if it is not the run's at all.
+    """
     if job is None:
-        return Inputs(None if data is None else datasets.as_dataset(data), None, overrides)
+        inputs = Inputs(None if data is None else datasets.as_dataset(data), None, overrides, memo)
+        inputs.require_used(stages)
+        return inputs
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
-    given, stored = jobs.resolve(job, overrides, log.sources)[0], Spec.decode(log.spec())
-    if not spec_once_had(given, log):
-        compare_specs(stored, given.resuming(stored, log.sources).spec)
-    return Inputs(given.data, given.weights)
+    given = jobs.resolve(job, overrides, log.sources)[0]
+    others = [stage for stage in stages if not has_spec(given, stage)]
+    if len(others) == len(stages):
+        _refuse_job(given, log, stages)
+    for stage in others:
+        lines = differences(given.resuming(stage.spec, stage.log.sources).seal(), stage.spec)
+        if lines:
+            since = f"From step {stage.first_step} on, your job against the run"
+            on_event(Notice(f"{since}: {'; '.join(lines)}. The run's values are used."))
+    return Inputs(given.data, given.weights, memo=memo)
+
+
+def _refuse_job(given: jobs.Job, log: RunLog, stages: Sequence[Stage]) -> None:
+    stage = stages[-1]
+    own = given.resuming(stage.spec, stage.log.sources)
+    if any(has_spec(given, each) for each in stages_of(log)):
+        lines = "; ".join(differences(stage.spec, own.seal()))
+        raise Refused(
+            f"None of these steps had your job, though the run records it for others. Step "
+            f"{stage.first_step} against your job: {lines}. Give the job that these steps had, or "
+            "only the data."
+        )
+    compare_specs(stage.spec, own.spec)

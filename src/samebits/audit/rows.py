@@ -4,7 +4,6 @@ import math
 import operator
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import replace
 from os import PathLike
 from typing import Any
 
@@ -21,6 +20,7 @@ from samebits.audit.status import Run
 from samebits.data import tokenizer_of
 from samebits.data.tokenizer import Tokenizer, load_tokenizer
 from samebits.errors import Refused, SamebitsError
+from samebits.job.finding import stage_after, stages_of
 from samebits.store import RunLog
 from samebits.store.memo import StoreMemo
 from samebits.text import printable
@@ -60,16 +60,15 @@ def rows(
     state, last = log.state, log.spec_after(log.state.all_amendments).train.steps
     step = max(state.step, state.first_step + 1) if step is None else step
     step = own_step(log, step, last)
-    amendments = state.amendments_before(step)
+    memo = StoreMemo(log.store, read_only=True)
     try:
-        inputs = brought_inputs(log, job, data, overrides)
-        inputs = replace(inputs, memo=StoreMemo(log.store, read_only=True))
-        stored = inputs.job(log, log.spec_after(amendments), False, False, amendments)
+        inputs = brought_inputs(log, stages_of(log), job, data, overrides, memo=memo)
+        stored = inputs.job(stage_after(log, state.amendments_before(step)), from_start=False)
     except Mismatch as error:
         raise error.difference.error() from None
     record = step_record(log, step)
     worst = {row: math.nan if x is None else x for row, x in (record.worst if record else ())}
-    return rows_of(stored, step, tokenizer_for(log, tokenizer), worst)
+    return rows_of(stored, step, tokenizer_for(log, step, tokenizer), worst)
 
 
 def rows_of(
@@ -103,12 +102,12 @@ def own_step(log: RunLog, step: int, last: int) -> int:
     return step
 
 
-def tokenizer_for(log: RunLog, chosen: str | PathLike[str] | None) -> Tokenizer | None:
+def tokenizer_for(log: RunLog, step: int, chosen: str | PathLike[str] | None) -> Tokenizer | None:
     """The run's own may be out of reach, and the rows are then shown as tokens."""
     if chosen:
         return load_tokenizer(chosen)
     with suppress(SamebitsError):
-        if named := tokenizer_of(log.sources()):
+        if named := tokenizer_of(log.sources(log.state.amendments_before(step))):
             return load_tokenizer(*named)
     return None
 

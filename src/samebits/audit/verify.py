@@ -12,6 +12,7 @@ from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
 from samebits.store import (
     Checkpoint,
+    Generation,
     Record,
     Retired,
     RunLog,
@@ -24,6 +25,7 @@ from samebits.store import (
 )
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
+from samebits.store.held_out import held_out_in
 from samebits.store.log import NoCheckpoint, last_good_state, survey
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
@@ -87,6 +89,10 @@ def check_run(
             with _noted(problems):
                 Spec.decode(read_spec(store, amendment))
                 read_sources(store, amendment)
+    generations = [each.entry for each in records if isinstance(each.entry, Generation)]
+    for generation in {each.held_out: each for each in generations}.values():
+        with _noted(problems):
+            held_out_in(store, generation)
     sound = []
     for step in _sound_steps(store, spec, state, problems) if spec and weights else ():
         sound.append(step)

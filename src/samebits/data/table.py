@@ -117,11 +117,11 @@ def from_record(table: Table, vocab: int, held_out: bool = True) -> tuple[Datase
     return _datasets(resolve(table, Path()), vocab, new=False)
 
 
-def held_out_files(table: Table, vocab: int) -> Dataset | None:
-    """The held-out files of a recorded table, if it has any. Its training files need not exist."""
+def held_out_files(table: Table, vocab: int) -> Dataset:
+    """The held-out files that a recorded table names. Its training files need not exist."""
     data = _checked(table)
     if isinstance(data.held_out, int):
-        return None
+        raise Refused("data.held_out names no files.")
     if isinstance(data, MixtureTable):
         return _held_out_files(data.held_out, data, vocab, new=False)
     own = {key: value for key, value in table.items() if not key.startswith("held_out")}

@@ -17,7 +17,9 @@ from samebits.config import PrecisionName
 from samebits.data.document_ends import recorded_ends
 from samebits.data.documents import is_text
 from samebits.data.formats import Paths, documents_beside, find_anywhere
+from samebits.data.memo import confirmed
 from samebits.data.prepare import prepare
+from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.ranks import RankState
@@ -137,18 +139,19 @@ def _totals(
 
 
 def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]:
-    table = trained.sources.get("data")
+    table, held_out = trained.sources.get("data"), trained.held_out
     if table is None:
         raise Refused(f"{trained.name} names no data of its own. Give it some to evaluate on.")
-    apart = isinstance(table.get("held_out"), list)
-    if seq is not None and not apart:
+    if held_out.table:
+        kept, name = held_out_files(held_out.table, trained.vocab), "held-out data"
+        found, recorded = kept.seal(), held_out.fingerprint
+    elif seq is not None:
         raise Refused("--seq needs files: the run's own rows have the length that it trained on.")
-    train, kept = datasets.from_record(table, trained.vocab)
-    name = "training data" if kept is None else "held-out data"
-    if apart and kept is not None:  # The memo knows only the training files.
-        found, recorded = kept.seal(), trained.sources.get("held_out")
     else:
-        found, recorded = train.seal(trained.memo), trained.data
+        train = datasets.from_record(table, trained.vocab, held_out=False)[0]
+        found, recorded = confirmed(train.seal, {trained.data}, trained.memo), trained.data
+        rows = held_out_rows(train)
+        kept, name = (train, "training data") if rows is None else (rows, "held-out data")
     if not recorded:
         name += ", which the run has no fingerprint of"
     elif found != recorded:
@@ -156,19 +159,20 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
             f"The {name} of {trained.name} has changed since the run began: its fingerprint is "
             f"{found[:16]}, not {recorded[:16]}. Restore it, or name the files to score."
         )
-    if seq is not None:
-        train, kept = datasets.from_record(table | {"seq": seq}, trained.vocab)
-    return train if kept is None else kept, name
+    if held_out.table and seq is not None:
+        kept = held_out_files(held_out.table | {"seq": seq}, trained.vocab)
+    return kept, name
 
 
 def _own_sets(trained: Trained, seq: int | None) -> dict[str, tuple[datasets.Dataset, str]]:
-    """The named sets that the run began with. A restart may change them, so none is required."""
+    """The named sets that its step had. A restart may change them, so none is required."""
+    held_out = trained.held_out
     sets = {}
-    for key, table in sorted(trained.sources.get("held_out_tables", {}).items()):
+    for key, table in sorted(held_out.tables.items()):
         name = f"held-out set {key}"
         try:
             dataset = datasets.from_record(table, trained.vocab)[0]
-            if dataset.seal() != trained.sources.get("held_out_sets", {}).get(key):
+            if dataset.seal() != held_out.sets.get(key):
                 name += ", which has changed since the run began"
             if seq is not None:
                 dataset = datasets.from_record(table | {"seq": seq}, trained.vocab)[0]

@@ -1,30 +1,54 @@
 """A run's job as its amendments have changed it.
 
-Every host holds the job that the run began with. For each generation it works out the spec that is
-in force from the log, and opens other data only if an amendment has changed that.
+Every host holds the spec that the run began with, and the data that it brought. For each generation
+it works out the spec that is in force from the log, and opens other data only if that needs it.
 """
 
-from pathlib import Path
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from samebits import data as datasets
 from samebits.config import Table
-from samebits.data.table import named_sets
+from samebits.data import Dataset
+from samebits.data.formats import require_apart
+from samebits.data.table import files_of, held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.job.config_file import vocab_of
 from samebits.job.definition import Job
+from samebits.job.finding import DataFinder, Stage, stage_after
 from samebits.spec import Spec
 from samebits.store import Amended, RunLog
-from samebits.store.description import specs_of
+from samebits.store.held_out import HeldOut, held_out_in
 from samebits.store.memo import StoreMemo
 
 
+class Brought(Struct, frozen=True):
+    """The fingerprints of the datasets that a host has opened."""
+
+    training: str
+    held_out: str | None
+
+
+class HostJob(Job):
+    """A job with which a host goes on with a run. Its data may be that of any of the run's steps.
+
+    `named` has the keys of `[data]` that say where other data of the run is now.
+    """
+
+    # Unless the host's held-out data is new to the run, each step has what the run recorded.
+    owns_held_out = False
+    held_out_record: HeldOut | None = None  # for its generations, unless it is the run's first
+
+    def __init__(self, job: Job, named: Table | None = None) -> None:
+        self.named = named or {}
+        self.brought = Brought(job.seal().data, job.held_out_fingerprint)
+        vars(self).update(vars(job))
+
+
 class Datasets(Struct, frozen=True):
-    training: datasets.Dataset
-    held_out: datasets.Dataset | None
-    held_out_sets: dict[str, datasets.Dataset]
+    training: Dataset
+    held_out: Dataset | None
 
 
 class Change(Struct, frozen=True):
@@ -37,55 +61,92 @@ class Change(Struct, frozen=True):
         job = job.with_spec(self.spec)
         if self.data:
             job.data, job.held_out = self.data.training, self.data.held_out
-            job.held_out_sets = self.data.held_out_sets
         return job
 
 
-def open_data(spec: Spec, sources: Table) -> Datasets:
-    """The datasets that a run's recorded tables name."""
-    table, vocab = sources["data"], vocab_of(spec)
-    sets = named_sets(sources.get("held_out_tables", {}), table, Path.cwd(), vocab)[0]
-    return Datasets(*datasets.from_record(table, vocab), sets)
+def needs_change(job: Job, amendments: Sequence[Amended]) -> bool:
+    """Whether the steps after these amendments may need anything but what `job` has."""
+    first = Brought(job.spec.data, job.held_out_fingerprint)
+    return bool(amendments) or (isinstance(job, HostJob) and job.brought != first)
 
 
 def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change:
-    """From `job`, which is the run's own at some step, to the job after these `amendments`."""
-    spec = log.spec_after(amendments)
-    if spec.data == job.spec.data:
-        return Change(spec)
-    data = open_data(spec, log.sources(amendments))
-    if (found := data.training.seal(StoreMemo(log.store))) != spec.data:
-        raise Refused(
-            f"The data that the run recorded has changed: its fingerprint is {found} on this host, "
-            f"and the run's is {spec.data}. Restore the files."
-        )
-    for each in filter(None, (data.held_out, *data.held_out_sets.values())):
-        each.seal()
-    return Change(spec, data)
+    """From `job`, which has the run's first spec, to the job after these `amendments`."""
+    host = job if isinstance(job, HostJob) else HostJob(job)
+    stage, training, held_out = stage_after(log, amendments), job.data, job.held_out
+    if stage.spec.data != host.brought.training:
+        training = DataFinder(job.data, host.named, StoreMemo(log.store)).dataset(stage)
+    recorded = HeldOut.of(stage.sources)
+    if not host.owns_held_out and recorded.fingerprint != host.brought.held_out:
+        held_out = _held_out(recorded, stage, training)
+    if training is job.data and held_out is job.held_out:
+        return Change(stage.spec)
+    return Change(stage.spec, Datasets(training, held_out))
 
 
-def later_specs(log: RunLog) -> list[Spec]:
-    """Those that amendments gave the run."""
-    start, amendments = log.state.start, log.state.all_amendments
-    return specs_of(log.store, start, amendments)[1:] if start and amendments else []
+def _held_out(recorded: HeldOut, stage: Stage, training: Dataset) -> Dataset | None:
+    if recorded.table is None:
+        return held_out_rows(training)
+    advice = "Start all hosts with data.held_out set to its files, or to other ones."
+    try:
+        held_out = held_out_files(recorded.table, vocab_of(stage.spec))
+    except Refused as problem:
+        raise Refused(f"The run's held-out data can't be read. {problem} {advice}") from None
+    if recorded.fingerprint not in (held_out.seal(), None):
+        raise Refused(f"The run's held-out data has changed since it was recorded. {advice}")
+    return held_out
 
 
-def spec_once_had(job: Job, log: RunLog) -> Spec | None:
-    """The spec that an amendment gave the run, if `job` is that of a config with its values."""
-    first = log.spec_after(())
-    for spec in reversed(later_specs(log)):
-        own = job.resuming(spec, log.sources).spec
-        # A config that takes its model from the run has the run's first graph.
-        if own.graph in (first.graph, spec.graph) and replace(own, graph=spec.graph) == spec:
-            return spec
-    return None
+def has_spec(job: Job, stage: Stage) -> bool:
+    """Whether `job` is that of a config with the values that the run had at a stage."""
+    spec = stage.spec
+    own = job.resuming(spec, stage.log.sources).seal()
+    if not stage.amendments:
+        return own.hash == spec.hash
+    # A config that takes its model from the run has the run's first graph.
+    graphs = spec.graph, stage.log.spec_after(()).graph
+    return own.graph in graphs and replace(own, graph=spec.graph) == spec
 
 
-def as_at_the_start(job: Job, log: RunLog) -> Job:
-    """The job that the run began with, from one that it had later."""
-    change = change_for(job, log, ())
-    job = change.applied(job)
-    if change.data:
-        job.sources = log.sources()
-        job.held_out_fingerprint = job.held_out.seal() if job.held_out else None
-    return job
+def for_the_run(job: Job, stages: Sequence[Stage]) -> HostJob:
+    """`job`, which has the spec of one of a run's `stages`, as a host holds it."""
+    host, first = HostJob(job), stages[0]
+    recorded = [HeldOut.of(stage.sources) for stage in stages]
+    known = {each.fingerprint for each in recorded}
+    if (rows := held_out_rows(job.data)) is not None:  # Release 0.1.0 recorded none.
+        known.add(rows.seal())
+    host.owns_held_out = job.held_out_fingerprint not in known or "data" not in first.sources
+    _require_held_out_apart(host, stages)
+    record = replace(host.held_out_record or HeldOut.of(job.sources), own=host.owns_held_out)
+    if not _describes(record, job):
+        host.held_out_record = held_out_in(first.log.store, first.log.state.current)
+    else:
+        host.held_out_record = None if record == recorded[0] else record
+    if not host.owns_held_out:  # Hosts whose configs are of different stages must agree.
+        host.held_out_fingerprint = recorded[0].fingerprint
+    host._spec = first.spec
+    return host
+
+
+def _describes(record: HeldOut, job: Job) -> bool:
+    """Whether the job's held-out data can be opened again from its tables, unlike a script's."""
+    same = record.fingerprint == job.held_out_fingerprint
+    return "data" in job.sources and same and record.tables.keys() == job.held_out_sets.keys()
+
+
+def _require_held_out_apart(job: HostJob, stages: Sequence[Stage]) -> None:
+    """The job has checked its held-out files only against its own training files."""
+    sets = [*job.held_out_sets.values(), job.held_out if job.owns_held_out else None]
+    paths = [path for each in sets if each is not None for path in each.paths]
+    for stage in _with_steps(stages) if paths else ():
+        if stage.spec.data != job.brought.training:
+            require_apart(files_of(stage.sources.get("data", {})), paths)
+
+
+def _with_steps(stages: Sequence[Stage]) -> Iterable[Stage]:
+    """Of those that begin at one step, only the last has any."""
+    return {stage.first_step: stage for stage in stages}.values()
+
+
+def held_out_record(job: Job) -> HeldOut | None:
+    return job.held_out_record if isinstance(job, HostJob) else None

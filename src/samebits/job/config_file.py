@@ -1,5 +1,6 @@
 """A job from a TOML config."""
 
+import os
 from collections.abc import Callable
 from os import PathLike
 from pathlib import Path
@@ -38,6 +39,31 @@ def vocab_of(spec: Spec) -> int:
     return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
 
 
+def _with_own_paths(
+    earlier: config.Table, table: config.Table, written: config.Table
+) -> config.Table:
+    """A run's sources, with this config's paths wherever those name the same starting weights.
+
+    `table` is the `[model]` table as it was `written`, resolved.
+    """
+    first = earlier.get("model", {})
+    keys = {"weights", "pretrained"} & first.keys() & table.keys()
+    same = {key: table[key] for key in keys if _is_same(first[key], table[key], written[key])}
+    return earlier | {"model": first | same} if same else earlier
+
+
+def _is_same(recorded: str, resolved: str, written: str) -> bool:
+    """A config may be reached by another path, or have moved with all that it names."""
+    if not os.path.isabs(recorded):  # It is in a bucket, or on the hub.
+        return False
+    if not os.path.exists(recorded):
+        if not os.path.isabs(written) and recorded.endswith(f"/{Path(written)}"):
+            return True
+    elif os.path.exists(resolved):
+        return os.path.samefile(recorded, resolved)
+    return os.path.realpath(recorded) == os.path.realpath(resolved)
+
+
 def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
     """Whether a run can stand in for this `[model]` table, and for what that names."""
     if table == {"kind": "stored"}:
@@ -58,7 +84,9 @@ def _with_stored_model(
     job.held_out = held_out
     sets, tables = named_sets(file.held_out, sources["data"], base, vocab_of(spec))
     job.hold_out(sets)
-    job.sources = sources | {"held_out_tables": tables}
+    # The fingerprints of held-out data are this job's to find, and it may have none.
+    job.sources = {key: sources[key] for key in sources if not key.startswith("held_out")}
+    job.sources["held_out_tables"] = tables
     return job
 
 
@@ -75,6 +103,7 @@ def load(
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
     earlier = recorded() if pinned or "weights" in table else {}
+    earlier = _with_own_paths(earlier, table, file.model)
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
     if stored and _holds_the_model(earlier, table):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))

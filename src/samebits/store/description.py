@@ -7,6 +7,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
+from samebits.config import Table, dotted, override
 from samebits.data.tokenizer import BYTES
 from samebits.errors import Damaged, Refused
 from samebits.models.arrays import kept_in_the_run
@@ -31,14 +32,17 @@ def describe(store: Store, spec: Spec, sources: dict[str, Any]) -> tuple[str, st
 
 
 def read_spec(store: Store, start: Start | Amended) -> bytes:
-    return _read_by_hash(store, "specs", start.spec)
+    return read_by_hash(store, "specs", start.spec)
 
 
 def specs_of(store: Store, start: Start, amendments: Sequence[Amended]) -> list[Spec]:
     """The first spec, and that of each amendment, which is placed in the data as a fork is."""
     specs = [Spec.decode(read_spec(store, start))]
-    for amendment in amendments:
-        placed = Spec.decode(read_spec(store, amendment)).after(specs[-1], amendment.after or 0)
+    afters = [amendment.after or 0 for amendment in amendments]
+    for amendment, after in zip(amendments, afters, strict=True):
+        # Earlier ones at its step have no steps, though release 0.3.0 placed it after them.
+        before = specs[-1] if amendment.kept is None else specs[afters.index(after)]
+        placed = Spec.decode(read_spec(store, amendment)).after(before, after)
         specs.append(replace(placed, amends=start.spec))
     return specs
 
@@ -51,12 +55,14 @@ def read_sources(store: Store, start: Start | Amended) -> dict[str, Any]:
     if start.sources is None:
         return {}
     try:
-        sources = msgspec.json.decode(_read_by_hash(store, "sources", start.sources), type=dict)
+        sources = msgspec.json.decode(read_by_hash(store, "sources", start.sources), type=dict)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Damaged(f"The file in {store.path('sources')} is malformed: {error}.") from None
     data = sources.get("data")
     if isinstance(data, dict) and data.get("tokenizer", BYTES) != BYTES:
         data.setdefault("tokenizer_rules", 1)  # They were first recorded when there were two.
+    if isinstance(data, dict) and isinstance(data.get("sources"), dict):
+        _mend_dotted_names(data["sources"])
     model = sources.get("model")
     if not isinstance(model, dict) or "pretrained" not in model or kept_in_the_run(sources):
         return sources
@@ -69,7 +75,18 @@ def read_sources(store: Store, start: Start | Amended) -> dict[str, Any]:
     return sources
 
 
-def _read_by_hash(store: Store, folder: str, hash: str) -> bytes:
+def _mend_dotted_names(tables: Table) -> None:
+    """Release 0.3.0 recorded an amended weight of the source `a.b` under `b` in a source `a`."""
+    split: Table = {}
+    for name, own in list(tables.items()):
+        inner = [key for key in own if isinstance(own[key], dict)] if isinstance(own, dict) else []
+        split |= dotted({f"{name}.{key}": own.pop(key) for key in inner})
+        if inner and not own:
+            del tables[name]
+    override(tables, split)
+
+
+def read_by_hash(store: Store, folder: str, hash: str) -> bytes:
     name = f"{folder}/{hash}.json"
     data = store.read(name)
     if data is not None and blake3(data).hexdigest() == hash:

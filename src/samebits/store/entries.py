@@ -5,7 +5,7 @@ and readers fold it again, so a history that breaks a rule can neither be writte
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
@@ -121,6 +121,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     settings: dict[str, Any] = {}
     skipped: Number = 0
     revived: bool = False
+    held_out: Hash | None = None  # of a file, if its hosts brought other than the run's first
 
     @property
     def hostnames(self) -> dict[str, None]:
@@ -172,20 +173,23 @@ class Ended(Struct, frozen=True, tag="ended"):
 class Rewound(Struct, frozen=True, tag="rewound"):
     """Voids the steps and checkpoints after `step`. `lost` lists damaged entries given up on.
 
-    With a `fault`, the leader wrote it because of a wrong result.
+    With a `fault`, the leader wrote it because of a wrong result. Unless it `settles` them first,
+    as every release after 0.3.0 does, amendments that are still open go back with the run.
     """
 
     step: Number
     reason: str = ""
     lost: tuple[Lost, ...] = ()
     fault: Fault | None = None
+    settles: bool = False
 
 
 class Amended(Struct, frozen=True, tag="amended"):
     """Gives the steps `after` one another spec, of `steps` in all, and other `sources`.
 
-    With None, `after` becomes the step at which the live generation ends. `settings` has all that
-    any amendment has set, by dotted key. Amendments that were to begin later are dropped.
+    With None, `after` becomes the step at which the live generation ends, which is `by` a step if
+    that is given. `settings` has all that any amendment has set, by dotted key. Only the first
+    `kept` amendments stay. Release 0.3.0 didn't say, and kept all but those that begin later.
     """
 
     after: Number | None
@@ -195,6 +199,8 @@ class Amended(Struct, frozen=True, tag="amended"):
     settings: dict[str, Any] = {}
     changes: tuple[str, ...] = ()
     reason: str = ""
+    kept: Number | None = None
+    by: Number | None = None
 
     def describe(self) -> str:
         step = "the next step to compute" if self.after is None else f"step {self.after + 1}"
@@ -254,13 +260,19 @@ class RunState(Struct, frozen=True):
 
     def may_commit(self, step: int) -> bool:
         """Whether the live generation's spec is that of `step`."""
-        return all(each.after is None or step <= each.after for each in self.unfollowed)
+        limits = (each.by if each.after is None else each.after for each in self.unfollowed)
+        return all(limit is None or step <= limit for limit in limits)
 
     @property
     def settings(self) -> dict[str, Any]:
         """Those that amendments have set by now."""
         due = self.amendments_through(self.step)
         return due[-1].settings if due else {}
+
+    @property
+    def amended_keys(self) -> Collection[str]:
+        """The settings that any amendment sets, due or not. A host may give any value for them."""
+        return self.amendments[-1].settings.keys() if self.amendments else ()
 
     @property
     def boundaries(self) -> tuple[Checkpoint, ...]:
@@ -342,7 +354,7 @@ def fold(state: RunState, entry: Entry) -> RunState:
             return replace(_settled(state), live=False, ended=entry)
         case Rewound():
             checks = state.checks.after_rewind(entry.step, entry.fault)
-            state = _settled(_rewind(state, entry))
+            state = _settled(_rewind(_settled(state) if entry.settles else state, entry))
             return replace(state, lost=state.lost + entry.lost, checks=checks)
         case Amended():
             return _amend(state, entry)
@@ -455,8 +467,18 @@ def _amend(state: RunState, entry: Amended) -> RunState:
     after = state.step if entry.after is None else entry.after
     _require(after >= state.step, f"step {after + 1} is committed, and can't be amended")
     _require(state.live or entry.after is not None, "no generation is live")
-    kept = state.amendments[: len(state.amendments_through(after))]
-    return replace(state, amendments=(*kept, entry))
+    _require(entry.by is None or entry.by >= after, f"step {after} is past the amendment's limit")
+    kept = len(state.amendments_through(after))
+    if entry.kept is not None:
+        used = len(state.amendments_before(state.step))
+        _require(used <= entry.kept <= kept, f"it can't keep {entry.kept} amendments")
+        _require(
+            entry.kept >= state.followed or entry.after == state.step or not state.live,
+            "the live generation would go on with a withdrawn amendment",
+        )
+        kept = entry.kept
+        state = replace(state, followed=min(state.followed, kept))
+    return replace(state, amendments=(*state.amendments[:kept], entry))
 
 
 def _settled(state: RunState) -> RunState:

@@ -329,7 +329,7 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
         state = replace(state, checkpoints=kept, damaged=(*state.damaged, *gone))
     gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)
     head = found[-1].hash if isinstance(found[-1], Record) else ""
-    entry = Rewound(state.step, "damaged entries were skipped", gaps)
+    entry = Rewound(state.step, "damaged entries were skipped", gaps, settles=True)
     if not (_stands(store, state, head) and _claim(store, state, head, os.urandom(8).hex(), entry)):
         raise Refused(f"Something is still writing to {store.url}. Stop it first.")
     return flaws

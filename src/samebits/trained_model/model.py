@@ -3,9 +3,9 @@
 import dataclasses
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Protocol
 
@@ -26,6 +26,7 @@ from samebits.models.places import published_places
 from samebits.models.table import build
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
+from samebits.store.held_out import HeldOut, held_out_at
 from samebits.store.masters import open_masters
 from samebits.store.memo import StoreMemo
 from samebits.store.reading import open_named, read_whole, when_kept
@@ -57,6 +58,7 @@ class Trained:
     digest: str = ""  # of its checkpoint
     lora: models.LoRA | None = None
     forked: bool = False  # Its frozen weights are then its parent's, not its starting weights.
+    measured_on: Callable[[], HeldOut] | None = None  # A restart may have brought other data.
 
     @staticmethod
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -67,6 +69,8 @@ class Trained:
         spec, sources = Spec.decode(log.spec()), log.sources()
         starting = stored_weights(log.store, spec.weights)
         if not log.state.first_step and (log.state.step if step is None else step) == 0:
+            amendments = log.state.amendments_before(1)  # They may have set the seed.
+            spec, sources = log.spec_after(amendments), log.sources(amendments)
             start = Trained.at_start(run, spec, sources, starting or _published(spec, sources))
             return dataclasses.replace(start, spec=spec.hash)
         if voided:
@@ -86,6 +90,7 @@ class Trained:
             spec=spec.hash,
             digest=checkpoint.digest,
             forked=log.state.first_step > 0,
+            measured_on=partial(held_out_at, log, sources, checkpoint),
         )
 
     @staticmethod
@@ -107,6 +112,10 @@ class Trained:
             starting=weights if isinstance(weights, StoredWeights | FromArrays) else None,
             lora=spec.lora,
         )
+
+    @property
+    def held_out(self) -> HeldOut:
+        return self.measured_on() if self.measured_on else HeldOut.of(self.sources)
 
     @property
     def imported(self) -> bool:

@@ -105,10 +105,10 @@ class Promises:
                 require(self.kept or not checkpoints, "no checkpoint remains")
                 self.barred -= set(entry.readmitted)
             case Rewound(kept):
+                self._settle()  # before the run goes back, since a rewind moves no amendment
                 self.kept = [c for c in self.kept if c.step <= kept]
                 self.digests = {s: digest for s, digest in self.digests.items() if s <= kept}
                 self.rewound = len(self.generations)
-                self._settle()
                 if entry.fault:
                     self._on_void(entry.fault)
 

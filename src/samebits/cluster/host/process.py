@@ -30,7 +30,7 @@ from samebits.config import Settings
 from samebits.errors import SamebitsError
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
-from samebits.job.amended import Change, change_for
+from samebits.job.amended import Change, change_for, held_out_record, needs_change
 from samebits.planning.choose import choose_layout
 from samebits.spec import Spec, differences
 from samebits.store import Amended, Checkpoint, RunLog, Store, probe
@@ -170,7 +170,9 @@ class Host:
         )
         blocks = sum(map(len, blocks_of(job.spec.graph).values()))
         store = launch.store.with_patience(STORE_CLIENT_PATIENCE)
-        self._store_client = StoreClient(store, setup.spec, sources=job.sources, blocks=blocks)
+        self._store_client = StoreClient(
+            store, setup.spec, job.sources, blocks, held_out_record(job)
+        )
         self._agent = Agent(setup)
         self._tick()
 
@@ -202,8 +204,8 @@ class Host:
             case m.StartRanks():
                 self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
                 self._starting = action
-                if amendments := action.plan.amendments:
-                    opening = partial(self._open_amended, amendments)
+                if needs_change(self._launch.job, action.plan.amendments):
+                    opening = partial(self._open_amended, action.plan.amendments)
                     self._in_background(opening, partial(self._start_ranks, action.plan))
                 else:
                     self._start_ranks(action.plan, Change(self._launch.job.spec))

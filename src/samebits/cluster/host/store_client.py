@@ -14,6 +14,7 @@ from samebits.store import Entry, Generation, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.downtime import times_at
 from samebits.store.folders import last_generation
+from samebits.store.held_out import HeldOut, with_held_out
 from samebits.store.lease import read_lease, write_lease
 from samebits.store.spares import find_spares
 
@@ -24,12 +25,18 @@ class StoreClient:
     """Does one agent's requests. `blocks` is how many a whole checkpoint has."""
 
     def __init__(
-        self, store: Store, spec: bytes, sources: dict[str, Any], blocks: int | None = None
+        self,
+        store: Store,
+        spec: bytes,
+        sources: dict[str, Any],
+        blocks: int | None = None,
+        held_out: HeldOut | None = None,
     ) -> None:
         self._store = store
         self._spec = spec
         self._sources = sources
         self._blocks = blocks
+        self._held_out = held_out
         self._log: RunLog
 
     def perform(self, request: Request) -> Reply:
@@ -80,6 +87,8 @@ class StoreClient:
     def _append(self, entry: Entry) -> RunState | requests.Overtaken | None:
         """It moves on by one entry at most, and last of all, so it can be repeated if it fails."""
         log, head = self._log, self._log.head
+        if isinstance(entry, Generation):
+            entry = with_held_out(self._store, entry, self._held_out)
         if log.append(entry):
             return log.state
         return requests.Overtaken(log.state) if log.pass_harmless(head) else None

@@ -105,7 +105,7 @@ class Leader:
             self._give_way(len(membership.members))
         if self.resignation:
             return
-        self._admission.review(self._log.state.settings)
+        self._admission.review(self._log.state.amended_keys)
         pongs = (member.pong for member in membership.members.values())
         may_write = not (self._log.busy or self.result)
         if may_write and (finding := wrong_hosts.unrecorded(pongs, self._log.state)):
@@ -235,7 +235,7 @@ class Leader:
         if any(pong.spec for pong in pongs):
             if self._log.state.start is None:  # Otherwise each is refused alone, at its next pong.
                 self._end(self._admission.spec_mismatch(pongs))
-        elif failure := self._admission.disagreement(self._log.state.settings):
+        elif failure := self._admission.disagreement(self._log.state.amended_keys):
             self._on_disagreement(failure, needed)
         elif len(pongs) < needed or (outnumbered and not self._yielded):
             self._give_way(len(pongs))
@@ -267,7 +267,7 @@ class Leader:
     def _on_disagreement(self, failure: m.Failure, needed: int) -> None:
         """A new run's hosts are all refused. A stale host must not end those of an existing run."""
         members, state = self.membership.members, self._log.state
-        outvoted = self._admission.outvoted(state.settings)
+        outvoted = self._admission.outvoted(state.amended_keys)
         if state.start is None or not self._setup.joining:
             self._end(failure)
         elif not outvoted or len(members) - len(outvoted) < needed:

@@ -115,7 +115,7 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
         text += f" The files of {count(len(aside), 'kept checkpoint')} are set aside."
     found = finding.generation, finding.step, finding.hosts, text
     fault = Fault(*found, kept, state.step, gone, state.generation, stops, aside)
-    return Rewound(kept, text, fault=fault)
+    return Rewound(kept, text, fault=fault, settles=True)
 
 
 def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:

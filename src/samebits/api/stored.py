@@ -1,0 +1,175 @@
+"""A run's own job, from its stored graph and the inputs that it recorded."""
+
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from os import PathLike
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from samebits import config, models
+from samebits import data as datasets
+from samebits.audit.inputs import Mismatch, named_weights, require_fingerprint, starting_weights
+from samebits.config import Overrides, Settings, Table
+from samebits.data.recorded import names_held_out_files
+from samebits.data.table import held_out_files, held_out_rows, named_sets, with_held_out_files
+from samebits.errors import Refused
+from samebits.job import Job, vocab_of
+from samebits.job.amended import HostJob
+from samebits.job.finding import DataFinder, OtherData, Stage, stages_of
+from samebits.spec import Place
+from samebits.store import RunLog
+from samebits.store.held_out import HeldOut, held_out_for
+from samebits.store.memo import StoreMemo
+from samebits.store.starting import stored_weights
+
+_OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
+
+
+def stored_job(
+    run: str | PathLike[str],
+    data: Any = None,
+    *,
+    weights: models.Weights | None = None,
+    held_out: Any = None,
+    held_out_sets: Mapping[str, Any] | None = None,
+    memo: datasets.Memo | None = None,
+) -> Job:
+    """A run's own job, from its stored graph, which `train` resumes without the model's code.
+
+    The data and any starting weights must be the run's. What is not given is looked for where the
+    run recorded it.
+    """
+    log = RunLog.open(run)
+    if data is None and "data" not in log.sources():
+        raise Refused(f"The data of {log.store.url} came from a script, so pass it as `data`.")
+    given = None if data is None else datasets.as_dataset(data)
+    stages, finder = stages_of(log), DataFinder(given, {}, memo)
+    with _refusing_others():
+        finder.require_used(stages)
+        if given is None:
+            stage = _first_at_hand(stages, finder)
+            data = finder.dataset(stage)
+        else:
+            data, fingerprint = given, given.seal()
+            stage = next(each for each in stages if each.spec.data == fingerprint)
+        if weights is not None and not stored_weights(log.store, stage.spec.weights):
+            require_fingerprint(weights, {stage.spec.weights}, memo)
+        job = _job(stage, data, starting_weights(stage, weights, memo))
+    _hold_out(job, held_out, held_out_sets or {})
+    return job
+
+
+def from_the_run(
+    run: str | PathLike[str], overrides: Overrides, joining: bool
+) -> tuple[Job, Settings]:
+    """Only settings can be set, and where the inputs are now. The others are the last generation's.
+
+    Its layout and its least number of hosts hold only for a host that is `joining` it.
+    """
+    log = RunLog.open(run)
+    last = log.state.current.settings if log.state.current else log.sources().get("settings", {})
+    if not joining:
+        last = {key: last[key] for key in last if not key.startswith(_OF_THE_CLUSTER)}
+    tables = config.override(config.override({}, last), overrides)
+    keys, sets, model = (_keys(tables, section) for section in ("data", "held_out", "model"))
+    fixed = [*tables.keys() & {"train", "optimizer", "schedule", "lora"}]
+    if fixed := fixed + [f"model.{key}" for key in model if key != "pretrained"]:
+        raise Refused(f"Without a config, {min(fixed)} can't be set here. Use samebits amend.")
+    settings = config.convert(tables, Settings)
+    if "data" not in log.sources():
+        raise Refused(
+            f"The data of {log.store.url} came from a script. Run that script, with "
+            "samebits.stored_job(run, data) as its job if the model's code has changed."
+        )
+    files = {key: value for key, value in keys.items() if names_held_out_files(key, value)}
+    keys = {key: value for key, value in keys.items() if key not in files}
+    stages, memo = stages_of(log), StoreMemo(log.store)
+    stage, finder = _next_stage(stages), DataFinder(None, keys, memo)
+    with _refusing_others():
+        finder.require_used(stages)
+        weights = named_weights(stages, model, memo) if model else None
+        job = _job(stage, finder.dataset(stage), starting_weights(stage, weights, memo))
+    held_out = _hold_out_as_last_time(job, stage, keys, files, sets)
+    host = HostJob(job, keys)
+    host.held_out_record = held_out
+    return host, settings
+
+
+def records_settings(log: RunLog) -> bool:
+    """Release 0.3.0 was the first to, as it was to record samples, but not for a new fork."""
+    if (current := log.state.current) is None:
+        return log.state.origin is None or "settings" in log.sources()
+    return bool(current.settings) or "samples" in log.sources()
+
+
+def _keys(tables: Table, section: str) -> Table:
+    if not isinstance(table := tables.pop(section, {}), dict):
+        raise Refused(f"Can't set {section}. Name a key in a section, as in data.files.")
+    return config.dotted(table)
+
+
+def _next_stage(stages: list[Stage]) -> Stage:
+    """That of the step that training goes on with."""
+    state = stages[0].log.state
+    return stages[len(state.amendments_through(state.saved))]
+
+
+def _first_at_hand(stages: list[Stage], finder: DataFinder) -> Stage:
+    """Data that an amendment has replaced may be gone."""
+    with suppress(Refused):
+        finder.dataset(stages[0])
+        return stages[0]
+    return _next_stage(stages)
+
+
+@contextmanager
+def _refusing_others() -> Iterator[None]:
+    try:
+        yield
+    except OtherData as error:
+        raise Refused(f"The data is not the run's. {error}") from None
+    except Mismatch as error:
+        raise Refused(f"The weights are not the run's. {error}") from None
+
+
+def _job(stage: Stage, data: datasets.Dataset, weights: models.Weights | None) -> Job:
+    # Resuming takes the place in the data from the run.
+    job = Job.stored(replace(stage.spec, start=Place(), amends=""), data, weights)
+    job.sources = stage.sources
+    return job
+
+
+def _hold_out(job: Job, held_out: Any, sets: Mapping[str, Any]) -> None:
+    if held_out is not None:
+        job.held_out = datasets.as_dataset(held_out)
+        job.held_out_fingerprint = job.held_out.seal()
+    job.hold_out(sets)
+    sealed = {name: each.seal() for name, each in job.held_out_sets.items()}
+    job.sources = job.sources | {"held_out_sets": sealed}
+
+
+def _hold_out_as_last_time(
+    job: Job, stage: Stage, keys: Table, files: Table, sets: Table
+) -> HeldOut:
+    """`files` and `sets` are keys that name other held-out data, and `keys` the rest of [data]."""
+    log, vocab, training = stage.log, vocab_of(stage.spec), stage.sources["data"]
+    last = held_out_for(log.store, stage.sources, log.state.current)
+    tokenizer = {"tokenizer": keys["tokenizer"]} if "tokenizer" in keys else {}
+    table, held_out = None, held_out_rows(job.data)
+    if last.table or files:
+        try:
+            table = with_held_out_files((last.table or training) | tokenizer, files, Path.cwd())
+            held_out = held_out_files(table, vocab)
+        except Refused as problem:
+            option = "--set data.held_out=PATH"
+            raise Refused(f"{problem} If it has moved, say where with {option}.") from None
+    tables = {name: own | tokenizer for name, own in last.tables.items()}
+    try:
+        opened, tables = named_sets(config.override(tables, sets), training, Path.cwd(), vocab)
+    except Refused as problem:
+        option = "--set held_out.NAME.files=PATH"
+        raise Refused(f"{problem} If it has moved, say where with {option}.") from None
+    _hold_out(job, held_out, opened)
+    return HeldOut(job.held_out_fingerprint, table, tables, job.sources["held_out_sets"])

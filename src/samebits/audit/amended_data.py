@@ -1,0 +1,134 @@
+"""The data of an amendment, opened and checked as a new job's is."""
+
+import copy
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from samebits import config
+from samebits import data as datasets
+from samebits.audit.overlap import checked_sources
+from samebits.config import Evaluation, Table
+from samebits.data.formats import require_apart
+from samebits.data.masks import mispaired_masks
+from samebits.data.memo import afresh, confirmed, memo_for
+from samebits.data.mixture import checked_weights, require_a_weight
+from samebits.data.recorded import addressed, sources_of
+from samebits.data.table import files_of
+from samebits.data.tokens import unread_boundaries
+from samebits.errors import Refused
+from samebits.job import Job, vocab_of
+from samebits.job.finding import Stage
+from samebits.spec import Spec
+from samebits.store.held_out import HeldOut, held_out_for
+from samebits.store.memo import StoreMemo
+
+_HELD_OUT = ("held_out", "held_out_mask")
+
+
+def with_data(
+    stage: Stage, new: Spec, keys: Table, after: int, reshuffle: bool, evaluation: Evaluation
+) -> tuple[Spec, Table]:
+    """`new` with the data that `keys` of `[data]` give the steps `after` one, and its sources."""
+    old, sources, store = stage.spec, stage.sources, stage.log.store
+    if keys.keys() <= {f"sources.{share.name}.weight" for share in new.mixture}:
+        return _with_weights(new, sources, keys)
+    if "data" not in sources:
+        raise Refused(
+            "The run's data came from a script, so only the weights of a mixture's sources can be "
+            "amended. Fork the run."
+        )
+    measured = held_out_for(store, sources, stage.log.state.current)
+    table = _table(sources, measured, keys)
+    data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
+    _require_read(new, data)
+    job = Job.stored(new, data, sealed=False)
+    job.held_out = held_out
+    job.sources = {key: sources[key] for key in sources if key != "held_out"} | {"data": table}
+    job.hold_out({})
+    _require_apart_from(measured, data)
+    given = [data] if held_out is None else [data, held_out]
+    if flaw := unread_boundaries(data, given[1:]) or mispaired_masks(given):
+        raise Refused(flaw)
+    read_whole = _seal(stage, data, keys)
+    new = replace(job.seal(), weights=old.weights)
+    recorded = checked_sources(old, sources, after, job, reshuffle)
+    job.with_spec(new.after(old, after)).require_targets(after, evaluation)
+    for name, source in read_whole.items():  # so that no host reads it whole again
+        source.seal(afresh(memo_for(StoreMemo(store), name)))
+    return new, recorded | _held_out_as_recorded(sources, measured, table)
+
+
+def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
+    """They are in the spec, so no file need be read."""
+    weights = {addressed(key)[0]: value for key, value in keys.items()}
+    mixture = tuple(
+        replace(share, weights=checked_weights(share.name, weights[share.name]))
+        if share.name in weights
+        else share
+        for share in new.mixture
+    )
+    require_a_weight(mixture)
+    if "data" in sources:
+        sources = sources | {"data": config.override(copy.deepcopy(sources["data"]), keys)}
+    return replace(new, mixture=mixture), sources
+
+
+def _table(sources: Table, measured: HeldOut, keys: Table) -> Table:
+    """The recorded one with `keys` set, and with the held-out files that the hosts last had."""
+    table = copy.deepcopy(sources["data"])
+    if measured.own and any(key in _HELD_OUT for key in keys):
+        raise Refused(
+            "The hosts have brought their own held-out data since the run began. To change it, "
+            "start them all again with the new files."
+        )
+    if isinstance(table.get("held_out"), list):
+        table = {key: value for key, value in table.items() if key not in _HELD_OUT}
+        if measured.table and not measured.own:
+            table |= {key: measured.table[key] for key in _HELD_OUT if key in measured.table}
+    table = datasets.resolve(config.override(table, keys), Path.cwd())
+    return datasets.pin(table, sources.get("model", {}), sources["data"])
+
+
+def _held_out_as_recorded(sources: Table, measured: HeldOut, table: Table) -> Table:
+    """Hosts' own held-out files hold whatever the run recorded, so that record stays as it is."""
+    if not measured.own or not isinstance(sources["data"].get("held_out"), list):
+        return {}
+    kept = {key: sources["data"][key] for key in _HELD_OUT if key in sources["data"]}
+    return {"data": table | kept, "held_out": sources.get("held_out")}
+
+
+def _require_read(spec: Spec, data: datasets.Dataset) -> None:
+    """The stored graph must read the rows as a new trace would."""
+    read = spec.graph.fields
+    if any(data.fields.get(name) != field for name, field in read.items()):
+        raise Refused("An amendment can't change the length or fields of the rows. Fork the run.")
+    if "documents" in data.fields and "documents" not in read:
+        raise Refused("The run's graph doesn't keep documents apart. Fork the run.")
+    if data.masks and "mask" not in read:
+        raise Refused("The run's graph reads no mask, so it would train on every token.")
+
+
+def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
+    """From the held-out files that the hosts bring."""
+    if measured.own and measured.table:
+        require_apart(data.paths, files_of({"files": measured.table["held_out"]}))
+    for name, table in measured.tables.items():
+        try:
+            require_apart(data.paths, files_of(table))
+        except Refused as problem:
+            raise Refused(f"In held_out.{name}: {problem}") from None
+
+
+def _seal(stage: Stage, data: datasets.Dataset, keys: Table) -> dict[str | None, datasets.Dataset]:
+    """Reads every source whole that a key may have changed, and returns those. Writes nothing."""
+    memo = StoreMemo(stage.log.store, read_only=True)
+    changed = {name for name, setting in map(addressed, keys) if setting != "weight"}
+    read_whole = {}
+    for name, source in sources_of(data).items():
+        if changed & {name, None}:
+            source.seal()
+            read_whole[name] = source
+        else:
+            confirmed(source.seal, stage.fingerprints, memo_for(memo, name))
+    return read_whole
