@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from samebits.cluster.events import Event, Saved, Started
+from samebits.cluster.host.backlog import Backlog
 from samebits.cluster.host.process import Broken, Launch, run_agent
 from samebits.cluster.host.secret import read_secret_file
 from samebits.cluster.protocol.messages import (
@@ -161,6 +162,7 @@ class _Launcher:
         self._guard = Guard(on_event, partial(self._pass_on, signal.SIGTERM))
         self._news = News(self._guard)
         self._results: dict[Child, Outcome | Failure] = {}
+        self._backlog = Backlog(self._take, self._news.skips_steps, partial(loop.later, timeout))
         self._over = False
         self._interrupted: float | None = None
         for agent in agents:
@@ -175,6 +177,7 @@ class _Launcher:
         # At once, so that the agents save even while a callback is stuck in a write.
         with self._loop.signals(handlers, at_once=True):
             self._loop.run(lambda: self._over or len(self._results) == len(self._agents))
+            self._backlog.flush()
         outcome = self._outcome()
         self._guard.reraise()
         return outcome if self._interrupted is None else Interrupted(outcome)
@@ -193,10 +196,13 @@ class _Launcher:
         return max([*outcomes, own], key=lambda outcome: (outcome.saved, outcome.step))
 
     def _hear(self, agent: Child, message: object) -> None:
+        if isinstance(message, Broken):
+            raise message.failure.error()
+        self._backlog.add(agent, message, is_last=isinstance(message, Outcome | Failure))
+
+    def _take(self, agent: Child, message: object) -> None:
         match message:
-            case Broken(failure):
-                raise failure.error()
-            case Outcome() | Failure():
+            case Outcome() | Failure() if agent not in self._results:
                 self._results[agent] = message
                 if _ends_the_job(message):  # the leader may be pruning still, and any may be paused
                     done = isinstance(message, Outcome)
@@ -206,7 +212,7 @@ class _Launcher:
 
     def _closed(self, agent: Child) -> None:
         lost = Unavailable(f"The agent {agent.end()}. Run the same command again to resume.")
-        self._results.setdefault(agent, Failure.of(lost))
+        self._backlog.add(agent, Failure.of(lost), is_last=True)
 
     def _pass_on(self, number: int) -> None:
         for agent in self._agents:
@@ -234,6 +240,9 @@ class News:
         self._on_event = on_event
         self._generation = 0
         self._notices: set[str] = set()
+
+    def skips_steps(self, plan: GenerationPlan) -> bool:
+        return 0 < self._generation < plan.generation and plan.step > self.step
 
     def add(self, news: GenerationPlan | Committed | Notice) -> None:
         match news:
