@@ -487,9 +487,9 @@ def cap(name):
 def integer_sum(name, q):
     q = q.reshape(-1, *[1] * (weight[name].ndim - 1))
     total = 0
-    for leaves in uses[name]:
+    for u, leaves in enumerate(uses[name]):
         for leaf, x in enumerate(leaves):
-            t = fma(x, 1 / q, f32((leaf + 0.5) / L - 0.5))
+            t = fma(x, 1 / q, f32(((leaf + 0.5) / L + u * 0.618033988749895) % 1 - 0.5))
             total = total + np.rint(np.clip(t, -cap(name), cap(name))).astype(int)
     return f32(total) * q
 
@@ -514,7 +514,7 @@ def next_quanta(quanta, gradient, step):
         last = quanta[name][:, -1]
         quanta[name][:, 0] = last
         rows = abs(gradient[name]).reshape(len(last), -1)
-        wanted = rowsum(rows)[:, 0] * f32(0.25 / rows.shape[1] / math.sqrt(L))
+        wanted = rowsum(rows)[:, 0] * f32(0.25 / rows.shape[1] / math.sqrt(L * len(uses[name])))
         wanted = np.maximum(wanted, last * f32(0.25))
         if step > 1:
             wanted = np.minimum(wanted, last * 2)

@@ -77,6 +77,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     mixture: tuple[Share, ...] = ()
     lora: LoRA | None = None  # what added the adapters that the graph has
     amends: str = ""  # the hash of the run's first spec, if this one took its place
+    use_offsets: bool = False  # whether integer sums round a parameter's uses each in its own way
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":
@@ -99,6 +100,12 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def ramp_leaves(self) -> set[int]:
         """Every count of leaves that the ramp has."""
         return {self.leaves(step) for step, _ in self.train.ramp}
+
+    @property
+    def shares_integer_sums(self) -> bool:
+        """Whether several uses of some parameter are added as integers."""
+        uses = self.graph.uses
+        return self.graph.integer_sums and len({use.parameter for use in uses}) < len(uses)
 
     def tokens_seen(self, step: int) -> int:
         """The positions that have a loss, masked or not, in all rows up to the end of a step."""

@@ -126,7 +126,7 @@ class Dissection:
             by_leaf = (self.leaf(number).backward() for number in range(leaves))
             for name, quantum in first_quanta(self.graph, by_leaf).items():
                 self._quanta[name].fill(quantum)
-        integers = IntegerSums(self.graph, self._quanta, leaves)
+        integers = IntegerSums(self.job.spec, self._quanta, leaves)
 
         def add(number: int, leaf: Leaf, by_use: list[Array]) -> None:
             visit(number, leaf, by_use)

@@ -38,6 +38,7 @@ from samebits.models.places import source_places
 from samebits.models.pytorch.model import Imported
 from samebits.nn.mending import mended
 from samebits.nn.tracing import trace_with_flaw
+from samebits.optim.quanta import too_many_terms
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 from samebits.text import first_few
@@ -131,10 +132,11 @@ class Job:
             self.sources["adapter_base"] = self.weights.base
             self.weights = self.weights.placed(self.graph, self._spec.lora)
         self._check(model)
+        self._spec = msgspec.structs.replace(self._spec, use_offsets=self._spec.shares_integer_sums)
         self.hold_out(held_out_sets or {})
         self.outdated = flaw or unread_boundaries(self.data, self._held_out().values())
         self.outdated = self.outdated or mispaired_masks([self.data, *self._held_out().values()])
-        self.outdated = flaw_of(self.weights) or self.outdated
+        self.outdated = flaw_of(self.weights) or self.outdated or too_many_terms(self.graph)
         if self.weights and (unused := self.weights.unused):
             kind = "given" if isinstance(self.weights, FromArrays) else "published"
             warnings.warn(
@@ -193,7 +195,9 @@ class Job:
         if self._moved and not alike and stored.train == self._spec.train:
             raise Refused(self._moved)
         job = own or self
-        spec = msgspec.structs.replace(job.seal(), start=stored.start, amends=stored.amends)
+        spec = msgspec.structs.replace(
+            job.seal(), start=stored.start, amends=stored.amends, use_offsets=stored.use_offsets
+        )
         job = job.with_spec(spec)
         if own:
             job.outdated = None
@@ -241,13 +245,19 @@ class Job:
             yield self.with_spec(msgspec.structs.replace(self._spec, graph=graph))
 
     def forking(self, parent: Spec, sources: Mapping[str, Any]) -> "Job":
-        """This job, or as the parent's release traced it if only that trains the same weights."""
+        """This job, or as the parent's release traced it if only that trains the same weights.
+
+        It keeps the parent's way to round shared parameters, so that equal steps have equal bits.
+        """
 
         def trained(graph: Graph) -> list[tuple[str, bool]]:
             return [(info.name, info.trainable) for info in graph.parameters]
 
         wanted = trained(parent.graph)
-        return next((job for job in self._tracings(sources) if trained(job.graph) == wanted), self)
+        job = next((job for job in self._tracings(sources) if trained(job.graph) == wanted), self)
+        if parent.shares_integer_sums and not parent.use_offsets:
+            return job.with_spec(msgspec.structs.replace(job.seal(), use_offsets=False))
+        return job
 
     def hold_out(self, sets: Mapping[str, Any]) -> None:
         """Take these as the named held-out sets."""

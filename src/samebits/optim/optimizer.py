@@ -37,6 +37,7 @@ class Decision(NamedTuple):
     scale: float = 0.0
     lr_fraction: float = 0.0
     floors: Mapping[str, float] = {}  # for integer sums, unless the quanta stay as they are
+    uses: Mapping[str, int] = {}  # with the floors: `quanta.uses_apart`
 
 
 def is_muon(spec: Spec, info: ParameterInfo) -> bool:
@@ -130,7 +131,8 @@ def decide(
     fraction = schedules.fraction(spec.schedule, spec.train.steps, step)
     applies = step not in spec.train.skip
     floors = quanta.floors(spec.graph, peaks) if peaks and applies and count else {}
-    return Decision(step, mean, _single(norm), applies, scale, fraction, floors)
+    uses = quanta.uses_apart(spec) if floors else {}
+    return Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses)
 
 
 def direction(
@@ -170,9 +172,8 @@ def update(
         coming, step = arrays[-1], decision.step
         coming[:, 0] = coming[:, -1]
         if floor := decision.floors.get(info.name):
-            coming[:, -1] = quanta.following(
-                coming[:, -1], gradient, floor, spec.leaves(step), step
-            )
+            terms = spec.leaves(step) * decision.uses[info.name]
+            coming[:, -1] = quanta.following(coming[:, -1], gradient, floor, terms, step)
 
 
 def _single(value: float) -> float:

@@ -1,6 +1,7 @@
 """The quanta of integer sums. docs/canonical-order/step.md defines each rounding.
 
-Each leaf's gradient is rounded to whole multiples of a quantum, one for each row of a parameter.
+A term is one leaf's gradient from one use of a parameter. It is rounded to whole multiples of a
+quantum, one for each row of the parameter.
 Sums of integers are exact, so they are the same in any order. A quantum follows the size of its
 row's last gradient, and is never so fine that a leaf near the parameter's peak would saturate.
 """
@@ -14,16 +15,19 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import F32, Array
 from samebits.graph.graph import Graph
+from samebits.spec import Spec
 
 SATURATED, NOT_FINITE = 1, 2  # the flags of `kernels.add_rounded`
 
-_FRACTION = 0.25  # of a leaf's usual value. The sum then errs by 7% of its mean magnitude.
+_FRACTION = 0.25  # of a term's usual value. The sum then errs by 7% of its size.
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
 _MOST_FALL = F32(0.25)  # or a sum that happens to cancel would leave the next no room
 _HEADROOM = 8  # a leaf may be this many times the peak of the whole last gradient
 _WAKING = 2.0**-6  # a parameter whose gradient is zero expects this part of the model's peak
 _FIRST = 2.0**-13  # of the first leaf's peak, before any row's size is known
+_GOLDEN = 0.618033988749895
 _LEAST, _MOST = 2.0**-100, 2.0**100
+_MOST_TERMS = 2**14  # The floor alone then makes a sum err by up to 0.5% of the parameter's peak.
 
 Peaks = Mapping[str, float]  # the largest magnitude in each parameter's gradient
 
@@ -34,9 +38,41 @@ def caps(graph: Graph) -> dict[str, int]:
     return {name: 2**31 >> (graph.leaves * count).bit_length() for name, count in uses.items()}
 
 
-def offset(leaf: int, leaves: int) -> float:
-    """What a leaf adds before it rounds. Leaves that agree would otherwise all err the same way."""
-    return (leaf + 0.5) / leaves - 0.5
+def uses_apart(spec: Spec) -> dict[str, int]:
+    """How many offsets of its own each leaf has for each parameter."""
+    uses = Counter(use.parameter for use in spec.graph.uses)
+    return dict(uses) if spec.use_offsets else dict.fromkeys(uses, 1)
+
+
+class Offsets:
+    """What a term adds before it rounds. Terms that agree would otherwise all err the same way.
+
+    One use's leaves have offsets evenly spaced from -0.5 to 0.5. Each further use of the parameter
+    turns them on by the golden ratio, which spreads any run of one leaf's uses nearly as evenly.
+    """
+
+    def __init__(self, spec: Spec) -> None:
+        earlier = Counter[str]()
+        self._turns = []
+        for use in spec.graph.uses:
+            self._turns.append(earlier[use.parameter] * _GOLDEN if spec.use_offsets else 0.0)
+            earlier[use.parameter] += 1
+
+    def of(self, use: int, leaf: int, leaves: int) -> float:
+        return ((leaf + 0.5) / leaves + self._turns[use]) % 1 - 0.5
+
+
+def too_many_terms(graph: Graph) -> str | None:
+    """Why a new run can't have integer sums, if it can't."""
+    name, uses = Counter(use.parameter for use in graph.uses).most_common(1)[0]
+    if not graph.integer_sums or graph.leaves * uses <= _MOST_TERMS:
+        return None
+    advice = "Raise train.leaf_rows, or use" if uses <= _MOST_TERMS else "Use"
+    return (
+        f"Integer sums would add {graph.leaves * uses:,} terms for {name}: {uses:,} for each of "
+        f"{graph.leaves:,} leaves. Over {_MOST_TERMS:,}, 32 bits are too few to keep them precise. "
+        f'{advice} train.gradients = "fp32".'
+    )
 
 
 def gradient(out: Array, sums: Array, quanta: Array) -> None:
@@ -65,12 +101,12 @@ def floors(graph: Graph, peaks: Peaks) -> dict[str, float]:
     return {x: _bounded(sizes.get(x, 0) * _HEADROOM / cap) for x, cap in caps(graph).items()}
 
 
-def following(last: Array, gradient: Array, floor: float, leaves: int, step: int) -> Array:
+def following(last: Array, gradient: Array, floor: float, terms: int, step: int) -> Array:
     """The quanta that come after the `last` ones, for these rows of a step's gradient."""
     rows = np.abs(gradient).reshape(len(gradient), -1)
     wanted = np.empty(len(rows), F32)
     kernels.row_sums(wanted, rows)
-    wanted *= F32(_FRACTION / rows.shape[1] / math.sqrt(leaves))
+    wanted *= F32(_FRACTION / rows.shape[1] / math.sqrt(terms))
     wanted = np.maximum(wanted, last * _MOST_FALL)
     if step > 1:
         wanted = np.minimum(wanted, last * _MOST_RISE)

@@ -8,6 +8,7 @@ from samebits.arithmetic import kernels
 from samebits.graph.graph import Graph
 from samebits.optim import quanta
 from samebits.optim.optimizer import Floats
+from samebits.spec import Spec
 
 
 def first_quanta(graph: Graph, by_leaf: Iterable[Iterable[Floats]]) -> dict[str, float]:
@@ -25,17 +26,18 @@ def first_quanta(graph: Graph, by_leaf: Iterable[Iterable[Floats]]) -> dict[str,
 class IntegerSums:
     """Of a batch of so many `leaves`. `sizes` has the quantum of each row of each parameter."""
 
-    def __init__(self, graph: Graph, sizes: Mapping[str, Floats], leaves: int) -> None:
-        self._graph, self._sizes, self._leaves = graph, sizes, leaves
-        self._caps = quanta.caps(graph)
+    def __init__(self, spec: Spec, sizes: Mapping[str, Floats], leaves: int) -> None:
+        self._graph = graph = spec.graph
+        self._sizes, self._leaves = sizes, leaves
+        self._caps, self._offsets = quanta.caps(graph), quanta.Offsets(spec)
         shapes = {info.name: info.shape for info in graph.parameters}
         self._sums = {name: np.zeros(shapes[name], np.int32) for name in self._caps}
         self._flags = {name: np.zeros(shapes[name][0], np.int32) for name in self._caps}
 
     def add(self, leaf: int, by_use: Iterable[Floats]) -> None:
-        offset = np.array([quanta.offset(leaf, self._leaves)], np.float32)
-        for use, gradient in zip(self._graph.uses, by_use, strict=True):
+        for index, (use, gradient) in enumerate(zip(self._graph.uses, by_use, strict=True)):
             name = use.parameter
+            offset = np.array([self._offsets.of(index, leaf, self._leaves)], np.float32)
             total, x = (each.reshape(len(each), -1) for each in (self._sums[name], gradient))
             flags, cap = self._flags[name], self._caps[name]
             kernels.add_rounded(total, flags, x, self._sizes[name], offset, cap, False)

@@ -183,7 +183,7 @@ class Reference:
             for name, quantum in first_quanta(self.graph, by_leaf).items():
                 self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
-        sums, losses, targets = IntegerSums(self.graph, sizes, leaves), {}, 0
+        sums, losses, targets = IntegerSums(self.spec, sizes, leaves), {}, 0
         for leaf in range(leaves):
             span = Span(leaf, leaf + 1)
             losses[span], count, by_use = self._pass(step, span)

@@ -137,8 +137,9 @@ class Worker:
 
         # 3. All-reduce the loss, the count of targets and the gradient's norm.
         buckets = self._all_gather_for(step).expect(step)
+        not_finite = compute.not_finite(step)
         if norms:
-            ours = replace(ours, named=ours.named | named(self.optimizer.layer_squares()))
+            ours = replace(ours, named=ours.named | named(self.optimizer.layer_squares(not_finite)))
         ours = replace(ours, flags=flags, seconds=time.perf_counter() - began)
         self._totals.root = Span(0, self._spec.leaves(step))
         with self._span("totals"):

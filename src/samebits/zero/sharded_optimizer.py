@@ -6,7 +6,7 @@ weights, which forward and backward read.
 """
 
 import math
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -183,8 +183,13 @@ class ShardedOptimizer:
             )
             each.renew_state(first=1, stop=2)
 
-    def layer_squares(self) -> Iterator[tuple[str, metrics.Total]]:
-        """What this rank's blocks add to their layers' norms. Ask before the update."""
+    def layer_squares(self, not_finite: Iterable[str]) -> Iterator[tuple[str, metrics.Total]]:
+        """What this rank's blocks add to their layers' norms. Ask before the update.
+
+        Integer sums are finite even for the parameters whose gradients were `not_finite`.
+        """
+        for name in not_finite:
+            yield f"grad_norm/{metrics.layer_of(name)}", metrics.Total(None)
         for each in self._stretches():
             for block, arrays in each.blocks if each.piece.info.trainable else ():
                 gradient = each.gradient()[each.piece.within(block.start, block.stop)]

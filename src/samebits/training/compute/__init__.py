@@ -29,6 +29,9 @@ class ComputeSide(Protocol):
     def reduce(self, step: int, part: Totals) -> Totals:
         """`part` with the size of this rank's shard of the gradient, once all of that has come."""
 
+    def not_finite(self, step: int) -> set[str]:
+        """The parameters for which its passes gave values that no summed gradient shows."""
+
     def all_reduce(self, step: int, part: Totals) -> Totals:
         """Everyone's totals of a step, or of the start after it."""
 

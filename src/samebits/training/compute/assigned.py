@@ -76,6 +76,9 @@ class AssignedCompute:
         squares = shared.result_of(self._reducing) if self._reducing else self._reduce(step)
         return replace(part, squares=in_decimal(squares))
 
+    def not_finite(self, step: int) -> set[str]:
+        return set()  # A float's sum shows them.
+
     def all_reduce(self, step: int, part: Totals) -> Totals:
         leaves = self._spec.leaves(step + 1)
         self._reduce_scatter.expect(leaves)  # which peers may send once they have these totals

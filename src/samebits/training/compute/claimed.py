@@ -53,16 +53,15 @@ class ClaimedCompute:
     ) -> None:
         self._spec, self._memory, self._mesh = spec, memory, mesh
         self._replica, self._totals = replica, totals
-        graph, sums = spec.graph, memory.integers
+        sums = memory.integers
         self._claims = Claims(spec, layout, mesh)
-        self._accumulator = IntegerAccumulator(
-            graph, layout, mesh.rank, memory, sums, replica.clock
-        )
+        self._accumulator = IntegerAccumulator(spec, layout, mesh.rank, memory, sums, replica.clock)
         self._reduce_scatter = IntegerReduceScatter(spec, layout, memory, sums, optimizer, mesh)
         self._computing = ThreadPoolExecutor(1, "passes", self._begin_thread)
         self._shipping = ThreadPoolExecutor(1, "gradients")
         self._shipping.submit(sums.sums[mesh.rank].will_use)
         self._running: dict[int, Future[Totals]] = {}
+        self._not_finite: dict[int, set[str]] = {}
         self._failure: BaseException | None = None
         self._pace = _Pace()
         self._unreported = 0.0  # the last pass's seconds, until a claim has told rank 0
@@ -79,6 +78,9 @@ class ClaimedCompute:
         squares, peaks = self._reduce_scatter.collect(step)
         finite = part.squares is not None
         return replace(part, squares=in_decimal(squares if finite else None), peaks=peaks)
+
+    def not_finite(self, step: int) -> set[str]:
+        return self._not_finite.pop(step)
 
     def all_reduce(self, step: int, part: Totals) -> Totals:
         return self._totals.all_reduce(part)
@@ -134,7 +136,8 @@ class ClaimedCompute:
         flags = accumulator.end_step()
         self._idle_since = time.perf_counter()
         saturated = frozenset(name for name in flags if flags[name] & quanta.SATURATED)
-        finite = not any(each & quanta.NOT_FINITE for each in flags.values())
+        self._not_finite[step] = {name for name in flags if flags[name] & quanta.NOT_FINITE}
+        finite = not self._not_finite[step]
         # `reduce` fills in the sum of squares. None stands for a gradient that is not finite.
         return replace(part, squares="0" if finite else None, saturated=saturated)
 
@@ -145,8 +148,9 @@ class ClaimedCompute:
         self._stop_if_halted()
         answer = self._claim(step, busy=self._pace.backward)
         forward_ended = clock.seconds()
-        offset = quanta.offset(leaf, self._spec.leaves(step))
-        self._accumulator.begin_leaf(offset, is_last=lambda: answer() is None)
+        self._accumulator.begin_leaf(
+            leaf, self._spec.leaves(step), is_last=lambda: answer() is None
+        )
         result = replica.backward(program, step, leaves, self._accumulator)
         if self._pace.whole:  # The first pass also touches memory, and says little of the next.
             self._unreported = clock.seconds() - began

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
+from functools import partial
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from samebits.calls.gradients import Writer
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
+from samebits.spec import Spec
 from samebits.system.stopwatch import Stopwatch
 from samebits.zero.integer.memory import IntegerMemory, Sums
 from samebits.zero.memory import ZeroMemory
@@ -22,13 +24,14 @@ class IntegerAccumulator:
 
     def __init__(
         self,
-        graph: Graph,
+        spec: Spec,
         layout: Layout,
         rank: int,
         zero: ZeroMemory,
         memory: IntegerMemory,
         clock: Stopwatch,
     ) -> None:
+        graph, self._offsets = spec.graph, quanta.Offsets(spec)
         self._uses, self._caps, self._clock = graph.uses, quanta.caps(graph), clock
         self._sums, tp_rank = memory.sums[rank], rank % layout.tp
         self._written, self._read = memory.written[tp_rank], memory.read[tp_rank]
@@ -51,10 +54,11 @@ class IntegerAccumulator:
         for flags in self._flags.values():
             flags.fill(0)
 
-    def begin_leaf(self, offset: float, is_last: Callable[[], bool]) -> None:
+    def begin_leaf(self, leaf: int, leaves: int, is_last: Callable[[], bool]) -> None:
         """`is_last` is asked as late as possible, since its answer may come from another host."""
         self._leaves += 1
-        self._offset[0], self._is_last = offset, is_last
+        self._offset_of = partial(self._offsets.of, leaf=leaf, leaves=leaves)
+        self._is_last = is_last
 
     def dense(self, use: int, writer: Writer) -> None:
         name = self._uses[use].parameter
@@ -62,6 +66,7 @@ class IntegerAccumulator:
         key = writer, first, sizes.ctypes.data  # steps take turns with their copies of the quanta
         if key not in self._calls:
             self._calls[key] = self._bind(name, writer, self._rounding(name, slice(None), first))
+        self._offset[0] = self._offset_of(use)
         for call in self._calls[key]:
             call()
         self._done(use)
@@ -74,6 +79,7 @@ class IntegerAccumulator:
         shape = len(rows), math.prod(sums.shape[1:])
         some, rounding = sums[rows], self._rounding(name, rows, first=False)
         flags = rounding.flags
+        self._offset[0] = self._offset_of(use)
         kernels.add_rounded(some.reshape(shape), flags, values.reshape(shape), *rounding[1:])
         sums[rows], self._flags[name][rows] = some, flags
         self._done(use)

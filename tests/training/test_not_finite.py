@@ -1,0 +1,37 @@
+import numpy as np
+import pytest
+
+import samebits
+from samebits import nn
+
+
+class Two(nn.Module):
+    """The layers' gradients are apart, so that only one needn't be finite."""
+
+    def __init__(self):
+        self.first, self.second = nn.Linear(4, 1), nn.Linear(4, 1)
+
+    def forward(self, batch):
+        return nn.mse_loss(nn.cat([self.first(batch["a"]), self.second(batch["b"])], 1), batch["y"])
+
+
+def rows():
+    rng = np.random.default_rng(0)
+    return {name: rng.normal(size=(16, size)) for name, size in {"a": 4, "b": 4, "y": 2}.items()}
+
+
+@pytest.mark.parametrize("delay", [0, 1])
+def test_integer_sums_log_the_references_norms_in_a_step_that_isnt_finite(tmp_path, delay):
+    data = rows()
+    data["b"][5] = np.nan
+    model = Two()
+    model.first = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1))  # Muon needs a hidden matrix.
+    train = samebits.Train(steps=4, batch=4, gradients="integer", non_finite="skip", delay=delay)
+    job = samebits.Job(model, data, train, samebits.Optimizer(kind="muon"))
+    one, two, settings = tmp_path / "one", tmp_path / "two", {"eval.norms_every": 1}
+    samebits.train_reference(job, one, overrides=settings)
+    samebits.train(job, two, ranks=2, overrides=settings)
+    wanted, found = ([x.metrics for x in samebits.committed_steps(run)] for run in (one, two))
+    assert found == wanted
+    (skipped,) = [each for each in found if each["grad_norm/second"] is None]
+    assert skipped["grad_norm/first.0"] is not None
