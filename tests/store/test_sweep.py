@@ -1,12 +1,14 @@
 """What a writer may delete, what it vouches for, and what it does when its log changes."""
 
+import errno
 import os
 import shutil
 
 import numpy as np
 import pytest
 
-from samebits.errors import Damaged
+import samebits
+from samebits.errors import Damaged, Refused
 from samebits.store import (
     Manifest,
     RunLog,
@@ -18,6 +20,7 @@ from samebits.store import (
     write_shards,
 )
 from samebits.store.description import write_by_hash
+from samebits.store.directory import Directory
 from samebits.store.log import survey
 from samebits.store.records import Flaw, entry_name
 from tests.store.writer import Writer, flip, load, record_of
@@ -143,3 +146,41 @@ def test_a_backup_of_hard_links_doesnt_win_a_lost_slot(local, tmp_path, monkeypa
 
     monkeypatch.setattr(os, "link", snapshot_first)
     assert not late.append(Steps(1, (record_of(1), record_of(2))))
+
+
+def test_a_checkpoint_that_is_a_link_loses_only_the_link(local, tmp_path):
+    writer = Writer(local).save(1, 2)
+    folder = tmp_path / "run" / writer.log.state.checkpoints[0].folder
+    folder.symlink_to(archive := folder.rename(tmp_path / "archive"))
+    files = sorted(archive.iterdir())
+    writer.save(3)
+    assert steps_in(local) == [2, 3] and sorted(archive.iterdir()) == files
+
+
+@pytest.mark.parametrize(("copied_back", "steps"), [(False, [3, 4]), (True, [1, 2, 3, 4])])
+def test_a_linked_folder_knows_its_run_from_a_copy_at_its_name(tmp_path, copied_back, steps):
+    (run := tmp_path / "run").mkdir()
+    (tmp_path / "large").mkdir()
+    (run / "checkpoints").symlink_to(tmp_path / "large")
+    Writer(open_store(run)).save(1, 2)
+    moved = run.rename(tmp_path / "moved")
+    place = shutil.copytree(moved, run, symlinks=True) if copied_back else moved
+    assert steps_in(Writer(open_store(place)).save(3, 4).store) == steps
+
+
+def test_prune_frees_a_store_that_is_full(tmp_path, monkeypatch):
+    store = open_store(tmp_path, patience=0)
+    Writer(store, keep=9).save(1, 2, 3)
+    create = Directory.create
+
+    def create_if_there_is_room(*arguments):
+        if 1 in steps_in(store):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return create(*arguments)
+
+    monkeypatch.setattr(Directory, "create", create_if_there_is_room)
+    monkeypatch.setattr("samebits.audit.branch.open_store", lambda _: store)
+    with pytest.raises(Refused, match="resumes from"):
+        samebits.prune(tmp_path, [1, 3])
+    assert samebits.prune(tmp_path, [1]) == 1
+    assert steps_in(store) == [each.step for each in RunLog(store).state.checkpoints] == [2, 3]

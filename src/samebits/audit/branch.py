@@ -18,7 +18,7 @@ from samebits.audit.interject import interject
 from samebits.audit.overlap import checked_sources
 from samebits.audit.status import Run
 from samebits.cluster.protocol.terms import not_default
-from samebits.errors import Damaged, Refused, Unavailable
+from samebits.errors import Damaged, Full, Refused, Unavailable
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import schedules
 from samebits.optim.optimizer import Floats, peak_rate, slots
@@ -46,6 +46,7 @@ from samebits.store.checkpoints import manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
+from samebits.store.links import claim_checkpoints
 from samebits.store.reading import open_named, read_whole, when_kept
 from samebits.store.starting import keep_weights
 from samebits.text import printable
@@ -90,7 +91,12 @@ def prune(run: Run, steps: Iterable[int]) -> int:
 
     if not wanted:
         raise Refused("Name the steps whose checkpoints are to be deleted.")
-    gone = interject(store, entry)[1].checkpoints
+    try:
+        gone = interject(store, entry)[1].checkpoints
+    except Full:  # Only deleting can make room for the entry that should come first.
+        claim_checkpoints(store)
+        store.each(store.delete, [each.folder for each in entry(RunLog(store)).checkpoints])
+        gone = interject(store, entry)[1].checkpoints
     store.each(store.delete, [checkpoint.folder for checkpoint in gone])
     return len(gone)
 

@@ -4,6 +4,7 @@ Shards and manifests count for nothing until a log entry names them, so a crash 
 either the old checkpoint or the new one, and at worst garbage, which is collected later.
 """
 
+import os
 from collections.abc import Callable, Collection, Generator
 from functools import cache
 from itertools import compress
@@ -131,7 +132,8 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         return in_part or (folder.step <= state.saved and has_newest())
 
     def delete(folder: Folder) -> None:
-        store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
+        if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
+            store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
         store.delete(folder.name)
 
     unkept = [f for f in list_folders(store) if is_garbage(state, *f) and f.name not in shared]

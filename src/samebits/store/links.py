@@ -14,10 +14,14 @@ OWNER = "checkpoints/.owner"
 
 
 class _Owner(Struct, frozen=True):
-    """The one run that writes to the folder. What it `found` there may be another run's too."""
+    """The one run that writes to the folder. What it `found` there may be another run's too.
+
+    The `inode` of the run's folder outlasts a new name, and is another in a copy at the old name.
+    """
 
     run: str
     found: tuple[str, ...]
+    inode: int = 0
 
 
 def claim_checkpoints(store: Store) -> frozenset[str]:
@@ -37,10 +41,12 @@ def claim_checkpoints(store: Store) -> frozenset[str]:
             f"delete the other's. Give this one its own: `rm {place} && cp -a "
             f"{shlex.quote(target)} {place}`."
         )
-    if owner.run != run:
-        owner = _Owner(run, tuple(f"checkpoints/{name}" for name in store.list("checkpoints")))
-        store.replace(OWNER, msgspec.json.encode(owner))
-    return frozenset(owner.found)
+    found, inode = owner.found, store.retry("read", ".", lambda: os.stat(run).st_ino)
+    if owner.inode != inode:
+        found = tuple(f"checkpoints/{name}" for name in store.list("checkpoints"))
+    if (mine := _Owner(run, found, inode)) != owner:
+        store.replace(OWNER, msgspec.json.encode(mine))
+    return frozenset(found)
 
 
 def _writes_to(run: str, target: str) -> bool:
