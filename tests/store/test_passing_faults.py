@@ -71,7 +71,7 @@ def test_a_shard_that_stays_unreadable_is_damaged_if_others_read(store, saved, u
     suffix = read_manifest(store, saved).shards[0].name if unreadable == "one" else ".shard"
 
     def around(method, name, call):
-        if method == "read_into" and name.endswith(suffix):
+        if method in ("read", "read_into") and name.endswith(suffix):
             raise OSError(errno.EIO, "Input/output error")
         return call()
 
@@ -123,3 +123,30 @@ def test_a_signal_is_handled_while_the_bucket_is_silent(server):  # noqa: F811
     finally:
         signal.signal(signal.SIGUSR1, before)
     assert in_time == [True]
+
+
+def test_a_gateway_that_cuts_long_replies_damages_no_shard(s3_url):
+    store = open_store(s3_url)
+    saved = Writer(store).save(1, 2).log.state.latest
+
+    def around(method, name, call):
+        found = call()
+        sent = len(found) if method == "read" and found else found if method == "read_into" else 0
+        if name.endswith(".shard") and sent > 100:
+            raise OSError(errno.EIO, "error decoding response body")
+        return found
+
+    with pytest.raises(Unavailable):
+        load(opened(store, around, 0.05), saved)
+
+
+def test_a_linked_disk_that_is_away_is_unavailable(tmp_path):
+    (run := tmp_path / "run").mkdir()
+    (large := tmp_path / "large").mkdir()
+    (run / "checkpoints").symlink_to(large)
+    writer = Writer(open_store(run, patience=0.05)).save(1)
+    large.rename(tmp_path / "away")
+    with pytest.raises(Unavailable):
+        writer.shards(2)
+    with pytest.raises(Unavailable, match="is a link"):
+        load(writer.store, writer.log.state.latest)

@@ -74,6 +74,7 @@ class Directory:
         try:
             return [name for name in os.listdir(self._root / folder) if not name.startswith(".")]
         except (FileNotFoundError, NotADirectoryError):
+            self._require_target(folder)
             return []
 
     def delete(self, name: str) -> None:
@@ -86,6 +87,12 @@ class Directory:
                 else:
                     path.unlink()
                 return
+
+    def _require_target(self, name: str) -> None:
+        """A folder such as `checkpoints` may be a link to another disk, which may be away."""
+        top = self._root / name.partition("/")[0]
+        if top.is_symlink() and not top.exists():
+            raise OSError(f"{top} is a link to {os.readlink(top)}, which is not there")
 
     def _link(self, hidden: Path, path: Path) -> bool:
         try:
@@ -118,6 +125,7 @@ class Directory:
         try:
             file = os.open(self._root / name, os.O_RDONLY | os.O_NONBLOCK)
         except (FileNotFoundError, NotADirectoryError):
+            self._require_target(name)
             yield None
             return
         try:

@@ -10,6 +10,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypeVar
@@ -32,8 +33,8 @@ _FIRST_PATIENCE = 3.0  # with a rejection, until the store has accepted a reques
 MAX_DOCUMENT_BYTES = 64 << 20
 THREADS = 8
 MOST_AHEAD = 96  # requests under way. More would only queue for the interpreter's lock.
-_WRONG_PATH = (errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP)
-_DENIED = (errno.EACCES, errno.EPERM, errno.EROFS)
+_WRONG_PATH = (errno.ENAMETOOLONG, errno.ELOOP)
+_DENIED = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST)
 _BAD_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 _NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
 _DESCRIPTION = ("specs", "log")  # A run has files in these for as long as it exists.
@@ -252,23 +253,30 @@ class Store:
         return False
 
     def _witnesses(self, name: str) -> Sequence[str]:
-        """A checkpoint's file is compared with other checkpoints': they may have their own disk."""
-        top, suffix = name.partition("/")[0], os.path.splitext(name)[1]
-        if top not in _LASTING or (self.backend.remote and top != "checkpoints"):
-            return []
+        """A checkpoint's file is compared with other checkpoints': they may have their own disk.
+
+        In a bucket only one as large counts, since a gateway may be cutting long replies.
+        """
+        top, own = name.partition("/")[0], os.path.basename(name)
         alike: list[str] = []
         folders = sorted(self.backend.list(top, True)) if top == "checkpoints" else []
         for folder in folders[-_MOST_WITNESSES:]:
-            files = (
-                f"{top}/{folder}/{file}" for file in self.backend.list(f"{top}/{folder}", False)
-            )
-            alike += [file for file in files if file.endswith(suffix) and file != name][:1]
+            files = sorted(self.backend.list(f"{top}/{folder}", False))
+            files = [file for file in files if Path(file).suffix == Path(own).suffix]
+            alike += (f"{top}/{folder}/{file}" for file in files if file in (own, files[0]))
+        alike = [file for file in alike if file != name]
+        if self.backend.remote:
+            size = 0
+            with suppress(OSError):
+                size = self.backend.size(name) or 0
+            return [file for file in alike if (self.backend.size(file) or 0) >= size]
         specs = (f"specs/{file}" for file in self.backend.list("specs", False))
-        return alike or [file for file in (*specs, "log/000000/000000000.json") if file != name]
+        others = [file for file in (*specs, "log/000000/000000000.json") if file != name]
+        return (alike or others) if top in _LASTING else []
 
     def _reads(self, name: str) -> bool:
         try:
-            return self.backend.read_into(name, 0, [memoryview(bytearray(1))]) == 1
+            return bool(self.backend.read(name, MAX_DOCUMENT_BYTES))
         except OSError:
             return False
 
