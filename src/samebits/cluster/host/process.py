@@ -27,7 +27,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.config import Settings
-from samebits.errors import SamebitsError
+from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import Change, change_for, held_out_record, needs_change
@@ -273,7 +273,13 @@ class Host:
             raise SamebitsError(f"The fork server {how}.")
         self._server.end()
         self._pipe.close()
-        self._adopt(self._respawn())
+        try:
+            self._adopt(self._respawn())
+        except Refused as error:  # The first one was forked, which needs no pickling.
+            raise Unavailable(
+                f"The fork server {how}, and no other can be started. {error} "
+                "Run the same command again to resume."
+            ) from None
 
     def _end_server(self) -> None:
         """Let the fork server collect its ranks, so that none is left when the caller goes on."""
