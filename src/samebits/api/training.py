@@ -20,6 +20,7 @@ from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
 from samebits.job.finding import stages_of
+from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
@@ -205,6 +206,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
+        require_no_nan_from_infinities(job)
         if job.unchecked.model:
             check = partial(require_as_in_pytorch, job)
             check_once(store, f"cluster/imports/{job.spec.hash}", settings.cluster.timeout, check)
