@@ -50,6 +50,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
     plain: bool
     samebits: str
     time: Number
+    followed_skips: tuple[Number, ...] = ()  # see `audit.old_skips`
 
     def __post_init__(self) -> None:
         if self.ok != (self.result == "equal") or self.time >= 2**37:

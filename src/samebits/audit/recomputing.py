@@ -3,10 +3,10 @@
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 
 from samebits.audit.computers import OnStep
 from samebits.audit.inputs import Inputs, Mismatch
+from samebits.audit.old_skips import OldSkips
 from samebits.audit.stretches import Stretch
 from samebits.cluster.events import Notice
 from samebits.errors import Damaged, Refused
@@ -61,7 +61,12 @@ class Recomputer:
         return self.inputs.job(stage_after(stretch.log, stretch.amendments), from_start)
 
     def _from(self, start: Start, job: Job, stretch: Stretch, on_block: OnBlock | None) -> Job:
-        self.compute(job, stretch.last, start, partial(self._compare, stretch), on_block)
+        old = OldSkips(job, stretch.steps)
+
+        def compare(found: StepRecord) -> None:
+            self._compare(stretch, old.as_then(found))
+
+        self.compute(old.job, stretch.last, start, compare, on_block)
         return job
 
     def _carried(self, before: Stretch, job: Job, folder: str) -> Start:

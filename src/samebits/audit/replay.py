@@ -11,6 +11,7 @@ from samebits import data as datasets
 from samebits import job as jobs
 from samebits.audit.computers import Computers
 from samebits.audit.inputs import Inputs, Mismatch, compare_specs
+from samebits.audit.old_skips import was_followed
 from samebits.audit.receipts import Replay, spans
 from samebits.audit.recomputing import Recomputer
 from samebits.audit.scratch import Request, agree_on_head
@@ -124,6 +125,7 @@ def replay(
         plain=plain,
         samebits=samebits.__version__,
         time=int(time.time()),
+        followed_skips=tuple(step for step in sorted(equal) if was_followed(equal[step])),
     )
 
 

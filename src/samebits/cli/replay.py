@@ -13,7 +13,7 @@ from samebits.audit.replay import replay
 from samebits.cli import options, replay_options
 from samebits.cluster.events import Notice, Started
 from samebits.results.record import StepRecord
-from samebits.text import count, printable
+from samebits.text import count, first_few, printable
 
 
 @click.command()
@@ -53,6 +53,11 @@ def command(run: str, as_json: bool, **rest: Any) -> None:
     if result.stretches:
         steps = in_words(result.steps)
         done += f", in {result.sample} of {count(result.stretches, 'stretch', 'stretches')}"
+    if skips := [str(step) for step in result.followed_skips]:
+        say(
+            f"Skipped as the log says: {first_few(skips, 10)}. Attention has an input there that "
+            "isn't finite. Before release 0.3.0, some processors let even a hidden one through."
+        )
     say(f"ok: steps {steps} are equal ({done})")
 
 
