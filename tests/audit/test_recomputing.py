@@ -98,3 +98,11 @@ def test_a_forks_damaged_origin_is_computed_in_its_parent(tmp_path):
     shutil.rmtree(run)
     with pytest.raises(Damaged, match="--parent"):
         samebits.replay(fork, ranks=1)
+
+
+def test_inspect_reaches_an_amendment_that_has_no_checkpoint_yet(tmp_path):
+    run = make_run(tmp_path)
+    loss = samebits.committed_steps(run)[10].loss
+    samebits.rewind(run, 10)
+    samebits.amend(run, ["train.skip=[11]"])
+    assert samebits.inspect(run, 11, ranks=1).loss == loss

@@ -116,7 +116,7 @@ class _Generation:
                 f"{'; '.join(lines)}. Use another --run, or fork the run."
             )
         state = log.state
-        self.steps = state.amendments[-1].steps if state.amendments else job.spec.train.steps
+        self.steps = state.length(job.spec.train.steps)
         self._settings = with_given(settings, state.settings)
         self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}

@@ -2,7 +2,7 @@
 
 from typing import Literal, cast, get_args
 
-from samebits.store import Generation, RunLog, Start, Steps
+from samebits.store import Generation, RunLog, RunState, Start, Steps
 from samebits.store.lease import Lease
 
 Activity = Literal["training", "waiting", "recovering", "stalled"]
@@ -21,16 +21,27 @@ def said_by(lease: Lease, now: float) -> Activity | None:
     return None
 
 
+def has_finished(state: RunState, first: int) -> bool:
+    """Whether its last step is saved, and no job has failed on that. `first` is as in `length`."""
+    failed = state.ending and state.ending.outcome == "failed" and not state.unfollowed
+    return state.is_finished(first) and not failed
+
+
 def condition_of(
     log: RunLog, lease: Lease, step_seconds: float, now: float
 ) -> tuple[Condition, str]:
     """The condition and its cause. Of the lease and the job's last entry, the later one counts."""
     state, said = log.state, said_by(lease, now)
+    ending = state.ending
+    if has_finished(state, log.spec_after(()).train.steps):
+        return "finished", ending.cause if ending and ending.outcome == "finished" else ""
     if not state.under_way:
         resumed = lease.time > next(log.newest_first()).time
         if said and resumed and (said == "waiting" or not lease.released):
             return ("recovering" if said == "training" else said), lease.detail
-        if ending := state.ending:
+        if ending and ending.outcome == "finished":
+            return "stopped", "it had finished, and was then lengthened"
+        if ending:
             return ending.outcome, ending.cause
         return "rewound" if state.current else "new", ""
     if said and lease.released and said != "waiting":

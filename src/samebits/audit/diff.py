@@ -2,6 +2,7 @@
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged
@@ -51,19 +52,46 @@ class Diff(Struct, frozen=True):
 def diff(a: Run, b: Run) -> Diff:
     """Compares two runs. One that is merely longer doesn't differ."""
     logs = RunLog.open(a), RunLog.open(b)
-    right = {record.step: record for record in logs[1].steps()}
-    pairs = [(record, right[record.step]) for record in logs[0].steps() if record.step in right]
-    first = next((pair for pair in pairs if _bits(pair[0]) != _bits(pair[1])), None)
+    left, right = map(_records, logs)
+    pairs = [(record, right[step]) for step, record in left.items() if step in right]
+    first = next((pair for pair in pairs if _differ(*pair, logs)), None)
+    # An origin was computed under its parent's spec, so a fork's own is that of the next step.
     compared = first or (pairs[-1] if pairs else None)
     at = [compared[0].step if compared else log.state.step + 1 for log in logs]
+    if compared and any(log.state.first_step == compared[0].step for log in logs):
+        at = [step + 1 for step in at]
     specs = [
         log.spec_after(log.state.amendments_before(n)) for log, n in zip(logs, at, strict=True)
     ]
     step, tensors = _first_kept(logs, specs, first[0].step) if first else (None, [])
     lengths = logs[0].state.step, logs[1].state.step
     amended = logs[0].state.amendments, logs[1].state.amendments
-    lines = tuple(differences(specs[0], specs[1]))
-    return Diff(lines, lengths, len(pairs), first, step, tuple(tensors), amended)
+    lines = tuple(differences(specs[0], _placed_like(specs[0], specs[1], max(at))))
+    common = sum(all(log.state.first_step < pair[0].step for log in logs) for pair in pairs)
+    return Diff(lines, lengths, common, first, step, tuple(tensors), amended)
+
+
+def _records(log: RunLog) -> dict[int, StepRecord]:
+    """By step. That of a fork's origin has only a digest."""
+    records = log.steps()
+    if origin := log.state.origin:
+        records.insert(0, StepRecord(origin.step, None, None, 0, 0.0, origin.digest))
+    return {record.step: record for record in records}
+
+
+def _differ(a: StepRecord, b: StepRecord, logs: tuple[RunLog, RunLog]) -> bool:
+    if any(log.state.first_step == a.step for log in logs):
+        return a.digest != b.digest
+    return _bits(a) != _bits(b)
+
+
+def _placed_like(a: Spec, b: Spec, step: int) -> Spec:
+    """`b`, with `a`'s place in the data if both go on with the same rows from `step`.
+
+    Each amendment and fork states that place anew, from its own step.
+    """
+    same = b.after(a, step - 1).start == b.after(b, step - 1).start
+    return replace(b, start=a.start) if same else b
 
 
 def _first_kept(

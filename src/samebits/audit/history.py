@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator
 
+from samebits.audit.activity import has_finished
 from samebits.audit.status import Run
 from samebits.audit.stretches import stretches_of
 from samebits.errors import Refused
@@ -49,7 +50,8 @@ def step_record(log: RunLog, step: int) -> StepRecord | None:
 def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
     """What is committed, voided and amended after what `log` has seen, until the run finishes."""
     shown = log.state.step
-    while not ((ending := log.state.ending) and ending.outcome == "finished"):
+    first = log.spec_after(()).train.steps
+    while not has_finished(log.state, first):
         time.sleep(_POLL_SECONDS)
         for entry in log.refresh():
             if isinstance(entry, Steps):

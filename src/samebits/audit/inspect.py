@@ -22,7 +22,7 @@ from samebits.audit.computers import Computers
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
 from samebits.audit.recomputing import Recomputer, compare_steps
-from samebits.audit.rows import Row, own_step, rows_of, tokenizer_for
+from samebits.audit.rows import Row, last_step, own_step, rows_of, tokenizer_for
 from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
 from samebits.audit.stretches import Stretch, forget_passing_checkpoints, go_back
@@ -74,8 +74,9 @@ class Inspection:
         squares = parts.squares(self._gradients)
         decision = parts.decide(sums, squares)
         self.loss, self.grad_norm, self.tokens = decision.loss, decision.grad_norm, sums.targets
-        targets = parts.divisor(sums) or 1
-        self.rows, self.layers = seen.rows(tokenizer, targets), seen.layers(targets)
+        self._divisor = parts.divisor(sums) or 1
+        self.rows = seen.rows(tokenizer, self._divisor)
+        self.layers = seen.layers(self._divisor)
         self.parameters = [
             Layer(
                 info.name,
@@ -111,7 +112,7 @@ class Inspection:
 
     def gradient(self, name: str, rows: int | Sequence[int] | None = None) -> Array:
         """The gradient of a parameter, or of a value that `activation` gives."""
-        targets = np.float32(max(self.tokens, 1))
+        targets = np.float32(self._divisor)
         no_gradient = Refused(
             f"{name} has no gradient: it is frozen, or nothing trains through it."
         )
@@ -219,7 +220,7 @@ def inspect(
     )
     ranks, meeting = computers.ranks, computers.scratch
     log = RunLog.open(run)
-    last = min(log.state.step + 1, log.spec_after(log.state.all_amendments).train.steps)
+    last = min(log.state.step + 1, last_step(log))
     step = own_step(log, last if step is None else step, last)
     loaded, records = tokenizer_for(log, step, tokenizer), list(log.history())
     if meeting:

@@ -57,7 +57,7 @@ def rows(
     `step` is by default the last committed one. The data is found as `replay` finds it.
     """
     log = RunLog.open(run)
-    state, last = log.state, log.spec_after(log.state.all_amendments).train.steps
+    state, last = log.state, last_step(log)
     step = max(state.step, state.first_step + 1) if step is None else step
     step = own_step(log, step, last)
     memo = StoreMemo(log.store, read_only=True)
@@ -84,6 +84,11 @@ def rows_of(
             Row(place, *job.data.origin(index), file, offset, tokens, text, losses.get(place))
         )
     return found
+
+
+def last_step(log: RunLog) -> int:
+    """A run that was shortened or superseded may have committed steps past its end."""
+    return max(log.state.step, log.state.length(log.spec_after(()).train.steps))
 
 
 def own_step(log: RunLog, step: int, last: int) -> int:

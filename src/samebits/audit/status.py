@@ -124,6 +124,7 @@ def status(run: Run) -> Status:
     present = [
         each for each in latest if periods and periods[-1].step < each.step <= state.position
     ]
+    first = _first_steps(log)
     idle = condition in ("waiting", "recovering", "stalled", "down")
     times = times_at(log, state.position, now if idle else last.time)
     return Status(
@@ -132,7 +133,7 @@ def status(run: Run) -> Status:
         cause=cause,
         healthy=_is_healthy(log, condition, now),
         step=state.step,
-        steps=log.spec_after(log.state.all_amendments).train.steps,
+        steps=state.length(log.spec_after(()).train.steps),
         saved=state.latest.step if state.latest else None,
         checkpoints=tuple(sorted({checkpoint.step for checkpoint in state.checkpoints})),
         last=recent[-1] if recent else None,
@@ -141,7 +142,7 @@ def status(run: Run) -> Status:
         seconds={name: getattr(times, name) for name in (*times.shares(), "stopped")},
         shares=times.shares(),
         compute=tuple(map(median, zip(*(each.compute for each in present), strict=False))),
-        speeds=_speeds(periods[-1].hosts if periods else (), present),
+        speeds=_speeds(periods[-1].hosts if periods else (), present, first),
         saturated=tuple(dict.fromkeys(name for each in recent for name in each.saturated)),
         updated=last.time,
         head=log.head,
@@ -149,7 +150,7 @@ def status(run: Run) -> Status:
         amendments=state.amendments,
         generations=periods,
         spot_checks=state.checks,
-        loading=_loading(log),
+        loading=first.loading if first else None,
         unchecked=state.checks.unchecked(state.first_step, state.step),
     )
 
@@ -162,21 +163,28 @@ def _is_healthy(log: RunLog, condition: Condition, now: float) -> bool:
     return any(isinstance(record.entry, Steps | Start) for record in lately)
 
 
-def _speeds(hosts: Sequence[Host], records: Sequence[StepRecord]) -> tuple[HostSpeed, ...]:
+def _speeds(
+    hosts: Sequence[Host], records: Sequence[StepRecord], first: Steps | None
+) -> tuple[HostSpeed, ...]:
+    """A host that had rows at first, and gets none now, has been found too slow for any."""
     speeds = rows_a_second(records)
-    return tuple(
-        HostSpeed(host.name, speed, relative, relative is not None and relative < SLOW)
-        for host, speed, relative in zip(hosts, speeds, against_median(speeds), strict=False)
-    )
+    had_rows = first.records[0].rows if first else ()
+    found = []
+    for place, (host, speed, relative) in enumerate(
+        zip(hosts, speeds, against_median(speeds), strict=False)
+    ):
+        slow = any(had_rows[place : place + 1]) if relative is None else relative < SLOW
+        found.append(HostSpeed(host.name, speed, relative, slow))
+    return tuple(found)
 
 
-def _loading(log: RunLog) -> Loading | None:
-    """It is in the generation's first steps, which only a damaged checkpoint's entry precedes."""
+def _first_steps(log: RunLog) -> Steps | None:
+    """Those of the last generation. Only a damaged checkpoint's entry precedes them."""
     state = log.state
     after = range(state.elections[-1] + 1, state.entries)[:2] if state.elections else ()
     with suppress(Damaged):  # which is for `verify` to report
         entries = (record.entry for record in log.records(after))
-        return next((entry.loading for entry in entries if isinstance(entry, Steps)), None)
+        return next((entry for entry in entries if isinstance(entry, Steps)), None)
     return None
 
 

@@ -26,7 +26,7 @@ from samebits.store import (
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.held_out import held_out_in
-from samebits.store.log import NoCheckpoint, last_good_state, survey
+from samebits.store.log import NoCheckpoint, drop_voided, last_good_state, survey
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
 from samebits.store.starting import StoredWeights
@@ -150,8 +150,7 @@ def _contradictions(records: Sequence[Record]) -> list[str]:
                     f"but an earlier entry gave it {digests[step][:16]}."
                 )
                 break
-        while record.state and digests and next(reversed(digests)) > record.state.step:
-            digests.popitem()
+        drop_voided(digests, record)
     return problems
 
 

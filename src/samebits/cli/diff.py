@@ -35,7 +35,8 @@ def _lines(found: Diff) -> Iterator[str]:
         return
     yield f"The first step that differs is {found.first[0].step}:"
     for side, r in zip("AB", found.first, strict=True):
-        yield f"  {side}: loss {r.loss}, grad norm {r.grad_norm}, digest {r.digest[:16]}"
+        computed = f"loss {r.loss}, grad norm {r.grad_norm}, " if r.seconds else ""
+        yield f"  {side}: {computed}digest {r.digest[:16]}"
     if found.checkpoint is None:
         yield "From there on they have no checkpoint of the same step, so no tensors are compared."
         return

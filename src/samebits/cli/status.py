@@ -98,7 +98,7 @@ def _progress(run: Status, whole: bool) -> Iterator[tuple[str, str]]:
 
 def _hosts(run: Status, current: Period, whole: bool) -> Iterator[str]:
     """The slowest come first."""
-    speeds = {speed.name: speed for speed in run.speeds if speed.relative}
+    speeds = {speed.name: speed for speed in run.speeds if speed.relative or speed.slow}
     busy = dict(zip((host.name for host in current.hosts), run.compute, strict=False))
     ranking = {name: speed.relative or 0 for name, speed in speeds.items()}
     hosts = sorted(current.hosts, key=lambda host: ranking.get(host.name, 0))
@@ -109,7 +109,9 @@ def _hosts(run: Status, current: Period, whole: bool) -> Iterator[str]:
             facts.append(host.machine)
         if host.name in busy:
             facts.append(f"computes {busy[host.name]:.3g} s a step")
-        if speed := speeds.get(host.name):
+        if (speed := speeds.get(host.name)) and speed.relative is None:
+            facts.append("slow: it no longer gets any rows")
+        elif speed:
             facts.append(f"{speed.rows_per_second:,.4g} rows/s")
             facts.append(f"slow: {speed.relative:.0%} of the median" if speed.slow else "")
         if host.name == current.leader:

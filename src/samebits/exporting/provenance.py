@@ -15,6 +15,7 @@ from samebits.models.llama import Llama
 from samebits.spec import Spec
 from samebits.store import RunLog
 from samebits.store.contents import CheckpointReader
+from samebits.store.reading import read_whole
 from samebits.trained_model.model import Trained
 from samebits.userfiles import expanded, opened
 
@@ -123,7 +124,9 @@ def _hash_from(log: RunLog, spec: Spec, provenance: Provenance, file: Path) -> s
     """The hash of the file that the run gives, from checkpoints that fit their digests."""
     for each in provenance.steps:
         if each.step:
-            CheckpointReader(log.store, spec, log.checkpoint(each.step)).check()
+            read_whole(
+                log, each.step, lambda log, found: CheckpointReader(log.store, spec, found).check()
+            )
     checkpoints = [Trained.from_run(log.store.url, each.step) for each in provenance.steps]
     contents = contents_of(checkpoints, provenance.adapter, [], provenance.edition)
     if isinstance(contents.model, Llama):  # The tokenizer decides whether an export has these.

@@ -19,8 +19,7 @@ def damage_at_the_end(store: Store, spec: Spec, until: int | None) -> dict[Check
         state = RunLog(store).state
     except Damaged:  # The job's start reports that.
         return {}
-    steps = state.amendments[-1].steps if state.amendments else spec.train.steps
-    if not state.latest or (state.saved < steps and state.saved != until):
+    if not state.latest or not (state.is_finished(spec.train.steps) or state.saved == until):
         return {}
     with suppress(Damaged):  # It is read twice before it is called damaged.
         CheckpointReader(store, spec, state.latest).check()

@@ -254,6 +254,14 @@ class RunState(Struct, frozen=True):
         later = self.all_amendments[len(self.amendments_through(step)) :]
         return later[0].after if later else None
 
+    def length(self, first: int) -> int:
+        """The step at which the run ends, if its first spec has `first` steps."""
+        return self.amendments[-1].steps if self.amendments else first
+
+    def is_finished(self, first: int) -> bool:
+        """A kill can leave no entry that says so, and an amendment can outdate one that does."""
+        return self.saved >= self.length(first)
+
     @property
     def unfollowed(self) -> tuple[Amended, ...]:
         return self.amendments[self.followed :]

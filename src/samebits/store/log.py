@@ -270,14 +270,21 @@ def _intact(store: Store, slots: Iterable[int]) -> Iterator[Record]:
 
 def committed(records: Iterable[Record]) -> list[StepRecord]:
     """The steps that `records` commit and don't void, each as it was first recorded."""
-    steps: list[StepRecord] = []
+    steps: dict[int, StepRecord] = {}
     for record in records:
         if isinstance(record.entry, Steps):
-            last = steps[-1].step if steps else 0
-            steps.extend(step for step in record.entry.records if step.step > last)
-        while record.state and steps and steps[-1].step > record.state.step:
-            steps.pop()
-    return steps
+            for step in record.entry.records:
+                steps.setdefault(step.step, step)
+        drop_voided(steps, record)
+    return [steps[number] for number in sorted(steps)]
+
+
+def drop_voided(by_step: dict[int, Any], record: Record) -> None:
+    """Steps whose entry was lost come again after later ones, so their order says nothing."""
+    # A rewind's own entry may be lost too. The next state then shows it.
+    if record.state and (isinstance(record.entry, Rewound) or record.state.step + 1 in by_step):
+        for step in [step for step in by_step if step > record.state.step]:
+            del by_step[step]
 
 
 def no_run(store: Store) -> Refused:

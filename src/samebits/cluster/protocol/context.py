@@ -63,7 +63,7 @@ class Setup(Struct, frozen=True):
         return NO_LAST_STEP if self.until is None else self.until
 
     def steps_in(self, state: RunState) -> int:
-        return state.amendments[-1].steps if state.amendments else self.steps
+        return state.length(self.steps)
 
     def release(self, state: RunState, until: int, leaving: bool = False) -> m.Outcome | None:
         """The outcome for a host that is to train up to `until`, unless it should carry on."""
