@@ -8,7 +8,8 @@ import pytest
 
 import samebits
 from samebits import Job, Refused, Train, nn
-from samebits.store import Generation, RunLog
+from samebits.store import Amended, Generation, RunLog
+from samebits.store.description import describe
 from tests import needs
 from tests.audit.test_amend import CONFIG, bits, command, folder, forks  # noqa: F401
 from tests.frozen.amended_runs import STORED, points
@@ -218,3 +219,19 @@ def test_step_0_has_the_seed_that_step_1_had():
     samebits.train_reference("job.toml", "new", until=1, overrides=seed)
     ours, theirs = (samebits.state_dict(run, step=0) for run in ("run", "new"))
     assert all(np.array_equal(ours[name], theirs[name]) for name in theirs)
+
+
+def test_a_table_that_split_a_dotted_name_is_mended_as_it_is_read():
+    log = RunLog.open("run")
+    tables = {"c4.en": {"files": ["a.npy"], "weight": 1}, "c4": {"en": {"weight": 3}}}
+    files = describe(log.store, log.spec_after(()), {"data": {"sources": tables}})
+    sources = log.sources([Amended(3, *files, 8)])
+    assert sources["data"]["sources"] == {"c4.en": {"files": ["a.npy"], "weight": 3}}
+
+
+def test_a_run_that_was_superseded_at_an_earlier_step_can_be_lengthened():
+    samebits.train_reference("job.toml", "run", until=5)
+    samebits.fork("run", "job.toml", "child", step=3, supersede=True)
+    samebits.amend("run", {"train.steps": 8})
+    samebits.train_reference("job.toml", "run")
+    assert bits("run") == forks()

@@ -11,7 +11,9 @@ from samebits import Refused
 from samebits.cluster.events import Notice
 from tests.audit.test_amend import bits, command
 from tests.frozen.amended_runs import INPUTS, STORED
+from tests.frozen.later_runs import STORED as LATER
 from tests.frozen.later_runs import steps_of
+from tests.frozen.third_release import PLACES
 
 CONFIG = """
 model = {kind = "llama", vocab = 64, dim = 8, ffn = 8, layers = 1, heads = 2}
@@ -240,3 +242,27 @@ def test_a_fork_that_is_started_without_a_config_has_that_configs_settings():
     samebits.fork("run", "job.toml", "fork", overrides=keys)
     train({}, run="fork", config=None)
     assert {4, 6, 8, 10} <= set(samebits.status("fork").checkpoints)
+
+
+def test_a_run_whose_release_recorded_no_settings_says_so():
+    run, events = shutil.copytree(LATER / "mixture", Path("mixture")), []
+    keys = PLACES | {"held_out.other.files": str(LATER / "inputs/other.npy")}
+    samebits.train_reference(None, run, until=1, overrides=keys, on_event=events.append)
+    assert any(isinstance(each, Notice) and "settings" in each.text for each in events)
+
+
+def test_steps_before_a_fork_are_replayed_on_their_own_data():
+    train(A, 3)
+    samebits.fork("run", "job.toml", "fork", overrides=B)
+    train(B, run="fork")
+    Path("old").rename("new")
+    line = "replay fork --ranks 1 --from 1"
+    assert "No file matches" in command(f"{line} --to 3 --data none.npy", 2)
+    assert "If it has moved" in command(f"{line} --data new/b.npy", 2)
+    assert "8 steps" in command(f"{line} --data new/b.npy --data new/a.npy")
+
+
+def test_the_rows_of_amended_steps_are_decoded_by_their_own_tokenizer():
+    train(A, 3)
+    samebits.amend("run", B | {"data.tokenizer": "bytes"})
+    assert samebits.rows("run", 3)[0].text is None and samebits.rows("run", 4)[0].text

@@ -1,0 +1,14 @@
+# A run of 0.2.0 silently took default settings
+
+**Found by:** a model that tested the operator's tools (`operator/old_run_without_a_config_loses_its_settings`).
+
+**How it showed:** Resumed with no config, it measured its held-out loss at other steps and on more rows.
+
+**Cause:** That release recorded no settings, which was read as all at their defaults.
+
+**Fix:** They can't be recovered from the log, so the host says that, and how to give them. A refusal would strand a run
+whose config is lost, and no bit depends on them. Its retention was recorded, and holds.
+
+**Test:** `tests/audit/test_moved_inputs.py`.
+
+**Cost:** None.
