@@ -112,6 +112,44 @@ def test_hosts_that_share_a_folder_keep_one_file_going_whichever_leaves(tmp_path
     assert len(list(tmp_path.glob("*tfevents*"))) == 1
 
 
+def timed(steps, seconds):
+    return [StepRecord(step, step, 1.0, 100, seconds, "") for step in steps]
+
+
+@pytest.mark.parametrize("shown", [3, 6])
+@pytest.mark.parametrize("reached", [4, 9])
+def test_a_host_that_wakes_erases_nothing_that_was_trained_without_it(tmp_path, shown, reached):
+    """It holds steps 4 to 6, which the other may have shown before it went back to step 3."""
+    paused, other = TensorBoard(tmp_path), TensorBoard(tmp_path)
+    redone = timed(range(3, 12), 2.0)
+    for host, records in (
+        (paused, timed(range(1, 4), 1.0)),
+        (other, timed(range(1, shown + 1), 1.0) + redone[: reached - 2]),
+        (paused, timed(range(4, 7), 1.0)),
+        (other, redone[reached - 2 : -1]),
+        (paused, redone[-2:]),
+    ):
+        for each in records:
+            host(each)
+        host.close()
+    seconds = [(step, 1.0 if step < 3 else 2.0) for step in range(1, 12)]
+    assert curves(tmp_path)["speed/step_seconds"] == seconds
+
+
+def test_a_host_that_hears_of_a_void_late_leaves_the_redone_steps(tmp_path):
+    with TensorBoard(tmp_path) as late, TensorBoard(tmp_path) as other:
+        for host in (late, other):
+            for each in timed(range(1, 4), 1.0):
+                host(each)
+            host.close()
+        other.void(1)
+        for each in timed(range(2, 5), 2.0):
+            other(each)
+        other.close()
+        late.void(1)
+    assert [step for step, _ in curves(tmp_path)["train/loss"]] == [1, 2, 3, 4]
+
+
 def test_a_file_that_a_crash_cut_short_is_followed_by_a_new_one(tmp_path):
     with TensorBoard(tmp_path) as board:
         board(record(1, 1))

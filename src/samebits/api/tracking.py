@@ -119,13 +119,35 @@ class _EventFiles:
         self._start = {"status": event_pb2.SessionLog.START}
         self._shown: dict[int, bytes] = {}  # summaries, in the order of their steps
         self._last, self._read = "", 0  # the last file, and how many of its bytes are whole events
+        self._dropped: set[int] = set()  # hashes of the steps that were shown, and are no longer
+        self._behind = False  # whether another writer has gone back since this one's last step
+        self._next: int | None = None  # the step that would go on from this writer's last
 
     def add(self, step: int, scalars: Scalars) -> None:
         """With no `scalars`, this only drops what is shown from `step` on."""
-        whole, summary = self._catch_up(), self._encode(scalars)
+        whole, summary = self._catch_up(), self._encode(scalars).SerializeToString()
         # A step that is redone takes another time, so an equal one is another host's copy.
-        if self._shown.get(step) == summary.SerializeToString():
-            return
+        if self._shown.get(step) == summary:
+            self._behind = False
+        elif not self._is_late(step, summary):
+            self._add(step, scalars, whole)
+            self._catch_up()
+            self._behind = False
+        self._next = step + 1 if scalars else None
+
+    def _is_late(self, step: int, summary: bytes) -> bool:
+        """Whether it is of a history that the job has left, as from a host that was paused.
+
+        A writer whose own steps haven't gone back has no reason to replace another's.
+        """
+        if not summary:
+            return self._behind and self._next is not None
+        if step == self._next and (self._behind or step <= self._last_step()):
+            return True
+        return hash((step, summary)) in self._dropped
+
+    def _add(self, step: int, scalars: Scalars, whole: bool) -> None:
+        summary = self._encode(scalars)
         events = [*self._restart(step, scalars)] if step <= self._last_step() else []
         if scalars:
             events.append(self._event(wall_time=time.time(), step=step, summary=summary))
@@ -174,6 +196,7 @@ class _EventFiles:
         names = sorted(path.name for path in self._folder.iterdir() if _NAME.fullmatch(path.name))
         if self._last not in names:  # The user may clear the folder at any time.
             self._shown, self._last, self._read = {}, "", 0
+            self._dropped.clear()
         whole = False
         for name in names:
             if name > self._last:
@@ -202,7 +225,8 @@ class _EventFiles:
     def _show(self, event: Any) -> None:
         if event.HasField("session_log") or event.HasField("summary"):
             while self._last_step() >= max(event.step, 0):
-                self._shown.popitem()
+                self._dropped.add(hash(self._shown.popitem()))
+                self._behind = True
         if event.HasField("summary"):
             self._shown[event.step] = event.summary.SerializeToString()
 
