@@ -44,6 +44,11 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
     "$config" --run "$store" --min-hosts $((SLURM_JOB_NUM_NODES / 2 + 1)) "${@:3}"
 code=$?
 
+# A host that failed for good doesn't fail a run that the others finished.
+if ((code == 2)) && [[ $(samebits status "$store" --json) == *'"condition":"finished"'* ]]; then
+    code=0
+fi
+
 # srun gives its tasks' highest code, or 1 after any out-of-memory kill. The requeued job resumes,
 # or ends with 0 at once if the run was finished.
 if ((code != 0 && code != 2 && !ended_by_slurm && ${SLURM_RESTART_COUNT:-0} < 1000)); then
