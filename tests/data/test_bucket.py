@@ -265,13 +265,16 @@ def test_a_run_trains_resumes_evaluates_and_replays_from_a_bucket(tmp_path, uplo
     assert CliRunner().invoke(replay.command, line).exit_code == 0
 
 
+ODD = "web[1]/t", "web1/t"  # As a pattern, the first name would match the second.
+
+
 def test_patterns_match_in_a_bucket_as_on_a_disk(upload, tmp_path):
-    for name in ("a", "b", ".old", "more/c", "more/.d", "more/deep/e", ".hidden/f", "[x]"):
+    for name in ("a", "b", ".old", "more/c", "more/.d", "more/deep/e", ".hidden/f", "[x]", *ODD):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         np.save(tmp_path / f"{name}.npy", TOKENS[:100])
     url = upload()
     patterns = "*.npy ** **/*.npy */*.npy .*.npy .*/* **/.*.npy [ab].npy ?.npy more//c.npy ./a.npy"
-    for pattern in (*patterns.split(), "[x].npy", "more/**", "*/**/?.npy"):
+    for pattern in (*patterns.split(), "[x].npy", "more/**", "*/**/?.npy", f"{ODD[0]}.npy"):
         here = [str(path.relative_to(tmp_path)) for path in find_anywhere(pattern, tmp_path)]
         there = [str(path).removeprefix(f"{url}/") for path in find_anywhere(f"{url}/{pattern}")]
         assert there == here, pattern

@@ -170,11 +170,10 @@ def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
             yield from _fitting(files, part)
 
     whole = Remote(f"{bucket.url}/{keys}", bucket)
-    if not has_magic(keys.rpartition("/")[0]):
-        if whole.exists():
-            return [whole]
-        if whole.with_name(f"{whole.name}.idx").exists():
-            return [whole.with_name(f"{whole.name}.bin")]
+    if whole.exists():  # As on a disk, a name that is there is no pattern, whatever signs it has.
+        return [whole]
+    if whole.with_name(f"{whole.name}.idx").exists():
+        return [whole.with_name(f"{whole.name}.bin")]
     return [Remote(f"{bucket.url}/{key}", bucket) for key in sorted(set(walk("", keys.split("/"))))]
 
 
