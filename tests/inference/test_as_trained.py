@@ -1,5 +1,6 @@
 """Inference keeps packed documents apart, and a loaded model stays the one that was loaded."""
 
+import pickle
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from samebits import Job, Refused, Tokens, Train, nn
 from samebits.data import token_fields
 from samebits.data.tokenizer import load_tokenizer
 from samebits.inference.detokenizer import Detokenizer
+from samebits.inference.prompts import encode
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.trained_model.model import Trained
 from tests.data.tokenizers import sentence_piece
@@ -98,6 +100,8 @@ def test_a_loaded_model_keeps_the_tokenizer_and_template_that_it_was_loaded_with
     sentence_piece(folder)
     (folder / "chat_template.jinja").write_text("{{ messages[0].content }}!")
     assert model.generate(prompts, max_tokens=3) == wanted
+    in_a_worker = pickle.loads(pickle.dumps(model.tokenizer))
+    assert encode(prompts, in_a_worker) == [each.prompt for each in wanted]
 
 
 @pytest.mark.parametrize("prompt", ["caf\xe9 au lai", "\u4e16\u754c\u4e16\u754c"])

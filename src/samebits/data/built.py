@@ -7,46 +7,69 @@ them a run gets the same tokens under any release of transformers, and doesn't i
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from blake3 import blake3
+from msgspec import UNSET, UnsetType
 
 from samebits.config import Table
 from samebits.data import auto_tokenizer, hub
-from samebits.userfiles import opened
+
+Scores = Literal["written", "read"]
 
 
 class Built(msgspec.Struct, frozen=True):
-    """`files` is the hash of what it was built from. `keys` name its special tokens."""
+    """`files` is the hash of what it was built from. `keys` name its special tokens.
+
+    `scores` says whether transformers has a Unigram model's as they are written, or as the library
+    reads them. Their last bits break ties between splits.
+    """
 
     files: str
     parts: Table = {}
     model: Table = {}
     keys: Table = {}
+    scores: Scores | UnsetType = UNSET
 
-    def applied(self, backend: Any) -> Any:
+    def applied(self, content: bytes, backend: Any) -> Any:
         """The tokenizer that transformers makes of `backend`, which is that of `tokenizer.json`."""
         parts = msgspec.json.decode(backend.to_str()) | self.parts
         parts["model"] |= self.model
         made = hub.extra("tokenizers").Tokenizer.from_str(msgspec.json.encode(parts).decode())
+        model = parts["model"]
+        if self.scores is not UNSET and model["type"] == "Unigram":
+            if self.scores == "written" and "vocab" not in self.model:
+                model["vocab"] = msgspec.json.decode(content)["model"]["vocab"]
+            vocab = [(piece, float(score)) for piece, score in model["vocab"]]
+            unigram = hub.extra("tokenizers").models.Unigram
+            made.model = unigram(vocab, model["unk_id"], model["byte_fallback"])
         made.encode_special_tokens = bool(self.keys.get("split_special_tokens"))
         return made
 
 
-def hash_of(path: Path, settings: Mapping[str, Table]) -> str:
+def hash_of(content: bytes, settings: Mapping[str, Table]) -> str:
     """That of a `tokenizer.json` and its settings."""
-    with opened(path) as file:
-        return blake3(file.read() + msgspec.json.encode(settings, order="sorted")).hexdigest()
+    return blake3(content + msgspec.json.encode(settings, order="sorted")).hexdigest()
 
 
-def build(path: Path, backend: Any, settings: Mapping[str, Table], kept: str | None) -> Built:
-    """For the `backend` read from `path`. What a run has `kept` stands, if it is of these files."""
-    files = hash_of(path, settings)
+def build(
+    path: Path,
+    content: bytes,
+    backend: Any,
+    settings: Mapping[str, Table],
+    kept: str | None,
+    exact: bool,
+) -> Built:
+    """For the `backend` read from `path`. What a run has `kept` stands, if it is of these files.
+
+    Unless it is `exact`, a Unigram model's scores may be a bit off.
+    """
+    files = hash_of(content, settings)
     if kept and (earlier := msgspec.json.decode(kept, type=Built)).files == files:
         return earlier
     if not settings:
-        return Built(files)
+        return Built(files, scores="read" if exact else UNSET)
     if path.name == "tokenizer.json":
         answer = auto_tokenizer.ask(*hub.name_of(path.parent))
     else:
@@ -57,11 +80,13 @@ def build(path: Path, backend: Any, settings: Mapping[str, Table], kept: str | N
             answer = auto_tokenizer.ask(folder, None)
     if "error" in answer:
         raise ValueError(answer["error"])
-    texts = path.read_bytes(), backend.to_str(), answer["backend"]
+    texts = content, backend.to_str(), answer["backend"]
     written, before, after = map(msgspec.json.decode, texts)
-    # The library reads some of a Unigram vocabulary's scores one bit off, which is no change.
-    model = _changes(written["model"], _changes(before.pop("model"), after.pop("model")))
-    return Built(files, _changes(before, after), model, answer["keys"])
+    read, theirs = before.pop("model"), after.pop("model")
+    # The library reads some of a Unigram vocabulary's scores one bit off, which `scores` records.
+    model = _changes(written["model"], _changes(read, theirs))
+    scores: Scores = "read" if theirs.get("vocab") == read.get("vocab") else "written"
+    return Built(files, _changes(before, after), model, answer["keys"], scores if exact else UNSET)
 
 
 def _changes(before: Table, after: Table) -> Table:

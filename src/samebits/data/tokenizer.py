@@ -150,20 +150,27 @@ class PublishedTokenizer:
     _adds_space = False
 
     def __init__(
-        self, path: Path, settings: Mapping[str, Table], rules: Rules, kept: str | None = None
+        self,
+        path: Path,
+        settings: Mapping[str, Table],
+        rules: Rules,
+        kept: str | None = None,
+        content: bytes | None = None,
     ) -> None:
-        if not path.exists():
+        if content is None and not path.exists():
             raise Refused(f"{path.parent} has no tokenizer.json. Name another tokenizer, or bytes.")
         library = hub.extra("tokenizers")
         self._path, self._settings = path, settings
         self._rules, self.keys = rules, settings.get("tokenizer_config.json", {})
         try:
-            self.backend = library.Tokenizer.from_file(str(path))
+            self._content = content or path.read_bytes()
+            self.backend = library.Tokenizer.from_buffer(self._content)
             if rules == 2:
                 self.keys = vocabulary.complete(self.backend, settings)
             elif rules >= 3:
-                made = built.build(path, self.backend, settings, kept)
-                self.backend, self.keys = made.applied(self.backend), self.keys | made.keys
+                made = built.build(path, self._content, self.backend, settings, kept, rules > 3)
+                self.backend = made.applied(self._content, self.backend)
+                self.keys = self.keys | made.keys
                 self.built = msgspec.json.encode(made).decode()
         except Exception as error:  # the library raises nothing narrower
             raise Refused(
@@ -187,7 +194,8 @@ class PublishedTokenizer:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The library's own pickle leaves out some of what the settings changed."""
-        return PublishedTokenizer, (self._path.absolute(), self._settings, self._rules, self.built)
+        made_of = self._path.absolute(), self._settings, self._rules, self.built, self._content
+        return PublishedTokenizer, made_of, {"_template": self._template}
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
         texts = [

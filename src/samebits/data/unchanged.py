@@ -9,6 +9,7 @@ from samebits.data import built, hub
 from samebits.data.table import tokenizer_of
 from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer, settings_beside
 from samebits.errors import Refused
+from samebits.userfiles import opened
 
 
 class TokenizerChanged(Refused):
@@ -43,4 +44,7 @@ def _hash(named: TokenizerName) -> str | None:
     if named.source == BYTES or not hub.is_local(named.source, named.revision):
         return None
     path = find_tokenizer(named.source)
-    return built.hash_of(path, settings_beside(path)) if path.exists() else None
+    if not path.exists():
+        return None
+    with opened(path) as file:
+        return built.hash_of(file.read(), settings_beside(path))

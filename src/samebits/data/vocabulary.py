@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from samebits.config import Table
 from samebits.data import hub
@@ -74,7 +75,10 @@ def complete(tokenizer: Any, settings: Mapping[str, Table]) -> Table:
 
 
 def behaviour(tokenizer: Any) -> object:
-    """A value that is equal for two tokenizers only if they give every text the same tokens."""
+    """A value that is equal for two tokenizers only if they give every text the same tokens.
+
+    Splits whose Unigram scores tie are the exception.
+    """
 
     def essence(value: Any) -> Any:
         if isinstance(value, dict):
@@ -83,6 +87,8 @@ def behaviour(tokenizer: Any) -> object:
 
     parts = msgspec.json.decode(tokenizer.to_str())
     words = [parts["model"].pop(key, None) for key in ("vocab", "merges")]
+    if parts["model"]["type"] == "Unigram":  # No file can say how a score's last bit is read.
+        words[0] = [(piece, np.float32(score)) for piece, score in words[0]]
     steps = [parts[key] for key in ("added_tokens", "normalizer", "pre_tokenizer", "model")]
     return words, essence(steps)
 
