@@ -1,6 +1,7 @@
 """Each starting tensor reaches its own parameter, and comes back trained under all its names."""
 
 import json
+import warnings
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from samebits.data import Zipf
 from samebits.models.files import read_arrays
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.nn.mending import unmended
 from tests.frozen.starting_weights import SQUARE, STORED, TwoLayers
 
 pytestmark = pytest.mark.filterwarnings("error:.*not used")
@@ -55,6 +57,23 @@ def test_a_tied_head_comes_back_trained(tmp_path, kind):
 def test_so_does_that_of_a_stored_run():
     back = samebits.state_dict(STORED / "tied")
     assert np.array_equal(back[HEAD], back[EMBEDDING])
+
+
+class Twice(nn.Module):
+    def __init__(self):
+        self.up, self.copy = nn.Linear(8, 8, bias=False), nn.Linear(8, 8, bias=False)
+        self.copy.weight = self.up.weight
+
+    def forward(self, batch):
+        return nn.mse_loss(self.copy(self.up(batch["x"])), batch["x"])
+
+
+def test_and_an_own_models_in_a_run_that_recorded_no_ties(tmp_path):
+    given = {"up.weight": SQUARE, "copy.weight": SQUARE}
+    with unmended(), pytest.warns(UserWarning, match="not used"):
+        run = trained(tmp_path / "run", Twice(), POINTS, weights=given)
+    back = samebits.state_dict(run)
+    assert np.array_equal(back["copy.weight"], back["up.weight"])
 
 
 def test_tied_weights_may_have_any_of_their_names_but_only_one_value(tmp_path):
@@ -149,6 +168,16 @@ def test_a_teacher_has_its_own_weights_and_the_export_holds_the_student(tmp_path
     assert np.array_equal(out[HEAD], samebits.state_dict(run)["student.head.weight"])
     assert samebits.verify_export(tmp_path / "out").ok
     assert samebits.replay(run, data=ROWS, ranks=1).ok
+
+
+@pytest.mark.parametrize("kind", ["published", "arrays"])
+def test_weights_that_may_be_a_new_students_never_replace_its_teachers(tmp_path, kind):
+    base = exported(tmp_path / "base", llama())
+    teacher, _ = samebits.pretrained(exported(tmp_path / "other", llama(), seed=1))
+    weights = samebits.pretrained(base)[1] if kind == "published" else base
+    model = Distillation("teacher", student=llama(), teacher=teacher)
+    with warnings.catch_warnings(action="ignore"), pytest.raises(Refused, match="fit both"):
+        trained(tmp_path / "run", model, ROWS, weights=weights)
 
 
 def test_two_models_that_both_train_are_both_exported(tmp_path):

@@ -22,8 +22,8 @@ def as_weights(
     if given is None:
         return None
     if isinstance(given, str | PathLike):
-        return starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))[0]
-    if not hasattr(given, "fitted"):
+        given = starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))[0]
+    elif not hasattr(given, "fitted"):
         raise Refused(
             "weights come from samebits.pretrained or from_torch, or are a dict of arrays or "
             f"a path, not a {type(given).__name__}."

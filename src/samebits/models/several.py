@@ -1,5 +1,7 @@
 """Starting weights for a model with parts from several published ones, as in a distillation."""
 
+import copy
+from collections.abc import Collection
 from os.path import realpath
 from pathlib import Path
 
@@ -8,9 +10,10 @@ import msgspec
 from samebits import nn
 from samebits.config import Table
 from samebits.data import hub
+from samebits.models.architecture import built_in_parts
 from samebits.models.arrays import FromArrays
 from samebits.models.hf.load import PublishedWeights
-from samebits.models.places import own_places
+from samebits.models.places import given_places, own_places
 from samebits.models.table import from_table
 from samebits.models.weights import Weights
 
@@ -20,6 +23,12 @@ def from_each_source(model: nn.Module, given: Weights) -> Weights:
     published = {name: each for name, each in model.named_parameters() if each.source}
     origins = {each.source: msgspec.json.decode(each.source) for each in published.values()}
     files = set(map(_files, origins.values()))
+    if isinstance(given, FromArrays | PublishedWeights) and (
+        flaw := _for_which(model, given, files)
+    ):
+        given = copy.copy(given)
+        given.flaw = flaw
+        return given
     if not isinstance(given, PublishedWeights) or len(files) < 2:
         return given
     sources = {key: _weights(origin) for key, origin in origins.items()}
@@ -44,6 +53,32 @@ def from_each_source(model: nn.Module, given: Weights) -> Weights:
             f"{given.origin['pretrained']} belong to none. Pass Job those of one of its parts."
         )
     return joined
+
+
+def _for_which(
+    model: nn.Module, given: FromArrays | PublishedWeights, files: Collection[object]
+) -> str | None:
+    """Refuses weights that would replace a published part's, beside a new part that they fit."""
+    parameters = dict(model.named_parameters())
+    names = [f"{prefix}embed.weight" for prefix, _ in built_in_parts(model)]
+    embeddings = {name: parameters[name] for name in names if name in parameters}
+    published = [name for name, each in embeddings.items() if each.source]
+    shapes = {embeddings[name].shape for name in published}
+    new = [name for name, each in embeddings.items() if not each.source and each.shape in shapes]
+    if not new:
+        return None
+    if isinstance(given, PublishedWeights):
+        if _files(given.origin) in files:
+            return None
+    else:
+        places = given_places(model, given.arrays(), given.by_any_holder)
+        by_own_name = [place.tensor for place in places[published[0]][:1]] == published[:1]
+        if by_own_name or not places[published[0]] or any(places[name] for name in new):
+            return None
+    return (
+        f"The weights fit both the published {published[0]} and the new {new[0]}. Get each part "
+        "that has weights from samebits.pretrained, or give a dict with your parameters' names."
+    )
 
 
 def _files(origin: Table) -> tuple[str, str | None]:

@@ -106,10 +106,16 @@ def _tied(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, dict[
     """For each tensor that repeats parameters under another name, where it has them."""
     recorded = msgspec.convert(trained.sources.get("tied", {}), dict[str, list[SourceRows]])
     part = trained.sources.get("architecture", {})
-    # Earlier releases recorded no ties, but that of a Llama or GPT-2 follows from its config.
     if part and part["model"].get("tied") and f"{part['prefix']}head.weight" not in places:
         for head in (HEAD, f"{part['prefix']}head.weight"):
             recorded.setdefault(f"{part['prefix']}embed.weight", []).append(SourceRows(head))
+    # Earlier releases recorded no ties. They show as an unused copy of one parameter's matrix.
+    if trained.starting and not trained.imported and "mended" not in trained.sources:
+        index = trained.starting.index
+        for tensor, entry in index.rest.items():
+            same = [name for name, each in index.parameters.items() if each == entry]
+            if len(same) == 1 and len(entry.shape) == 2:
+                recorded.setdefault(same[0], []).append(SourceRows(tensor))
     tensors: dict[str, dict[str, SourceRows]] = {}
     for name in recorded.keys() & places.keys():
         for place in recorded[name]:
