@@ -132,3 +132,10 @@ def test_a_modules_own_adapters_come_back_as_they_were(tmp_path, as_layers):
     back = samebits.state_dict(tmp_path)
     assert back.keys() == module.state_dict().keys()
     assert np.array_equal(back["net.1.weight"], tuned.weight.detach())
+
+
+@pytest.mark.parametrize(("pattern", "count"), [("norm", 1), ("*norm", 3)])
+def test_a_pattern_matches_whole_parts_of_a_name(pattern, count):
+    model, lora = Llama(LlamaConfig(8, 1, 2, 8, 11)), LoRA(train=(pattern,))
+    job = Job(model, Zipf(seq=5, vocab=11), Train(1, 2), lora=lora)
+    assert sum("norm" in name for name in trained(job)) == count

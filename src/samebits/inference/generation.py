@@ -21,13 +21,14 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import padded_size
 from samebits.inference.detokenizer import Detokenizer
+from samebits.inference.hidden_keys import HiddenKeys
+from samebits.inference.lengths import captured_limit
 from samebits.inference.prompts import Prompt, encode, has_text, listed, require_known
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
 from samebits.system import shared
-from samebits.trained_model.model import Trained
 
 DEFAULT_TOKENS = 100
 MAX_POSITIONS = 1 << 20
@@ -114,8 +115,12 @@ def generate(
     loaded = runner.tokenizer if needs_text else runner.known_tokenizer
     if loaded and (stop is None or strings):
         stop_tokens |= loaded.stops
-    limit = min(position_limit(graph) or MAX_POSITIONS, _captured_limit(runner.trained))
+    limit = min(
+        position_limit(graph) or MAX_POSITIONS, captured_limit(runner.trained) or MAX_POSITIONS
+    )
     tasks = _tasks(encode(given, loaded), vocab, max_tokens, limit)
+    hidden = HiddenKeys(graph)
+    hidden.require_none([task.prompt for task in tasks], "Prompt {}")
 
     layout = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
     by_replica = [tasks[replica :: layout.replicas] for replica in range(layout.replicas)]
@@ -134,20 +139,10 @@ def generate(
 
     parts = runner.run(graph, layout, partial(_work, request), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
-    return [done[task.number] for task in tasks]
-
-
-def _captured_limit(trained: Trained) -> int:
-    """A PyTorch module's graph shows no window that is as long as its rows, or longer.
-
-    Only a transformers model says if it has one. Its graph has the config's `sliding_window`.
-    """
-    if not trained.imported:
-        return MAX_POSITIONS
-    keys = trained.sources.get("transformers", {"window_size": 1})
-    graph = trained.graph
-    rows = (graph.types[node.inputs[0]].shape[1] for node in graph.nodes if node.op == "attention")
-    return max(min(rows, default=MAX_POSITIONS), int(keys.get("window_size") or MAX_POSITIONS))
+    completions = [done[task.number] for task in tasks]
+    fed = [(*x.prompt, *(x.tokens if x.stopped else x.tokens[:-1])) for x in completions]
+    hidden.require_none(fed, "The completion of prompt {}")
+    return completions
 
 
 def _work(request: _Request, rank: RankState) -> dict[int, Completion]:

@@ -63,7 +63,7 @@ def kept_in_the_run(sources: Table) -> bool:
 def as_array(value: Any) -> NDArray[Any]:
     """A copy of an array or a PyTorch tensor, with floats as float32."""
     if hasattr(value, "detach"):
-        value = value.detach().cpu()
+        value = value.detach().cpu().to_dense()
         value = (value.float() if value.is_floating_point() else value).numpy()
     array = np.asarray(value)
     if array.dtype.kind not in "fiub":

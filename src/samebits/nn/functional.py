@@ -224,9 +224,12 @@ def output(x: Tensor) -> Tensor:
     return x
 
 
-def _note_output(x: Tensor) -> None:
-    if tape.current().output is None and x.type.batch:
-        output(x)
+def _predicting(x: Tensor, loss: Loss) -> Loss:
+    """Notes what a built-in loss was given. It may turn out that only a metric reads that loss."""
+    if x.type.batch:
+        on = tape.current()
+        on.predictions.append((x.clone().node(on), loss.unmasked.node(on)))
+    return loss
 
 
 def _ends_in_classes(logits: Tensor) -> bool:
@@ -264,7 +267,6 @@ def cross_entropy(
         f"In logits of shape {logits.shape}, the classes could be on axis 1, as in PyTorch, or on "
         "the last, as here. Put them last, and pass logits.flatten(0, -2) and targets.flatten().",
     )
-    _note_output(logits)
     if ignore_index is not None:
         mask = targets != ignore_index if mask is None else (targets != ignore_index) & mask
     targets = targets if mask is None else where(mask, targets, 0)
@@ -274,31 +276,31 @@ def cross_entropy(
         shifted, total = shifted_logits(logits, -1)
         uniform = total.squeeze(-1) - shifted.mean(-1)
         losses = (1 - label_smoothing) * losses + label_smoothing * uniform
-    return Loss(losses, mask)
+    return _predicting(logits, Loss(losses, mask))
 
 
-def _note_prediction(loss: str, prediction: Tensor, target: Tensor, mask: Tensor | None) -> None:
+def _require_prediction(loss: str, prediction: Tensor, target: Tensor, mask: Tensor | None) -> None:
     _require_mask(loss, mask)
     shape = as_tensor(target).shape
     require(
         prediction.shape == shape,
         f"{loss} got a prediction of shape {prediction.shape} and a target of {shape}.",
     )
-    _note_output(prediction)
 
 
 def binary_cross_entropy_with_logits(
     logits: Tensor, target: Tensor, mask: Tensor | None = None
 ) -> Loss:
-    _note_prediction("binary_cross_entropy_with_logits", logits, target, mask)
+    _require_prediction("binary_cross_entropy_with_logits", logits, target, mask)
     target = target if mask is None else where(mask, target, 0.0)
-    return Loss((1.0 - target) * logits + softplus(-logits), mask)
+    return _predicting(logits, Loss((1.0 - target) * logits + softplus(-logits), mask))
 
 
 def mse_loss(prediction: Tensor, target: Tensor, mask: Tensor | None = None) -> Loss:
-    _note_prediction("mse_loss", prediction, target, mask)
+    _require_prediction("mse_loss", prediction, target, mask)
     error = prediction - target
-    return Loss((error if mask is None else where(mask, error, 0.0)).square(), mask)
+    error = error if mask is None else where(mask, error, 0.0)
+    return _predicting(prediction, Loss(error.square(), mask))
 
 
 exp, log, sqrt, sin, cos = Tensor.exp, Tensor.log, Tensor.sqrt, Tensor.sin, Tensor.cos

@@ -23,6 +23,7 @@ class Tape:
         self.layer = ""
         self.unrounded = False  # whether the products that are recorded now stay in float32
         self.output: int | None = None
+        self.predictions: list[tuple[int, int]] = []  # each built-in loss's operand and values
         self.metrics: list[Metric] = []
         self.overwritten: dict[int, object] = {}  # what `+=` and its like changed, by id()
         self.flaw: str | None = None  # see `Trace`

@@ -95,7 +95,7 @@ def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], tra
     nodes = [tape.nodes[i] for i in kept]
     nodes = [replace(node, inputs=tuple(number[i] for i in node.inputs)) for node in nodes]
     grain = math.lcm(*degrees_of(nodes, types, train.max_tp))
-    declared = tape.parameters.values()
+    declared, output = tape.parameters.values(), _output(tape, for_loss)
     graph = Graph(
         batch=train.batch,
         leaf_rows=train.leaf_rows,
@@ -109,10 +109,17 @@ def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], tra
         nodes=tuple(nodes),
         loss=number[loss],
         mask=number[mask],
-        output=number[tape.output] if tape.output in for_loss else None,
+        output=number[output] if output in for_loss else None,
         metrics=tuple(replace(each, node=number[each.node]) for each in tape.metrics),
     )
     return with_selecting_relus(graph) if mended() else graph
+
+
+def _output(tape: Tape, for_loss: list[int]) -> int | None:
+    """What the model marked, or else gave to the first built-in loss that is part of its own."""
+    if tape.output is not None:
+        return tape.output
+    return next((x for x, values in tape.predictions if values in for_loss or not mended()), None)
 
 
 def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:

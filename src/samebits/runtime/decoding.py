@@ -149,6 +149,11 @@ def vocabulary(graph: Graph) -> int:
     return graph.types[_path(graph)[-1]].shape[-1]
 
 
+def tokens_field(graph: Graph) -> str:
+    """The field of the data that the model takes its tokens from."""
+    return graph.nodes[needed_nodes(graph.nodes, _path(graph)[:1])[0]].name
+
+
 def _logits(graph: Graph) -> int:
     """The model's output, before its loss flattened it or dropped its last position."""
     nodes, index = graph.nodes, graph.output

@@ -236,6 +236,13 @@ def test_a_relu_that_is_off_stops_an_infinite_gradient():
     agrees(Net(lambda m, h: (2 * h.relu()).sqrt()), tensors(points()))
 
 
+@pytest.mark.parametrize(
+    "function", [lambda zero, h: torch.xlogy(zero, h.abs()), lambda zero, h: zero.sinc()]
+)
+def test_gradients_at_zero_are_pytorchs(function):
+    agrees(Net(lambda m, h: h + function(h - h.detach(), h)), tensors(points()))
+
+
 @pytest.mark.parametrize("whole", [False, True])
 def test_a_compiled_module_trains_as_the_plain_one(tmp_path, whole):
     module = Net()

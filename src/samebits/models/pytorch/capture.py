@@ -274,7 +274,7 @@ def _steps(program: Any) -> list[tuple[str, str]]:
     return steps[::-1]
 
 
-def _is_users(part: Any) -> bool:
+def is_users(part: Any) -> bool:
     code = getattr(inspect.unwrap(type(part).forward), "__code__", None)
     return code is not None and not code.co_filename.startswith(_INSTALLED)
 
@@ -297,8 +297,7 @@ class Capture:
                 name = first_names[id(parameters[spec.target])]
                 self._sources.append(("parameter", {"name": name}))
             elif spec.target in held:
-                value = steady(as_array(held[spec.target].to_dense()))
-                self._sources.append(("constant", {"value": value}))
+                self._sources.append(("constant", {"value": steady(as_array(held[spec.target]))}))
             else:
                 self._sources.append(("input", {"name": next(names)}))
 
@@ -316,10 +315,10 @@ class Capture:
         `training` has the parts that were in that mode. It leaves the user's ones out of it.
         """
         parts = list(self._wrapped.module.modules())
-        if not any(part in training and _is_users(part) for part in parts):
+        if not any(part in training and is_users(part) for part in parts):
             return
         for part in parts:
-            part.training = part in training and not _is_users(part)
+            part.training = part in training and not is_users(part)
         programs = self._programs[0], _export(self._wrapped, self._fields, ROWS)
         for (step, line), (other, place) in zip_longest(*map(_steps, programs), fillvalue=("", "")):
             if step != other:

@@ -77,7 +77,8 @@ class _Output(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     ) -> Any:
         run = partial(as_called(function, args, kwargs or {}), **(kwargs or {}))
         loss, at = self._predicted
-        named = getattr(function, "__name__", "") in (loss.op, loss.op.removesuffix("_loss"))
+        name = getattr(function, "__name__", "").replace("nll_loss", "cross_entropy")
+        named = name in (loss.op, loss.op.removesuffix("_loss"))
         if named and len(args) > 1 and current_line() == loss.line:
             operands = list(args)
             x = operands[at] = args[at].detach().requires_grad_()

@@ -58,6 +58,16 @@ def _softplus(c: Call) -> Any:
     return nn.where(c[0] * c["beta"] > c["threshold"], c[0], smooth)
 
 
+def _xlogy(c: Call) -> Any:
+    x, y = as_tensor(c[0]).float(), as_tensor(c[1]).float()
+    return x * nn.where((x == 0) & ((y <= 0) | (y == math.inf)), 1.0, y).log()
+
+
+def _sinc(c: Call) -> Any:
+    angle = nn.where(c[0] == 0, 1.0, c[0] * math.pi)
+    return nn.where(c[0] == 0, 1.0, angle.sin() / angle)
+
+
 def _huber(c: Call, delta: float) -> Any:
     error = (c[0] - c[1]).abs()
     return nn.where(error < delta, 0.5 * error * error, delta * (error - 0.5 * delta))
@@ -79,7 +89,10 @@ def _binary_cross_entropy_with_logits(c: Call) -> Any:
 
 
 _METHODS = "exp log log1p sqrt rsqrt sin cos tanh sigmoid relu abs square detach"
+# PyTorch's definitions of these in other operations have another gradient at 0.
+REDEFINED: Mapping[str, Rule] = {"xlogy": _xlogy, "sinc": _sinc}
 ELEMENTWISE: Mapping[str, Rule] = {
+    **REDEFINED,
     **{name: _single(getattr(nn.Tensor, name)) for name in _METHODS.split()},
     **{
         name: _pair(getattr(operator, name))

@@ -24,7 +24,7 @@ from samebits.models.pytorch.calls import (
     in_order,
     unforeseen,
 )
-from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES
+from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES, REDEFINED
 from samebits.models.pytorch.folding import fold, numbers_rows
 from samebits.models.pytorch.layers import LAYERS
 from samebits.models.pytorch.losses import BatchTotal
@@ -59,9 +59,7 @@ def from_torch(
     lazy = any(map(torch.nn.parameter.is_lazy, module.parameters()))
     require(not lazy, "The module has lazy layers, with no weights yet. Call it once on a batch.")
     model = Imported(module, splits or {}, arguments or {})
-    tensors = module.state_dict()
-    dense = {name: x.to_dense() if torch.is_tensor(x) else x for name, x in tensors.items()}
-    return model, FromArrays(dense, model.aliases)
+    return model, FromArrays(module.state_dict(), model.aliases)
 
 
 class Imported(Placed):
@@ -97,7 +95,7 @@ class Imported(Placed):
         precision: str = "fp32",
         weights: object = None,
     ) -> dict[str, Any]:
-        from samebits.models.pytorch.capture import Capture, WithLoss
+        from samebits.models.pytorch.capture import Capture, WithLoss, is_users
         from samebits.models.pytorch.eager import Eager
 
         self._rounds = precision != "fp32" and mended()
@@ -116,7 +114,8 @@ class Imported(Placed):
         keys = json.loads(config.to_json_string()) | {
             "architectures": [type(self._module).__name__]
         }
-        return {"captured_with": versions, "transformers": keys}
+        own = {"own_code": True} if any(map(is_users, self._module.modules())) else {}
+        return {"captured_with": versions, "transformers": keys} | own
 
     def source_parameters(self) -> list[tuple[str, Any]]:
         """Those of the module's parameters that can have a gradient."""
@@ -142,7 +141,8 @@ class Imported(Placed):
             raise Refused(f"Can't import {name}. {unforeseen(error)}") from error
 
     def _read(self, batch: int) -> None:
-        root, self._metrics = self.capture.calls(batch, {*_KNOWN, *patterns.PARTS})
+        known = {*_KNOWN, *patterns.PARTS}.difference(() if mended() else REDEFINED)
+        root, self._metrics = self.capture.calls(batch, known)
         buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
         fold(root)
         patterns.recognize(root, self._metrics.values())
@@ -223,7 +223,7 @@ class Imported(Placed):
         loss = total.whole()
         for name, root in self._metrics.items():
             self._report(scope, name, root)
-        on.output = output
+        on.output, on.predictions = output, []
         return loss
 
     def _mark_output(self, scope: Scope, call: Call) -> int | None:
@@ -235,9 +235,9 @@ class Imported(Placed):
         if not isinstance(value, Value) or not value.tensor.type.batch:
             return None
         axes = list(value.axes)
-        as_in_pytorch = True
+        as_in_pytorch, same_axes = True, ("cast", "log_softmax") if mended() else ("cast",)
         if call.op == "cross_entropy_loss" and len(axes) > 2:  # Its classes were moved last.
-            if scope.tokens is not None and behind(operand[0], "cast").op == "permute":
+            if scope.tokens is not None and behind(operand[0], *same_axes).op == "permute":
                 as_in_pytorch = False  # A language model generates from [rows, length, classes].
             else:
                 axes.insert(1, axes.pop())

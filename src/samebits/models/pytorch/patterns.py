@@ -3,9 +3,11 @@
 import math
 from collections.abc import Iterable
 from dataclasses import replace
+from functools import partial
 from itertools import product
 
 from samebits.models.pytorch.calls import Call, either_way, in_order, is_op, number
+from samebits.nn.mending import mended
 
 PARTS = ("nll_loss", "nll_loss_nd", "erf")  # what only a pattern can take
 
@@ -15,7 +17,9 @@ def recognize(root: Call, metrics: Iterable[Call]) -> None:
     calls = dict.fromkeys(in_order(root))
     for call in calls | dict.fromkeys(call for each in metrics for call in in_order(each)):
         layers = (_linear, _rms_norm, _gain, _gelu, _exact_gelu, _gated) if call in calls else ()
-        for pattern in () if call["flaw"] else (*layers, _log_likelihood):
+        # `predict` gives what enters the loss, and a second log_softmax changes nothing.
+        likelihood = partial(_log_likelihood, of_logs=call in calls and mended())
+        for pattern in () if call["flaw"] else (*layers, likelihood):
             pattern(call)
 
 
@@ -120,11 +124,11 @@ def _gated(call: Call) -> None:
             return
 
 
-def _log_likelihood(call: Call) -> None:
+def _log_likelihood(call: Call, of_logs: bool) -> None:
     """Both ways to write cross-entropy, with the classes moved last."""
     logs = call[0] if call.op in ("nll_loss", "nll_loss_nd") else call
     if logs is not call and logs.op == "log_softmax" and logs["dim"] % len(logs.shape) == 1:
-        call.become("cross_entropy_loss", **call.args | {"self": logs[0]})
+        call.become("cross_entropy_loss", **call.args | {"self": logs if of_logs else logs[0]})
     if call.op == "cross_entropy_loss" and len(call[0].shape) > 2:
         x = call[0]
         dims = [0, *range(2, len(x.shape)), 1]

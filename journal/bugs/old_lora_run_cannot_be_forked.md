@@ -1,0 +1,14 @@
+# A LoRA run of 0.2.0 with added tokens couldn't be forked
+
+**Found by:** a model that tested the store (`store/old_lora_run_cannot_be_forked`).
+
+**How it showed:** Its own config resumed it, but `fork` said "embed.weight is frozen in one model only".
+
+**Cause:** Only a resume tried the graph that the earlier release made of the job.
+
+**Fix:** A fork tries those graphs too, and takes the first that trains the parent's parameters.
+
+**Test:** `test_its_script_forks_it_and_then_trains_the_fork` in `tests/frozen/test_mended_models.py`, for a run whose adapters
+a later fix changed.
+
+**Cost:** none.

@@ -1,0 +1,21 @@
+# Telling an edit from an upgrade
+
+**The problem.** A run's script must resume it after an upgrade, and an edited one must not. Both give another graph. Release 0.3.0 took any
+difference in versions for the upgrade, and a new release would have made that so for every imported run.
+
+**The choice.** Repeat the old trace wherever that can be done, and compare only where it can't.
+
+| The run's graph came from | The script is accepted if |
+|---|---|
+| these libraries | it gives that graph |
+| samebits 0.3.0, with this PyTorch and transformers | it gives that graph with this release's fixes turned off ([mending.py](../src/samebits/nn/mending.py)) |
+| other libraries | both graphs hold the same numbers and as many comparisons, and give the same results ([recapture.py](../src/samebits/job/recapture.py)) |
+
+- The old trace is made only for a run whose sources lack `mended`, and only once the new graph has turned out to differ. Otherwise adding a
+  dropout to an LSTM would pass for the old release's loss of it.
+- The check against PyTorch was the first idea for the last row. It turns dropout off, starts from the very weights at which a KL term is 0, and
+  refuses an unedited module whose old graph was wrong. Two of our own graphs can be compared with dropout on and disturbed weights.
+- An edit can still pass in the last row, if it adds no number and no comparison and changes nothing on the first rows.
+
+**Measured.** [tasks.py](experiments/idiom_sweep/tasks.py) imports 269 pairs of transformers' families and tasks. The 231 that matched PyTorch in
+0.3.0 still do, each with the same graph, with the fixes on and off. Of the 8 that ended in a traceback, 1 matches and 7 are refused.

@@ -1,0 +1,68 @@
+"""Decoding lets a token see all earlier ones. This refuses tokens for which the model doesn't.
+
+A mask or documents that come from other fields of the data describe a training row, and not the
+model. Those that a model makes from its tokens, as in `ids != PAD`, are part of its function.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.calls.group import Alone
+from samebits.errors import Refused
+from samebits.graph.graph import Graph, needed_nodes
+from samebits.runtime.decoding import tokens_field
+from samebits.runtime.program import Forward
+
+
+class HiddenKeys:
+    def __init__(self, graph: Graph) -> None:
+        self._graph, self._field = graph, tokens_field(graph)
+        dropped = {
+            index
+            for node, decoded in zip(graph.nodes, graph.decoded_nodes, strict=True)
+            for index in set(node.inputs).difference(decoded.inputs)
+        }
+        self._masks = [index for index in sorted(dropped) if self._reads_tokens(index)]
+
+    def _reads_tokens(self, index: int) -> bool:
+        sources = [self._graph.nodes[i] for i in needed_nodes(self._graph.nodes, [index])]
+        if any(node.op == "parameter" for node in sources):
+            raise Refused(
+                "This model can't generate, because the mask or the documents of its attention "
+                "depend on its parameters."
+            )
+        return any((node.op, node.name) == ("input", self._field) for node in sources)
+
+    def require_none(self, sequences: Sequence[Sequence[int]], what: str) -> None:
+        """`what` names a sequence by its number, as in "Prompt {}"."""
+        if not self._masks:
+            return
+        graph = self._graph
+        masks = Forward(graph, self._masks, graph.leaf_rows, Alone(), {})
+        length = min(graph.types[index].shape[1] for index in self._masks)
+        for number, tokens in enumerate(sequences, 1):
+            # The pieces overlap, so that each pair of neighbours is in one.
+            for start in range(0, max(len(tokens) - 1, 1), max(length - 1, 1)):
+                piece = tokens[start : start + length]
+                # Which value of another field means "no padding" isn't known.
+                found = (masks.run(self._batch(piece, others)) for others in (1, 0))
+                if not any(all(_is_plain(x[0, : len(piece)]) for x in each) for each in found):
+                    raise Refused(
+                        f"{what.format(number)} has a token that the model hides from its "
+                        "attention, or takes for the edge of a document, and generation can't do "
+                        "that. Leave that token out of prompts, and give it as a stop."
+                    )
+
+    def _batch(self, piece: Sequence[int], others: int) -> Mapping[str, Array]:
+        rows, fields = self._graph.leaf_rows, self._graph.fields
+        batch = {name: np.full((rows, *x.shape), others, x.dtype) for name, x in fields.items()}
+        batch[self._field][:] = piece[-1]
+        batch[self._field][:, : len(piece)] = piece
+        return batch
+
+
+def _is_plain(values: Array) -> bool:
+    """A mask that hides nothing, or one document."""
+    return bool(values.all() if values.dtype == bool else (values == values[0]).all())
