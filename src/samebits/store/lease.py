@@ -1,6 +1,5 @@
 """The lease's files: the one with the highest number says which host leads."""
 
-import socket
 import time
 from contextlib import suppress
 
@@ -9,7 +8,6 @@ from msgspec import Struct
 
 from samebits.errors import Refused
 from samebits.store.files import Store
-from samebits.transport.addresses import Address
 
 LEASES = "cluster/leases"
 
@@ -19,7 +17,7 @@ class Lease(Struct, frozen=True):
 
     Every release must be able to read it, so fields are only ever added, with defaults.
 
-    The last four are for `status` alone: what the job was doing at `time` by the writer's clock,
+    The last four are for onlookers: what the job was doing at `time` by the writer's clock,
     and within how many `seconds` a job that is alive writes the next lease.
     """
 
@@ -66,10 +64,15 @@ def write_lease(store: Store, lease: Lease) -> Lease:
 
 
 def require_idle(store: Store, timeout: float) -> None:
-    """Refuses a run whose lease is being renewed. It waits out a holder that is silent."""
-    first, deadline = read_lease(store), time.monotonic() + timeout
-    if first.released or _refuses(first.address):
+    """Refuses a run whose lease is being renewed. It waits out a holder that is silent.
+
+    A refused call would prove nothing: the holder's address may be its own machine's loopback.
+    """
+    first = read_lease(store)
+    if first.released:
         return
+    timeout = first.seconds or timeout  # The job renews by its own time-out.
+    deadline = time.monotonic() + timeout
     while time.monotonic() < deadline:
         time.sleep(timeout / 60)
         if (lease := read_lease(store)).released:
@@ -79,14 +82,6 @@ def require_idle(store: Store, timeout: float) -> None:
                 f"The run in {store.url} is being trained, led by host {lease.holder}. Stop that "
                 "job first, or use another --run. To check its steps, use `samebits replay`."
             )
-
-
-def _refuses(address: str) -> bool:
-    try:
-        socket.create_connection(Address.parse(address), 1.0).close()
-    except (OSError, ValueError) as error:
-        return isinstance(error, ConnectionRefusedError)
-    return False
 
 
 def _numbers(store: Store) -> list[int]:
