@@ -86,7 +86,8 @@ host that was still in the job then spoiled the first compared step, before any 
 used up both allowed voids that way, and stopped. Now such a void goes back exactly to a checkpoint, which leaves nothing to compare.
 The comparing kind is kept for after a verdict, when the bad host is gone. It traces a fault that passed some checks by luck.
 It used to stop after two voids and advise a rewind by one step, which kept a wrong checkpoint: 391 of 400 steps ended wrong. Each such
-void goes further back, so it needs no limit.
+void goes further back, so it needs no limit. But it must be earned: [a second bad host](bugs/second_bad_host_voids_the_whole_run.md) once
+walked a whole run back to step 0. The second try is now spot-checked before the first is blamed.
 
 Near the end of a run, or with fewer than three hosts, the job still stops. It might otherwise void right steps, and finish with
 wrong ones before a check could tell.

@@ -30,6 +30,7 @@ from samebits.store.folders import last_generation
 from samebits.store.held_out import with_held_out
 from samebits.store.lease import require_idle
 from samebits.store.spares import Spares, best_first, find_spares, none_whole
+from samebits.system import machine
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
 from samebits.training.loop import StepPart, take_steps
@@ -166,6 +167,7 @@ class _Generation:
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
         state = self._log.state
+        _require_trusted(state)
         retention = store.retention_for(state, self._settings.checkpoint, last)
         entry = store.Generation(
             self._number,
@@ -225,6 +227,13 @@ class _Generation:
         if not self._log.append(entry):
             url = self._log.store.url
             raise Refused(f"Something else is writing to {url}. Use another --run.")
+
+
+def _require_trusted(state: store.RunState) -> None:
+    """One process has no spot checks, so it is no place for a machine in doubt either."""
+    for confirmed in True, False:
+        if fault := state.checks.against("", machine.name(), confirmed=confirmed):
+            raise Diverged(f"This machine may not train the run. {fault.text} {fault.advice}")
 
 
 def _require_as_logged(record: StepRecord, logged: StepRecord | None) -> None:

@@ -106,6 +106,8 @@ class Generation(Struct, frozen=True, tag="generation"):
 
     After a restore, folders may have numbers that the log doesn't know, which are `skipped`. If no
     kept checkpoint is whole, the log keeps a `revived` one again, which has its step's digest.
+
+    The `thinned` machines had several hosts in the last generation, and have fewer now.
     """
 
     number: Number
@@ -121,6 +123,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     settings: dict[str, Any] = {}
     skipped: Number = 0
     revived: bool = False
+    thinned: tuple[str, ...] = ()
     held_out: Hash | None = None  # of a file, if its hosts brought other than the run's first
 
     @property
@@ -403,7 +406,8 @@ def _begin(state: RunState, entry: Generation) -> RunState:
         f"generation {entry.number} doesn't start from a kept checkpoint",
     )
     position = entry.checkpoint.step if entry.checkpoint else 0
-    state = replace(state, checks=state.checks.after_start(entry.hostnames, position, state.step))
+    checks = state.checks.after_thinning(entry.thinned, state.step)
+    state = replace(state, checks=checks.after_start(entry.hostnames, position, state.step))
     state = replace(state, followed=len(state.amendments_through(position)))
     return replace(
         state, generation=entry.number, current=entry, live=True, ended=None, position=position

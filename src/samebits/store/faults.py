@@ -45,6 +45,11 @@ class Gap(Struct, frozen=True, array_like=True, order=True):
     machine: str = ""
 
 
+def share_cores(one: str, other: str) -> bool:
+    """By hostname. Under `train --hosts`, the hosts `NAME/0` and `NAME/1` are parts of `NAME`."""
+    return f"{one}/".startswith(f"{other}/") or f"{other}/".startswith(f"{one}/")
+
+
 class Suspect(Struct, frozen=True):
     """A host whose result differed. If that is `confirmed`, two other hosts contradicted it.
 
@@ -58,7 +63,7 @@ class Suspect(Struct, frozen=True):
     beside: tuple[str, ...] = ()
 
     def means(self, name: str, hostname: str) -> bool:
-        return hostname == self.hostname and name not in self.beside
+        return share_cores(hostname, self.hostname) and name not in self.beside
 
 
 class Fault(Struct, frozen=True):
@@ -119,6 +124,24 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         spans = (Gap(max(gap.first, after + 1), min(gap.last, last)) for gap in gaps)
         return tuple((gap.first, gap.last) for gap in _joined(spans))
 
+    def marks(self) -> dict[str, int]:
+        """The step after which each machine answers for the run, if it is found wrong now.
+
+        One that left no step unchecked, as after a void, answers only for its present stay.
+        """
+        marks = {}
+        for name, mark in self.machines.items():
+            if any(gap.machine in (name, "") and gap.last >= mark for gap in self._all_gaps()):
+                marks[name] = mark
+            elif name in self.since:
+                marks[name] = max(mark, self.since[name])
+        return marks
+
+    def awaiting_sweep(self, after: int, last: int) -> tuple[Span, ...]:
+        """Those of the `unchecked` steps that a known machine still answers for."""
+        known = tuple(gap for gap in self.gaps if gap.machine)
+        return replace(self, gaps=known).unchecked(after, last)
+
     def is_checked(self, step: int) -> bool:
         return not self.unchecked(step - 1, step)
 
@@ -128,6 +151,13 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         if not self.is_checked(step):
             return self
         return replace(self, gaps=_joined((*self.gaps, Gap(1, self.cleared))))
+
+    def after_thinning(self, hostnames: Collection[str], last: int) -> "Checks":
+        """These machines have lost one of several hosts, whose cores no other's sweep checks."""
+        if not hostnames:
+            return self
+        left = (Gap(self._unswept_from(name), last) for name in hostnames)
+        return replace(self, gaps=_joined((*self.gaps, *left)))
 
     def after_start(self, hostnames: Collection[str], step: int, last: int) -> "Checks":
         """A generation begins at `step`, of a run that has got to `last`.
@@ -140,8 +170,8 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             (self.cleared, self._all_gaps()) if self.machines else (step, [Gap(1, step)])
         )
         left = (
-            Gap(max(since, self.machines.get(name, 0)) + 1, last, name)
-            for name, since in self.since.items()
+            Gap(self._unswept_from(name), last, name)
+            for name in self.since
             if name not in hostnames
         )
         return replace(
@@ -222,6 +252,10 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     def discarded(self, step: int, generation: int) -> bool:
         """Whether a fault voided this checkpoint. No step selects it, even if it is set aside."""
         return any((step, generation) in fault.checkpoints for fault in self.faults)
+
+    def _unswept_from(self, hostname: str) -> int:
+        """The first step of a machine's present stay that no sweep has followed there."""
+        return max(self.since.get(hostname, 0), self.machines.get(hostname, 0)) + 1
 
     def _all_gaps(self) -> list[Gap]:
         """A state that release 0.2.0 wrote has no `since`, and doesn't say where its gaps are."""

@@ -14,6 +14,7 @@ NEGLIGIBLE_LOSS = 0.0025  # of the time, to redone steps
 LONGEST_UPTIME = 86_400.0  # however long a run has been lucky, it expects a failure a day
 STREAKS_KEPT = 8
 MOST_FALLBACKS = 2
+MOST_FOR_ABSENT = 2  # further ones, for machines that left before a sweep had followed them
 
 
 def retention_of(state: RunState) -> Retention:
@@ -96,13 +97,19 @@ def fallbacks(state: RunState) -> set[Checkpoint]:
 
     Without the second, every checkpoint might be retired before a sweep had followed it. Until the
     first sweep, a run can go back to its start.
+
+    A machine that has been away answers for earlier steps. The earliest such marks keep their own
+    checkpoints, which serve the later ones too.
     """
     cleared = state.checks.cleared
     if cleared <= state.first_step:
         return set()
     by_step = sorted(state.checkpoints, key=lambda checkpoint: checkpoint.step)
-    place = bisect_right(by_step, cleared, key=lambda checkpoint: checkpoint.step)
-    return set(by_step[max(place - 1, 0) : place + 1])
+    steps = [checkpoint.step for checkpoint in by_step]
+    place = bisect_right(steps, cleared)
+    places = {bisect_right(steps, mark) for mark in state.checks.marks().values()}
+    earlier = sorted(each for each in places if 0 < each < place)[:MOST_FOR_ABSENT]
+    return {*by_step[max(place - 1, 0) : place + 1], *(by_step[each - 1] for each in earlier)}
 
 
 def to_retire(state: RunState, finished: bool = False) -> tuple[Checkpoint, ...]:

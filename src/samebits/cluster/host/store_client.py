@@ -10,7 +10,8 @@ from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, SamebitsError
-from samebits.store import Entry, Generation, RunLog, RunState, Store
+from samebits.results.record import StepRecord
+from samebits.store import Checkpoint, Entry, Generation, RunLog, RunState, Steps, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.downtime import times_at
 from samebits.store.folders import last_generation
@@ -65,8 +66,9 @@ class StoreClient:
                 self._log = RunLog(self._store)
                 spec = self._log.spec() if self._log.state.start else self._spec
                 return self._log.state, None if spec == self._spec else spec
-            case requests.ReadDigests(after):
-                digests = {step: r.digest for step, r in self._log.steps_after(after).items()}
+            case requests.ReadDigests(after, voided):
+                records = self._first_try_after(voided) if voided else self._log.steps_after(after)
+                digests = {step: record.digest for step, record in records.items()}
                 return digests, times_at(self._log, after, time.time())
             case requests.ReadPast():
                 return last_generation(self._store), self._savers()
@@ -92,6 +94,17 @@ class StoreClient:
         if log.append(entry):
             return log.state
         return requests.Overtaken(log.state) if log.pass_harmless(head) else None
+
+    def _first_try_after(self, checkpoint: Checkpoint) -> dict[int, StepRecord]:
+        """The oldest record of the step after it, since it was computed, whatever was voided."""
+        found: dict[int, StepRecord] = {}
+        for record in self._log.newest_first():
+            if isinstance(entry := record.entry, Steps):
+                found |= {r.step: r for r in entry.records if r.step == checkpoint.step + 1}
+                began = entry.generation, entry.records[0].step
+                if began <= (checkpoint.generation, checkpoint.step):
+                    break
+        return found
 
     def _savers(self) -> tuple[str, ...]:
         """The hosts of the generation that made the last checkpoint."""

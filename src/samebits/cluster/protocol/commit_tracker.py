@@ -31,6 +31,9 @@ class CommitTracker:
     `logged` has the digests of the steps that earlier generations committed and this one redoes.
     `costs` has the last few saves', and outlasts the generation. `streaks` are its log entry's.
     `times` are the run's so far, and `last_step` is where it ends.
+
+    A redone step that differs ends the generation. If it `checks_second_try`, the ranks first train
+    on, with nothing committed, until the spot checks have cleared that step or have named a host.
     """
 
     def __init__(
@@ -42,6 +45,7 @@ class CommitTracker:
         streaks: tuple[int, ...] = (),
         times: Times | None = None,
         last_step: int = 0,
+        checks_second_try: bool = False,
     ) -> None:
         self.plan = plan
         self.workers = plan.workers
@@ -49,7 +53,9 @@ class CommitTracker:
         self.steps: list[StepRecord] = []  # whole, but not in the log yet
         self.digests: dict[int, str] = {}
         self.failure: m.Failure | None = None
-        self.differing: m.Finding | None = None  # a redone step, if that is the failure
+        self.differing: m.Finding | None = None  # the first redone step that did
+        self.second_try_cleared = False
+        self._checks_second_try = checks_second_try
         self.stopping = False
         self.stopped = False
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
@@ -99,6 +105,8 @@ class CommitTracker:
 
     @property
     def orders(self) -> m.Orders:
+        if self.differing:
+            return m.Orders(self.whole_step + RUN_AHEAD, self._save, self.stopping, self.stalls)
         limit = self.committed + RUN_AHEAD
         if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
             limit = min(limit, (self.saved // every + 3) * every - 1)
@@ -116,7 +124,7 @@ class CommitTracker:
                 self.saved_at = now
                 if self.ready and self._times != Times():  # The first start is not a loss.
                     self._times = self._times.plus(starting=now - self._began)
-            case m.Written():
+            case m.Written() if not self.differing:
                 self._written.setdefault(report.step, {})[host] = report
                 self.saving_since = self.saving_since or now
             case m.Stepped():
@@ -145,6 +153,7 @@ class CommitTracker:
             not by_time
             or not self.ready
             or self.saving_since
+            or self.differing
             or now < self.saved_at + self.interval
         ):
             return False
@@ -204,19 +213,22 @@ class CommitTracker:
         digest = finish(words.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
         record = replace(parts[self.workers[0]].record, digest=digest)
         logged = self._logged.pop(record.step, digest)
-        if logged != digest:
+        checks = parts[self.workers[0]].spot_checks
+        if logged != digest and not self.differing:
             text = (
                 f"Step {record.step} was redone with digest {digest[:16]}, but the log has"
                 f" {logged[:16]}."
             )
             self.differing = m.Finding(self.plan.generation, record.step, (), text)
-            self.failure = m.Failure(text, Diverged.exit_code)
+            self._written, self.saving_since = {}, None
+        if self.differing:
+            self._after_difference(self.differing, record.step, checks.cleared if checks else 0)
             return
         self.whole_step = record.step
         self._step_seconds.append(record.seconds)
         self.digests[record.step] = digest
         self.steps.append(replace(record, times=self._times_after(record)))
-        if checks := parts[self.workers[0]].spot_checks:
+        if checks:
             # A fault may have begun within the step of a sweep's first check, just after the piece.
             cleared = checks.cleared - 1 if checks.cleared > self._cleared else self._passed.cleared
             moved = {k: steps for k, steps in checks.turns.items() if steps != self._turns.get(k)}
@@ -225,3 +237,9 @@ class CommitTracker:
                 self._passed.pieces + checks.agreed, cleared, turns, checks.lapsed
             )
             self._cleared = checks.cleared
+
+    def _after_difference(self, differing: m.Finding, step: int, cleared: int) -> None:
+        self.whole_step = step
+        self.second_try_cleared = cleared > differing.step
+        if self.second_try_cleared or step == self.plan.until or not self._checks_second_try:
+            self.failure = m.Failure(differing.text, Diverged.exit_code)

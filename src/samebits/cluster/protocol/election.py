@@ -16,7 +16,8 @@ from samebits.cluster.protocol.leader import Leader
 from samebits.cluster.protocol.requests import ReadLease, ReadLog, WriteLease
 from samebits.cluster.protocol.terms import conflicts, refusal
 from samebits.errors import Diverged, Refused, Unavailable
-from samebits.store.entries import RunState
+from samebits.store.entries import Ended, RunState
+from samebits.store.faults import Fault
 from samebits.store.lease import Lease
 
 
@@ -39,7 +40,8 @@ class Election:
         self._hold_until = 0.0
         self._yielded_in: int | None = None  # this host's last generation when it gave way
         self._wary = False
-        self._barred_in: int | None = None  # the log's generation when it first barred this host
+        self._barred = False
+        self._old_ending: Ended | None = None  # of a job that was over before this host came
         self._callers: dict[str, m.Envelope] = {}
         self._held_from = 0.0  # when this lease's holder was first seen
         self.same_protocol = True  # whether the leader that this host follows speaks ours
@@ -150,25 +152,27 @@ class Election:
         if result := context.failure_in(state, other_spec) or outcome:
             context.finish(result)
         elif fault := state.checks.against(context.name, context.setup.me.hostname, confirmed=True):
-            self._on_barred(f"{fault.text} {fault.advice}", state)
+            self._on_barred(fault, state)
         else:
-            self._barred_in = None
+            self._barred = False
 
-    def _on_barred(self, text: str, state: RunState) -> None:
+    def _on_barred(self, fault: Fault, state: RunState) -> None:
         """A host that computes wrongly watches the log until it is readmitted, or the job ends.
 
         If it exited, a scheduler would start it again and again, or take that for the job's end.
         """
         context, ending = self._context, state.ending
-        text = f"Host {context.name} takes no part in the job. {text}"
-        if not context.setup.joining and context.setup.expected == 1:
+        text = f"Host {context.name} takes no part in the job. {fault.text} {fault.advice}"
+        is_part = any(context.setup.me.hostname.startswith(f"{h.hostname}/") for h in fault.hosts)
+        if not context.setup.joining and (context.setup.expected == 1 or is_part):
             context.finish(m.Failure(text, Diverged.exit_code))
-        elif self._barred_in is None:
-            self._barred_in = state.generation
+        elif not self._barred:
+            self._barred = True
+            self._old_ending = None if context.generation else ending
             context.actions.append(m.Show(m.Notice(text)))
             if not context.setup.joining:  # The hosts that were launched with it go on.
                 context.finish(m.Failure(text, Unavailable.exit_code))
-        elif ending and ending.outcome == "failed" and ending.generation > self._barred_in:
+        elif ending and ending.outcome == "failed" and ending != self._old_ending:
             context.finish(m.Failure(ending.cause, ending.exit_code))
         self.stand_aside()
         self._look_at = context.now + context.timeout / 3

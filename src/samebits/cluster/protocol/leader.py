@@ -7,8 +7,8 @@ is announced until it is in the log.
 from collections.abc import Callable, Mapping
 from functools import partial
 
+from samebits.cluster.protocol import backtracking, requests, wrong_hosts
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol import requests, wrong_hosts
 from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
@@ -178,9 +178,8 @@ class Leader:
         if self._fruitless > QUICK_RETRIES:
             self._start_at += self._context.beat
         tracker, state = monitor.tracker, self._log.state
-        if differing := tracker.differing:
-            if not self._void(partial(wrong_hosts.void_for_redo, differing, tracker.plan)):
-                self._end(wrong_hosts.advice_for_redo(differing, state))
+        if tracker.differing and tracker.failure:  # If it was cut short, the redo is repeated.
+            self._on_difference(tracker.differing, tracker)
             return
         verdict = monitor.verdict(state)
         if verdict.end:
@@ -311,8 +310,9 @@ class Leader:
             self._setup, state, placed, checkpoint, until, self._cause, out, skipped
         )
         begin = m.Begin(plan, self._admission.given(), state.settings)
+        voided = checkpoint if backtracking.compares_voided_step(state, plan.step) else None
         self._log.ask(
-            requests.ReadDigests(plan.step),
+            requests.ReadDigests(plan.step, voided),
             lambda past: self._log.propose(
                 entry, partial(self._begin, begin, *past), afresh=self._gather
             ),
@@ -328,7 +328,8 @@ class Leader:
             return
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         now, steps = self._context.now, self._setup.steps
-        tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps)
+        checked = bool(backtracking.depth(self._log.state) and self._log.state.checks.machines)
+        tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, checked)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
         self._yielded, self._has_begun, self._has_loaded = False, True, False
@@ -352,6 +353,15 @@ class Leader:
 
     def _is_barred(self, host: m.Peer | log.Host) -> bool:
         return bool(self._log.state.checks.against(host.name, host.hostname, confirmed=True))
+
+    def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
+        if tracker.second_try_cleared:
+            self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
+            return
+        untils = (member.pong.until for member in self.membership.members.values())
+        job_ends = min(max(untils, default=0), self._setup.steps_in(self._log.state))
+        if not self._void(partial(wrong_hosts.void_for_redo, finding, tracker.plan, job_ends)):
+            self._end(wrong_hosts.advice_for_redo(finding, self._log.state))
 
     def _void(self, entry_for: Callable[[log.RunState], log.Rewound | None]) -> bool:
         """One entry voids the steps and bars the host, so a crash can't come between the two."""

@@ -45,8 +45,11 @@ class GenerationMonitor:
         return (self.tracker.plan.generation, self.tracker.orders) if self.running else m.HALT
 
     def on_report(self, host: str, report: m.Ready | m.Stepped | m.Written) -> None:
-        was_ready = self.tracker.ready
+        was_ready, had_differed = self.tracker.ready, self.tracker.differing
         self.tracker.add(host, report, self._context.now)
+        if not had_differed and (differing := self.tracker.differing) and not self.tracker.failure:
+            wait = "Nothing is committed until the spot checks show which try was wrong."
+            self._membership.tell_all(m.Notice(f"{differing.text} {wait}"))
         if not was_ready and (loading := self.tracker.loading):
             text = f"Loaded step {self.tracker.plan.step}: {loading.describe()}."
             self._membership.tell_all(m.Notice(text))
@@ -59,6 +62,7 @@ class GenerationMonitor:
         if (
             tracker.stopped
             or tracker.failure
+            or (tracker.differing and tracker.stopping)  # There is nothing to save.
             or self._own_trouble
             or self._host_lost()
             or self._troubled()

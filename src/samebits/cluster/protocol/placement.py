@@ -1,5 +1,6 @@
 """Which hosts a generation runs on, in what layout, and how its ranks and the log are told."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -81,4 +82,12 @@ def next_generation(
         not_default(settings),
         skipped,
         revived=checkpoint is not None and checkpoint not in state.checkpoints,
+        thinned=_thinned(state.current.hosts if state.current else (), named),
     )
+
+
+def _thinned(before: Sequence[Host], after: Sequence[Host]) -> tuple[str, ...]:
+    """A machine's name says which cores are checked only if it has all of its hosts back."""
+    had = Counter(host.hostname for host in before if host.hostname)
+    has = Counter(host.hostname for host in after)
+    return tuple(name for name, count in had.items() if count > 1 and has[name] < count)

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from samebits.cluster.protocol.messages import Failure
 from samebits.store.checkpoints import Manifest
-from samebits.store.entries import Entry, RunState
+from samebits.store.entries import Checkpoint, Entry, RunState
 from samebits.store.lease import Lease
 
 
@@ -50,9 +50,13 @@ class ReadLog(Request, frozen=True):
 
 
 class ReadDigests(Request, frozen=True):
-    """Answers with the logged digests of the steps after this one, and the run's times."""
+    """Answers with the logged digests of the steps after this one, and the run's times.
+
+    If those are `voided`, it has the first one's, as it first followed that checkpoint.
+    """
 
     step: int
+    voided: Checkpoint | None = None
 
 
 class ReadPast(Request, frozen=True):

@@ -6,12 +6,13 @@ that its host computed since a full sweep last cleared that host.
 
 from collections.abc import Iterable, Sequence
 
+from samebits.cluster.protocol import backtracking
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.membership import some
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference
 from samebits.store.entries import Rewound, RunState
-from samebits.store.faults import Fault, Suspect
+from samebits.store.faults import Fault, Suspect, share_cores
 from samebits.store.retention import kept_for_good
 from samebits.text import count, step_range
 
@@ -50,31 +51,38 @@ def unrecorded(pongs: Iterable[m.Pong], state: RunState) -> m.Finding | None:
 
 
 def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
-    marks = (state.checks.machines.get(host.hostname, state.step) for host in finding.hosts)
-    kept = min(finding.step - 1, *marks)
+    marks = [
+        mark
+        for hostname, mark in state.checks.marks().items()
+        if any(share_cores(hostname, host.hostname) for host in finding.hosts)
+    ]
+    kept = min([finding.step - 1, *marks])
     if finding.hosts[0].confirmed:
         return _void(finding, kept, False, state)
     return _void(finding, _saved_by(kept, state), True, state)
 
 
-def void_for_redo(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -> Rewound | None:
-    """A redone step differs from the log. None means that a person must look into it."""
+def void_for_first_try(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -> Rewound:
+    """A redone step differs and has been cleared. So the barred host's fault is older than it was
+    thought to be, and the checkpoint goes as well."""
+    return _void(finding, backtracking.next_kept(state, plan.step), False, state)
+
+
+def void_for_redo(
+    finding: m.Finding, plan: m.GenerationPlan, job_ends: int, state: RunState
+) -> Rewound | None:
+    """A redone step differs, and either try may be wrong. None means that a person must look."""
     checks = state.checks
     if not (checks.machines and checks.passed):
         return None
     recent = checks.faults[-MOST_UNEXPLAINED:]
-    if recent and recent[-1].kept == state.step and not recent[-1].stops:
-        # The host that was just left out erred earlier too, and passed some checks by luck. So the
-        # checkpoint goes as well, and the steps before it are redone and compared in turn. Each
-        # such void goes further back, so they end when a redo agrees, or at the run's start.
-        return _void(finding, plan.step - 1, False, state)
     if sum(not fault.hosts for fault in recent) == MOST_UNEXPLAINED:
         return None
-    # Either try may be the wrong one, so there must be the hosts and the steps to catch a bad host.
-    spans = checks.unchecked(state.first_step, finding.step)
+    spans = checks.awaiting_sweep(state.first_step, finding.step)
     trusted = next((first - 1 for first, last in spans if last == finding.step), plan.step)
     kept = _saved_by(min(trusted, plan.step), state)
-    if len(plan.workers) < JUDGES or plan.until - kept <= STEPS_TO_CATCH:
+    # There must be the hosts and the steps to catch a bad host.
+    if len(plan.workers) < JUDGES or job_ends - kept <= STEPS_TO_CATCH:
         return None
     return _void(finding, kept, False, state)
 
