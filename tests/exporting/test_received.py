@@ -7,6 +7,7 @@ import pytest
 
 import samebits
 from samebits import Refused
+from tests import needs
 from tests.data.tokenizers import TEXT, byte_level, sentence_piece
 from tests.frozen.starting_weights import STORED
 
@@ -50,11 +51,18 @@ def test_a_link_out_of_its_folder_gives_no_starting_weights(tmp_path, model):
         trained(tmp_path, model.replace("400", "11\ntied = true"), 'files = "tokens.npy"')
 
 
-def test_the_links_of_the_hubs_cache_are_followed(tmp_path, published):
+@pytest.mark.parametrize("shared", [None, f"blobs/ab/{'ab' * 32}", "of/a/later/client"])
+def test_the_links_of_the_hubs_cache_are_followed(tmp_path, published, monkeypatch, shared):
     blobs = shutil.copytree(published, tmp_path / "models--org--name/blobs")
     (snapshot := blobs.parent / "snapshots/main").mkdir(parents=True)
     for blob in blobs.iterdir():
         (snapshot / blob.name).symlink_to(f"../../blobs/{blob.name}")
+    if shared:
+        (tmp_path / shared).parent.mkdir(parents=True)
+        (blobs / "model.safetensors").rename(tmp_path / shared)
+        (blobs / "model.safetensors").symlink_to(f"../../{shared}")
+    if shared == "of/a/later/client":
+        monkeypatch.setattr(needs.module("huggingface_hub.constants"), "HF_HUB_CACHE", tmp_path)
     run = trained(tmp_path, f'pretrained = "{snapshot}"', 'files = "tokens.npy"')
     assert tmp_path / "out/tokenizer.json" in samebits.export(run, tmp_path / "out").files
 

@@ -1,19 +1,21 @@
 """Each starting tensor reaches its own parameter, and comes back trained under all its names."""
 
 import json
+import shutil
 import warnings
 
 import numpy as np
 import pytest
 
 import samebits
-from samebits import Job, Optimizer, Refused, Train, nn
+from samebits import Job, LoRA, Optimizer, Refused, Train, nn
 from samebits.data import Zipf
+from samebits.errors import Damaged
 from samebits.models.files import read_arrays
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.nn.mending import unmended
-from tests.frozen.starting_weights import SQUARE, STORED, TwoLayers
+from tests.frozen.starting_weights import SQUARE, STORED, TwoLayers, data_of
 
 pytestmark = pytest.mark.filterwarnings("error:.*not used")
 TOKENS = Zipf(seq=5, vocab=11)
@@ -168,6 +170,42 @@ def test_a_teacher_has_its_own_weights_and_the_export_holds_the_student(tmp_path
     assert np.array_equal(out[HEAD], samebits.state_dict(run)["student.head.weight"])
     assert samebits.verify_export(tmp_path / "out").ok
     assert samebits.replay(run, data=ROWS, ranks=1).ok
+
+
+class Detached(nn.Module):
+    def __init__(self, teacher, student):
+        self.teacher, self.student = teacher, student
+
+    def forward(self, batch):
+        wanted = self.teacher.logits(batch["inputs"]).detach()
+        return ((self.student.logits(batch["inputs"]) - wanted) ** 2).mean()
+
+
+def test_an_export_takes_after_the_student_and_spares_the_teachers_folder(tmp_path):
+    (teacher, weights), (student, _) = map(samebits.pretrained, (STORED / "other", STORED / "base"))
+    run = trained(tmp_path / "run", Detached(teacher, student), ROWS, weights=weights, lora=LoRA(2))
+    samebits.export(run, tmp_path / "out", adapter=True)
+    keys = json.loads((tmp_path / "out/adapter_config.json").read_text())
+    assert keys["base_model_name_or_path"] == str(STORED / "base")
+    teacher, weights = samebits.pretrained(folder := exported(tmp_path / "teacher", llama()))
+    run = trained(tmp_path / "second", Detached(teacher, student), ROWS, weights=weights)
+    with pytest.raises(Refused, match="holds the run's starting weights"):
+        samebits.export(run, folder, overwrite=True)
+
+
+def test_a_run_that_lost_its_copy_of_the_weights_is_damaged_but_still_predicts(tmp_path):
+    run = shutil.copytree(STORED / "buffers", tmp_path / "run")
+    shutil.rmtree(run / "weights")
+    data = data_of("buffers")
+    for use in (
+        lambda: samebits.export(run, tmp_path / "out"),
+        lambda: samebits.state_dict(run),
+        lambda: samebits.predict(run, data, step=0, ranks=1),
+        lambda: samebits.stored_job(run, data),
+    ):
+        with pytest.raises(Damaged, match=r"weights/[0-9a-f]{64}, .* is missing"):
+            use()
+    assert samebits.predict(run, data, ranks=1).shape == (8, 8)
 
 
 @pytest.mark.parametrize("kind", ["published", "arrays"])

@@ -157,7 +157,7 @@ def resolve_for(
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run)
         spec = Spec.decode(log.spec())
-        return spec, stored_weights(log.store, spec.weights)
+        return spec, stored_weights(log.store, spec.weights, log.sources())
 
     return resolve(job, overrides, partial(recorded_sources, run), stored)
 

@@ -105,7 +105,7 @@ def starting_weights(
         return stored
     if given is not None and confirmed(given.seal, {wanted}, memo) == wanted:
         return given
-    weights = _published(stage, {})
+    weights = stored_weights(stage.log.store, wanted, stage.sources) or _published(stage, {})
     require_fingerprint(weights, {wanted}, memo)
     return weights
 

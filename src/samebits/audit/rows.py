@@ -17,8 +17,8 @@ from samebits.audit.history import step_record
 from samebits.audit.inputs import Mismatch
 from samebits.audit.replay import brought_inputs
 from samebits.audit.status import Run
-from samebits.data import tokenizer_of
 from samebits.data.tokenizer import Tokenizer, load_tokenizer
+from samebits.data.unchanged import unchanged_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.job.finding import stage_after, stages_of
 from samebits.store import RunLog
@@ -108,11 +108,11 @@ def own_step(log: RunLog, step: int, last: int) -> int:
 
 
 def tokenizer_for(log: RunLog, step: int, chosen: str | PathLike[str] | None) -> Tokenizer | None:
-    """The run's own may be out of reach, and the rows are then shown as tokens."""
+    """The run's own may have changed or be out of reach, and the rows are then shown as tokens."""
     if chosen:
         return load_tokenizer(chosen)
     with suppress(SamebitsError):
-        if named := tokenizer_of(log.sources(log.state.amendments_before(step))):
+        if named := unchanged_tokenizer(log.sources(log.state.amendments_before(step))):
             return load_tokenizer(*named)
     return None
 

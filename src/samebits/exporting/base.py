@@ -32,6 +32,9 @@ def base_keys(trained: Trained, notes: list[str]) -> Table:
     origin, unnamed = _origin(trained), {"base_model_name_or_path": None}
     if "weights" in origin or not (name := origin.get("pretrained")):
         return unnamed
+    if "other_architectures" in trained.sources and not trained.trained_architecture():
+        notes.append("The adapter names no base, since it is for several models together.")
+        return unnamed
     commit = hub.pinned(name, origin.get("revision"), origin.get("commits", {}))
     if changed := _changed_settings(trained, origin, commit):
         settings = ", ".join(f"{key} = {value!r}" for key, value in changed.items())

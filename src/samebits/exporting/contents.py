@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from samebits.config import Table
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.exporting.adapter import for_peft, require_called
 from samebits.exporting.base import lacking
 from samebits.models import LanguageModel
@@ -85,6 +85,8 @@ def contents_of(
         return ExportContents(named, config=config | _task(trained, bool(found)))
     if found:
         return ExportContents(naming.tensors_at(trained, places), model=found[1])
+    if trained.lost and edition == 1:
+        raise Damaged(trained.lost)
     if trained.starting and edition == 1:
         return ExportContents(naming.unmended_tensors(trained))
     if trained.imported:

@@ -38,7 +38,8 @@ def published_folder(model: Table) -> Path | None:
 
 def _inputs(sources: Table) -> Iterator[tuple[str, Path]]:
     """The folders that a run reads from. What the hub's cache lacks is in none of them."""
-    for model in (sources.get("model", {}), sources.get("adapter_base") or {}):
+    first = sources.get("model", {})
+    for model in (first, *first.get("beside", ()), sources.get("adapter_base") or {}):
         if "weights" in model:
             yield from (("starting weights", each) for each in _folders(expanded(model["weights"])))
         with suppress(SamebitsError):

@@ -36,6 +36,7 @@ from samebits.models.lora import chosen, thawed, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.places import source_places
 from samebits.models.pytorch.model import Imported
+from samebits.models.several import led_by_the_trained
 from samebits.nn.mending import mended
 from samebits.nn.tracing import trace_with_flaw
 from samebits.optim.quanta import too_many_terms
@@ -128,6 +129,8 @@ class Job:
         self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
             self._adapt(model, config.convert(lora, models.LoRA, "lora"), frozen)
+        if "model" in self.sources:
+            self.sources["model"] = led_by_the_trained(self.sources["model"], model, self.graph)
         if isinstance(self.weights, FromAdapter):
             self.sources["adapter_base"] = self.weights.base
             self.weights = self.weights.placed(self.graph, self._spec.lora)

@@ -1,7 +1,7 @@
 """Starting weights for a model with parts from several published ones, as in a distillation."""
 
 import copy
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from os.path import realpath
 from pathlib import Path
 
@@ -10,9 +10,11 @@ import msgspec
 from samebits import nn
 from samebits.config import Table
 from samebits.data import hub
+from samebits.graph.graph import Graph
 from samebits.models.architecture import built_in_parts
 from samebits.models.arrays import FromArrays
 from samebits.models.hf.load import PublishedWeights
+from samebits.models.lora import adapted, factors
 from samebits.models.places import given_places, own_places
 from samebits.models.table import from_table
 from samebits.models.weights import Weights
@@ -41,10 +43,7 @@ def from_each_source(model: nn.Module, given: Weights) -> Weights:
             grown.add(name)
     joined = FromArrays(arrays)
     joined.new_tensors = grown
-    # An export takes its tokenizer and its context length from the model that was trained.
-    trained = (origins[each.source] for each in published.values() if each.requires_grad)
-    main = next(trained, given.origin)
-    joined.origin = main | {"beside": [each for each in origins.values() if each != main]}
+    joined.origin = _beside(given.origin, origins.values())
     flaws = (source.flaw or source.ambiguity for source in sources.values())
     joined.flaw = next(filter(None, flaws), None)
     if _files(given.origin) not in files:
@@ -53,6 +52,26 @@ def from_each_source(model: nn.Module, given: Weights) -> Weights:
             f"{given.origin['pretrained']} belong to none. Pass Job those of one of its parts."
         )
     return joined
+
+
+def led_by_the_trained(origin: Table, model: nn.Module, graph: Graph) -> Table:
+    """`origin`, with the published model that trains in front, which an export takes after."""
+    changing = changing_weights(graph)
+    trained = (p.source for name, p in model.named_parameters() if p.source and name in changing)
+    if "beside" not in origin or not (source := next(trained, None)):
+        return origin
+    first = {key: value for key, value in origin.items() if key != "beside"}
+    return _beside(msgspec.json.decode(source), [first, *origin["beside"]])
+
+
+def changing_weights(graph: Graph) -> set[str]:
+    """The parameters that train, by themselves or through an adapter."""
+    trainable = {info.name for info in graph.parameters if info.trainable}
+    return trainable | {name for name in adapted(graph) if factors(name)[1] in trainable}
+
+
+def _beside(first: Table, origins: Iterable[Table]) -> Table:
+    return first | {"beside": [each for each in origins if each != first]}
 
 
 def _for_which(

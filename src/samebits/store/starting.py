@@ -15,7 +15,7 @@ from samebits.data import Memo
 from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
-from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex
+from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex, kept_in_the_run
 from samebits.store.files import THREADS, Buffer, Store, as_bytes, in_threads
 
 _MOST_BYTES = 1 << 32
@@ -94,9 +94,16 @@ class StoredWeights:
         return data
 
 
-def stored_weights(store: Store, fingerprint: str | None) -> StoredWeights | None:
-    """The run's copy of the starting weights with this fingerprint, if it has one."""
-    if fingerprint is None or store.size(f"weights/{fingerprint}") is None:
+def stored_weights(
+    store: Store, fingerprint: str | None, sources: Table | None = None
+) -> StoredWeights | None:
+    """The run's copy of the starting weights with this fingerprint, if it has one.
+
+    Raises `Damaged` if it has none, though its `sources` say that it had.
+    """
+    if fingerprint is None:
+        return None
+    if not kept_in_the_run(sources or {}) and store.size(f"weights/{fingerprint}") is None:
         return None
     return StoredWeights(store, fingerprint)
 

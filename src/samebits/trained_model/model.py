@@ -16,13 +16,14 @@ from samebits.config import PrecisionName, Table, Train, convert
 from samebits.data import Memo
 from samebits.data.tokenizer import Tokenizer, TokenizerName, load_tokenizer
 from samebits.data.unchanged import unchanged_tokenizer
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.graph.graph import LINEAR, Graph
 from samebits.graph.nodes import Field, ParameterInfo
 from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import adapted, factors, with_adapters
 from samebits.models.places import published_places
+from samebits.models.several import changing_weights
 from samebits.models.table import build
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
@@ -57,6 +58,7 @@ class Trained:
     spec: str = ""  # the hash of a run's spec
     digest: str = ""  # of its checkpoint
     lora: models.LoRA | None = None
+    lost: str | None = None  # the damage that its copy of `starting` has
     forked: bool = False  # Its frozen weights are then its parent's, not its starting weights.
     measured_on: Callable[[], HeldOut] | None = None  # A restart may have brought other data.
 
@@ -67,8 +69,14 @@ class Trained:
         if voided:
             run, step = log.store.url, voided.step
         spec, sources = Spec.decode(log.spec()), log.sources()
-        starting = stored_weights(log.store, spec.weights)
+        starting, lost = None, None
+        try:
+            starting = stored_weights(log.store, spec.weights, sources)
+        except Damaged as damage:  # A checkpoint can be run without them.
+            lost = str(damage)
         if not log.state.first_step and (log.state.step if step is None else step) == 0:
+            if lost:
+                raise Damaged(lost)
             amendments = log.state.amendments_before(1)  # They may have set the seed.
             spec, sources = log.spec_after(amendments), log.sources(amendments)
             start = Trained.at_start(run, spec, sources, starting or _published(spec, sources))
@@ -89,6 +97,7 @@ class Trained:
             memo=StoreMemo(log.store, read_only=True),
             spec=spec.hash,
             digest=checkpoint.digest,
+            lost=lost,
             forked=log.state.first_step > 0,
             measured_on=partial(held_out_at, log, sources, checkpoint),
         )
@@ -159,8 +168,7 @@ class Trained:
         if self.table:
             return self.architecture()
         others = map(self._computed, self.sources.get("other_architectures", ()))
-        changing = {info.name for info in self.graph.parameters if info.trainable}
-        changing |= {name for name in adapted(self.graph) if factors(name)[1] in changing}
+        changing = changing_weights(self.graph)
         found = [
             part
             for part in (self.architecture(), *others)

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.config import Table
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.graph.nodes import Shape
 from samebits.models.arrays import FromArrays
 from samebits.models.files import from_files
@@ -55,6 +55,8 @@ def tensors_at(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, 
 
 def source_places(trained: Trained) -> dict[str, SourceRows]:
     """Where its source had each parameter. By default, a linear layer is [outputs, inputs]."""
+    if trained.lost:
+        raise Damaged(trained.lost)
     by_inputs = trained.named_by_inputs if mended() else trained.by_inputs
     own = {name: SourceRows(name, name in by_inputs) for name in trained.base_parameters}
     if not trained.starting:
