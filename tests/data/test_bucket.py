@@ -14,7 +14,7 @@ from samebits.cli import replay
 from samebits.data import bucket, chunks
 from samebits.data import memo as memos
 from samebits.data.formats import find_anywhere
-from samebits.errors import Unavailable
+from samebits.errors import Rejected, Unavailable
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.store import open_store
 from samebits.store.memo import StoreMemo
@@ -292,3 +292,28 @@ def test_a_fork_knows_a_copy_in_or_from_a_bucket(tmp_path, upload, first):
     with pytest.raises(Refused, match="rows would repeat"):
         samebits.fork(tmp_path / "run", job(new, 8), tmp_path / "fork")
     assert samebits.fork(tmp_path / "run", job(new, 4), tmp_path / "fork")[1] == []
+
+
+@pytest.mark.parametrize("failure", [Rejected("403"), OSError("503")])
+def test_an_outage_at_an_amendment_costs_only_time(tmp_path, upload, monkeypatch, failure):
+    for name, part in zip("ab", np.split(TOKENS[:2000], 2), strict=True):
+        np.save(tmp_path / name, part)
+    (config := tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", vocab = 256, dim = 8, ffn = 8, layers = 1, heads = 2}\n'
+        'data = {files = "a.npy", seq = 4}\ntrain = {steps = 3, batch = 2}\n'
+    )
+    url = upload()
+    samebits.train_reference(config, run := tmp_path / "run", until=1)
+    samebits.amend(run, {"data.files": f"{url}/b.npy"}, step=3)
+    client_class = needs.module("samebits.cloud.bucket").Bucket
+    pauses, listing = [], client_class.listing
+
+    def out_for_ten_seconds(client, folder):
+        if sum(pauses) < 10:
+            raise failure
+        return listing(client, folder)
+
+    monkeypatch.setattr(bucket, "sleep", pauses.append)
+    monkeypatch.setattr(bucket, "monotonic", lambda: sum(pauses))
+    monkeypatch.setattr(client_class, "listing", out_for_ten_seconds)
+    assert samebits.train_reference(config, run).reason == "finished"

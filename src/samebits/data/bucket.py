@@ -6,7 +6,8 @@ import posixpath
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from functools import cached_property
@@ -31,6 +32,7 @@ _FIRST_PATIENCE = 3  # seconds that a listing or a header is asked for
 _OUTAGE = 120  # seconds that a needed range is asked for. A host that is cut off holds all up.
 _MOST_AHEAD = 1024  # ranges that wait to be read
 _MOST_KEPT = 16  # ranges that were read, and that the next rows of a held-out set are in
+_IN_MID_RUN = ContextVar("in_mid_run", default=False)
 
 
 class _Gone(OSError):
@@ -149,10 +151,20 @@ class Remote:
 File = Path | Remote
 
 
+@contextmanager
+def in_mid_run() -> Iterator[None]:
+    """Files that are found here are a run's own, so a failure or a denial is expected to pass."""
+    token = _IN_MID_RUN.set(True)
+    try:
+        yield
+    finally:
+        _IN_MID_RUN.reset(token)
+
+
 def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
     """The objects that `s3://bucket/pattern` names, sorted. Calls share their `buckets`."""
     name, _, keys = pattern.removeprefix(SCHEME).partition("/")
-    bucket = buckets.setdefault(name, _Bucket(SCHEME + name))
+    bucket = buckets.setdefault(name, _Bucket(SCHEME + name, _IN_MID_RUN.get()))
     keys = posixpath.normpath(keys)  # A disk reads "a//b" and "a/./b" as "a/b".
 
     def walk(folder: str, parts: list[str]) -> Iterator[str]:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from samebits.config import Table
 from samebits.data import Dataset
+from samebits.data.bucket import in_mid_run
 from samebits.data.formats import require_apart
 from samebits.data.table import files_of, held_out_files, held_out_rows
 from samebits.errors import Refused
@@ -70,6 +71,7 @@ def needs_change(job: Job, amendments: Sequence[Amended]) -> bool:
     return bool(amendments) or (isinstance(job, HostJob) and job.brought != first)
 
 
+@in_mid_run()
 def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change:
     """From `job`, which has the run's first spec, to the job after these `amendments`."""
     host = job if isinstance(job, HostJob) else HostJob(job)
