@@ -19,3 +19,7 @@ difference in versions for the upgrade, and a new release would have made that s
 
 **Measured.** [tasks.py](experiments/idiom_sweep/tasks.py) imports 269 pairs of transformers' families and tasks. The 231 that matched PyTorch in
 0.3.0 still do, each with the same graph, with the fixes on and off. Of the 8 that ended in a traceback, 1 matches and 7 are refused.
+
+Of 381 [idioms](second-idiom-sweep.md) that 0.2.0 and this release both take, 319 have the same graph, 48 pass the comparison, and 14 are refused with the advice to use
+`stored_job`. In 10 of those the old graph computes something else. The other 4 are `binary_cross_entropy` and `relu6`, whose rules have other numbers or comparisons since 0.3.0.
+Of 18 small transformers models with a run of 0.2.0, all resume but T5, whose attention 0.3.0 changed.

@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from samebits.arithmetic import random
 from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph
-from samebits.graph.nodes import ParameterInfo
+from samebits.graph.nodes import Node, ParameterInfo
+from samebits.graph.ops.attention import Settings
 from samebits.job.comparison import difference, results_of
 from samebits.nn.mending import UNMENDED_RELEASE
 
@@ -44,22 +45,28 @@ def _outline(graph: Graph) -> object:
         [each.name for each in graph.metrics],
         {f"{number:.5g}" for number in numbers - {-1, 0, 1}},
         sum(node.op in _COMPARISONS for node in graph.nodes),
-        [node.ints for node in graph.nodes if node.op in ("attention", "cross_entropy")],
+        [_reach(graph, node) for node in graph.nodes if node.op == "attention"],
     )
+
+
+def _reach(graph: Graph, attention: Node) -> Settings:
+    """Release 0.2.0 kept no window that its rows were too short to reach."""
+    settings, length = Settings(*attention.ints), graph.types[attention.inputs[0]].shape[1]
+    return settings._replace(window=0) if settings.window >= length else settings
 
 
 def same_results(
     stored: Graph, own: Graph, start: Callable[[ParameterInfo], Array], batch: Mapping[str, Array]
 ) -> bool:
-    """Whether they give one loss, metrics, output and gradients near the `start`ing weights."""
+    """Whether they give one loss, metrics and gradients near the `start`ing weights."""
 
     @cache
     def rows_of(info: ParameterInfo) -> Array:
         noise = random.normal(0, info.name, 0, 0, info.real_size).reshape(info.real_shape)
         return np.asarray(start(info) + np.float32(_NOISE) * noise)
 
-    with_output = stored.output is not None and own.output is not None
-    theirs, ours = (results_of(_plain(x), rows_of, batch, with_output) for x in (stored, own))
+    # No trained bit depends on which node is the output, or on the order of its axes.
+    theirs, ours = (results_of(_plain(x), rows_of, batch, with_output=False) for x in (stored, own))
     return bool(np.isfinite(theirs["loss"])) and not difference(_TOLERANCE, theirs, ours, theirs)
 
 

@@ -1,10 +1,11 @@
 """After an upgrade, an unedited module resumes and replays, and an edited one doesn't."""
 
+import numpy as np
 import pytest
 
 import samebits
 from samebits.errors import Refused
-from tests.models.pytorch.modules import torch
+from tests.models.pytorch.modules import VOCAB, small, torch
 from tests.models.pytorch.test_check import F, Net, job_of
 from tests.models.pytorch.test_runs import digests
 
@@ -55,3 +56,18 @@ def test_other_operations_with_the_same_results_keep_the_runs_bits(tmp_path):
     assert digests(run) == digests(tmp_path / "whole")
     assert "stored graph" in events[0].text
     assert samebits.replay(run, job=recaptured, ranks=1).equal == 2
+
+
+def test_a_run_of_the_second_release_lacks_a_window_that_its_rows_never_reach(tmp_path):
+    ids = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
+
+    def job(window):
+        module = small("mistral", sliding_window=window, num_key_value_heads=2)
+        return job_of(module, {"input_ids": ids, "labels": ids}, steps=2)
+
+    first = job(None)
+    first.sources["captured_with"] |= {"samebits": "0.2.0"}
+    samebits.train_reference(first, tmp_path, until=1)
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(job(4), tmp_path)
+    samebits.train_reference(job(8), tmp_path)
