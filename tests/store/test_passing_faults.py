@@ -1,6 +1,7 @@
 """What has worked and then fails is waited for. No one answer makes a file missing or damaged."""
 
 import errno
+import itertools
 import os
 import signal
 import threading
@@ -11,7 +12,7 @@ import pytest
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import RunLog, open_store, read_manifest
 from tests.store.servers import use_azure
-from tests.store.test_rejections import UNANSWERED, server  # noqa: F401
+from tests.store.test_rejections import UNANSWERED, Handler, server  # noqa: F401
 from tests.store.writer import Writer, load, spied
 
 NOTHING = {"read": None, "size": None, "read_into": 0, "list": []}
@@ -92,6 +93,16 @@ def test_only_the_stores_own_word_makes_an_object_missing(server, answer):  # no
     assert [call("a") for call in calls] == [None, None, 0]
 
 
+def test_a_request_that_has_worked_is_waited_for_if_it_is_not_implemented(server):  # noqa: F811
+    store = open_store("s3://runs/a", patience=0.05)
+    for kind in Refused, Unavailable:
+        server.errors = [(501, "NotImplemented")] * 1000
+        with pytest.raises(kind, match="lacks a needed feature"):
+            store.create("a", [b"1"])
+        server.errors = []
+        store.create("a", [b"1"])
+
+
 def test_a_bucket_that_never_answered_is_refused(server):  # noqa: F811
     server.errors = [(404, "NoSuchBucket")] * 1000
     with pytest.raises(Refused, match="Create it first"):
@@ -150,3 +161,38 @@ def test_a_linked_disk_that_is_away_is_unavailable(tmp_path):
         writer.shards(2)
     with pytest.raises(Unavailable, match="is a link"):
         load(writer.store, writer.log.state.latest)
+
+
+def test_no_one_garbled_answer_is_damage(local):
+    Writer(local).save(1, 2)
+
+    def read_all(wrong):
+        answers = itertools.count()
+
+        def around(method, name, call):
+            found = call()
+            if method == "list" or not found or next(answers) != wrong:
+                return found
+            return found[:-2] if method == "read" else found - 1
+
+        log = RunLog(spied(local, around))
+        load(log.store, log.state.latest)
+        assert log.spec() == b"{}" and len(log.steps()) == 2
+        return next(answers)
+
+    for wrong in range(read_all(None)):
+        read_all(wrong)
+
+
+def test_a_gateways_page_is_no_object(server, monkeypatch):  # noqa: F811
+    end_headers = Handler.end_headers
+
+    def as_a_page(handler):
+        handler.send_header("Content-Type", "text/html; charset=utf-8")
+        end_headers(handler)
+
+    monkeypatch.setattr(Handler, "end_headers", as_a_page)
+    store = open_store("s3://runs/a", patience=0.05)
+    for call in store.read, store.size:
+        with pytest.raises(Unavailable, match="web page"):
+            call("a")

@@ -104,6 +104,52 @@ def test_an_older_log_costs_no_newer_checkpoint(prepare, train, run, tmp_path, d
     assert unchanged(newer) and state_of(run).latest.digest == digests[12]
 
 
+def test_a_backup_whose_log_is_older_resumes_from_its_newest_checkpoint(
+    job, train, run, tmp_path, digests
+):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
+    replace_folder(run, backup, "checkpoints")
+    train(backup)
+    steps = {record.step: record.digest for record in samebits.committed_steps(backup)}
+    assert steps == {step: digests[step] for step in (1, 2, 3, 4, 10, 11, 12)}
+    assert is_finished(backup, digests) and kept(backup) == [9, 10, 12]
+    assert samebits.replay(backup, job=job, ranks=1).ok
+    assert samebits.diff(backup, run).first is None
+    assert samebits.status(backup).step == 12 and samebits.report(backup, tmp_path / "report.html")
+
+
+def test_an_older_log_takes_up_no_checkpoint_of_a_lost_amendment(
+    prepare, train, job, run, tmp_path
+):
+    backup = backup_at(job, run, 2, tmp_path / "backup", until=5)
+    samebits.amend(run, {"optimizer.lr": 0.5})
+    prepare(run, 10)
+    replace_folder(run, backup, "checkpoints")
+    shutil.rmtree(next(backup.glob("checkpoints/step-000000005-*")))
+    with pytest.raises(Damaged, match="samebits fork") as error:
+        train(backup)
+    folder = re.search(r"samebits fork (\S+) CONFIG", str(error.value))[1]
+    with pytest.warns(UserWarning, match="amended in entries that are lost"):
+        assert samebits.fork(folder, job, tmp_path / "new")[0].step == 10
+    assert train(tmp_path / "new").reason == "finished"
+
+
+def test_a_rewind_is_not_undone_by_a_checkpoint_past_the_log(job, train, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
+    replace_folder(run, backup, "checkpoints")
+    samebits.rewind(backup, 0)
+    assert train(backup, 1).saved == 1
+
+
+def test_a_skip_that_leaves_no_checkpoint_resumes_from_a_retired_one(job, train, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    replace_folder(run, backup, "log")
+    max(backup.glob("log/*/*.json")).write_bytes(b"")
+    samebits.skip_damaged(backup)
+    train(backup, 11)
+    assert state_of(backup).current.checkpoint.step == 4
+
+
 def test_a_backup_whose_log_is_newer_resumes_from_a_retired_one(job, train, run, tmp_path, digests):
     backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
     replace_folder(run, backup, "log")

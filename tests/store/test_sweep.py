@@ -23,7 +23,7 @@ from samebits.store.description import write_by_hash
 from samebits.store.directory import Directory
 from samebits.store.log import survey
 from samebits.store.records import Flaw, entry_name
-from tests.store.writer import Writer, flip, load, record_of
+from tests.store.writer import Writer, flip, load, record_of, spied
 
 
 def steps_in(store):
@@ -184,3 +184,32 @@ def test_prune_frees_a_store_that_is_full(tmp_path, monkeypatch):
         samebits.prune(tmp_path, [1, 3])
     assert samebits.prune(tmp_path, [1]) == 1
     assert steps_in(store) == [each.step for each in RunLog(store).state.checkpoints] == [2, 3]
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_loss_of_most_old_entries_is_not_taken_for_a_restore(local, first):
+    writer = Writer(local).train(20, batch=1).save(20, 21)
+    for index in range(first, 20):
+        local.delete(entry_name(index))
+    with pytest.raises(Damaged, match="is missing"):
+        writer.save(22)
+    assert RunLog(local).state == writer.log.state
+
+
+def test_a_save_that_could_not_delete_its_mark_is_still_known_as_committed(local):
+    refused = []
+
+    def around(method, name, call):
+        if method == "delete" and name.endswith("pending"):
+            refused.append(name)
+            raise OSError("503")
+        return call()
+
+    writer = Writer(local, keep=9).save(1)
+    entries = writer.log.state.entries
+    writer.store = writer.log.store = spied(local, around)
+    commit(writer, 2)
+    commit(writer, 3)
+    assert len(refused) == 1
+    cut_log(local, entries)
+    assert steps_in(Writer(local, keep=9).save(4).store) == [1, 2, 3, 4]

@@ -29,7 +29,8 @@ from samebits.store.endings import pin
 from samebits.store.folders import last_generation
 from samebits.store.held_out import with_held_out
 from samebits.store.lease import require_idle
-from samebits.store.spares import Spares, best_first, find_spares, none_whole
+from samebits.store.older_log import catch_up
+from samebits.store.spares import Spares, best_first, find_spares, has_lost_all, none_whole
 from samebits.system import machine
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
@@ -63,6 +64,8 @@ def train_reference(
     job = job_for(place, job, settings, on_event)
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
+    if caught_up := catch_up(place, job.spec.hash):
+        deliver(events.Notice(caught_up))
     stop = _Stop()
     guard = Guard(deliver, stop.ask)
     while True:  # one generation for each amendment
@@ -75,7 +78,7 @@ def train_reference(
         if stop.asked or reference.steps >= last:
             break
     reason = "finished" if reference.steps >= steps else "until"
-    if until and reason == "until" and reference.steps >= until:
+    if until and reference.steps >= until:
         pin(place, until)
     outcome = Outcome(
         reference.steps, reference.steps, "stopped" if reference.steps < last else reason
@@ -209,7 +212,7 @@ class _Generation:
             change = change_for(job, log, log.state.amendments_through(step))
             return Reference(change.applied(job), plain)
 
-        spares = Spares()
+        spares = find_spares(log) if has_lost_all(log.state) else Spares()
         while untried := [c for c in best_first(log.state, spares) if c not in self._damaged]:
             checkpoint = untried[0]
             reference = after(checkpoint.step)

@@ -154,6 +154,8 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
             return "generation", f"Readmitted {', '.join(hosts)}."
         case Rewound(fault=fault) if fault:
             return "rewind", fault.text
+        case Rewound(found=found) if found:
+            return "rewind", entry.reason
         case Amended():
             return "amendment", entry.describe()
         case Rewound():

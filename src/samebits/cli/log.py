@@ -79,7 +79,7 @@ def _line(item: Item) -> str:
     if isinstance(item, Amended):
         return printable(item.describe())
     if isinstance(item, Rewound):
-        return f"The steps after {item.step} are void."
+        return printable(item.reason) if item.found else f"The steps after {item.step} are void."
     loss, norm = ("-" if x is None else f"{x:.4f}" for x in (item.loss, item.grad_norm))
     note = "" if item.eval_loss is None else f"  held-out loss {item.eval_loss:.4f}"
     for name, value in item.metrics.items():

@@ -19,7 +19,7 @@ from samebits.cloud import azure, s3
 from samebits.errors import Refused
 
 if TYPE_CHECKING:
-    from obstore import ObjectMeta
+    from obstore import GetResult, ObjectMeta
     from obstore.store import BackoffConfig, ObjectStore, RetryConfig
 
     from samebits.cloud.versions import Versions
@@ -76,7 +76,7 @@ class Bucket:
 
     def read(self, name: str, most: int) -> bytes | None:
         with self._translated(), _unless_missing():
-            reply = obstore.get(self._client, name)
+            reply = self._get(name)
             if reply.meta["size"] > most:
                 return bytes(obstore.get_range(self._client, name, start=0, end=most))
             return bytes(reply.bytes())
@@ -199,11 +199,17 @@ class Bucket:
             client: ObjectStore = self._service.connect(self._url, wait, retries)
         return client
 
+    def _get(self, name: str, head: bool = False) -> "GetResult":
+        reply = obstore.get(self._client, name, options={"head": head})
+        if not reply.meta["e_tag"] or "text/html" in reply.attributes.get("Content-Type", ""):
+            raise OSError("A web page came in place of the object, as from a gateway")
+        return reply
+
     def _head(self, name: str) -> "ObjectMeta | None":
         with self._translated(), _unless_missing():
             with suppress(FileNotFoundError):  # Its 404 has no body, so it may be anyone's.
-                return obstore.head(self._client, name)
-            return obstore.get(self._client, name).meta
+                return self._get(name, head=True).meta
+            return self._get(name).meta
         return None
 
     @contextmanager

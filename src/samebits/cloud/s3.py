@@ -100,7 +100,7 @@ def translated(url: str) -> Iterator[None]:
         if "NoSuchBucket" in text:
             raise NoBucket(f"The bucket of {url} doesn't exist. Create it first") from None
         if "501 Not Implemented" in text:
-            raise Refused(f"The store {url} lacks a needed feature: {problem}.") from None
+            raise Rejected(f"The store {url} lacks a needed feature: {problem}") from None
         if "/latest/api/token" in text:  # A machine's role is the last place that obstore tries.
             raise OSError(
                 "There are no keys, and this machine gave no role. Set AWS_PROFILE, or "

@@ -2,11 +2,12 @@
 
 from collections.abc import Mapping, Sequence
 
+from blake3 import blake3
 from msgspec import Struct
 
 from samebits.errors import Damaged
-from samebits.store.entries import Checkpoint, Number, checkpoint_folder
-from samebits.store.files import Buffer, Store, in_threads
+from samebits.store.entries import Checkpoint, Number, RunState, checkpoint_folder
+from samebits.store.files import Buffer, Store, in_threads, read_twice
 from samebits.store.hashed import decode_hashed
 from samebits.store.shards import Shard, read_shard
 
@@ -15,18 +16,28 @@ MANIFEST = "manifest.json"
 PENDING = "pending"
 
 
-class Manifest(Struct, frozen=True):
+class Manifest(Struct, frozen=True, omit_defaults=True):
+    """`spec` is the run's first. Releases after 0.3.0 add `amendments`, from `amendments_hash`."""
+
     spec: str
     step: Number
     generation: Number
     digest: str
     shards: tuple[Shard, ...]
+    amendments: str | None = None
 
     @property
     def size(self) -> int:
         return sum(shard.size for shard in self.shards)
 
 
+def amendments_hash(state: RunState, step: int) -> str:
+    """It stands for those that the steps up to `step` were computed with."""
+    lines = (f"{each.after} {each.spec}\n" for each in state.amendments_before(step))
+    return blake3("".join(lines).encode()).hexdigest()
+
+
+@read_twice
 def read_manifest(store: Store, checkpoint: Checkpoint) -> Manifest:
     return decode_manifest(store, checkpoint, store.read(manifest_name(checkpoint)))
 

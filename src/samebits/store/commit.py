@@ -13,7 +13,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store.checkpoints import MANIFEST, PENDING, Manifest, manifest_name, problem_with
+from samebits.store.checkpoints import (
+    MANIFEST,
+    PENDING,
+    Manifest,
+    amendments_hash,
+    manifest_name,
+    problem_with,
+)
 from samebits.store.entries import (
     Checkpoint,
     Retired,
@@ -23,7 +30,7 @@ from samebits.store.entries import (
     checkpoint_folder,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
-from samebits.store.folders import Folder, has_all_files, list_folders, was_saved
+from samebits.store.folders import Folder, has_all_files, is_pending, list_folders, was_saved
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
@@ -42,12 +49,13 @@ class ShardLost(Unavailable):
     """The store has forgotten a shard that it took. Only a new save can help, not a retry."""
 
 
-def commit_protocol(manifest: Manifest, final: bool = False) -> Commit:
+def commit_protocol(state: RunState, manifest: Manifest, final: bool = False) -> Commit:
     """Yields each write in turn, and is sent its result. It does no I/O, since the leader must keep
     up its heartbeats meanwhile. A writer that finds a fence in its slot of the log stops there.
     One that finds a prune in the slot for `Retired` sends the state after that, and is told afresh.
 
     After the run's `final` checkpoint, no spot check can send it back to an earlier one."""
+    manifest = replace(manifest, amendments=amendments_hash(state, manifest.step))
     checkpoint = yield manifest  # Check the shards and write the manifest.
     state = yield Saved(checkpoint)  # Append to the log. This is the commit point, and the fence.
     while old := to_retire(state, final):
@@ -59,7 +67,7 @@ def commit_checkpoint(
     log: RunLog, manifest: Manifest, append: Callable[[Saved | Retired], None]
 ) -> None:
     """Runs the protocol to its end. `append` adds an entry to `log`, or raises."""
-    protocol, before = commit_protocol(manifest), log.state
+    protocol, before = commit_protocol(log.state, manifest), log.state
     write = next(protocol)
     while not isinstance(write, RunState):
         if isinstance(write, Manifest):
@@ -124,7 +132,7 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
             return True
         in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
-        failed = in_part or PENDING in files
+        failed = in_part or (PENDING in files and is_pending(store, folder.name))
         if retired is not None:
             return failed and not was_saved(store, state, folder)
         if not was_saved(store, state, folder):
@@ -141,8 +149,8 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
     if not _is_in_the_log(store, state):
         return
     store.each(delete, garbage)
-    if retired is None and latest:  # Its writer may have died just after the commit.
-        store.delete(f"{latest.folder}/{PENDING}")
+    if retired is None:  # A writer may have died just after its commit, or only emptied the mark.
+        store.each(store.delete, [f"{checkpoint.folder}/{PENDING}" for checkpoint in state.stored])
     pack_folders(store, state.entries)
 
 

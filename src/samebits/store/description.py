@@ -13,7 +13,7 @@ from samebits.errors import Damaged, Refused
 from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
 from samebits.store.entries import Amended, Start
-from samebits.store.files import MAX_DOCUMENT_BYTES, Store
+from samebits.store.files import MAX_DOCUMENT_BYTES, Store, read_twice
 from samebits.store.lost_sources import rebuilt_sources
 
 
@@ -86,6 +86,7 @@ def _mend_dotted_names(tables: Table) -> None:
     override(tables, split)
 
 
+@read_twice
 def read_by_hash(store: Store, folder: str, hash: str) -> bytes:
     name = f"{folder}/{hash}.json"
     data = store.read(name)

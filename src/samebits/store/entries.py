@@ -178,6 +178,8 @@ class Rewound(Struct, frozen=True, tag="rewound"):
 
     With a `fault`, the leader wrote it because of a wrong result. Unless it `settles` them first,
     as every release after 0.3.0 does, amendments that are still open go back with the run.
+
+    A log that is older than its checkpoints then goes forward, to the one that it has `found`.
     """
 
     step: Number
@@ -185,6 +187,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     lost: tuple[Lost, ...] = ()
     fault: Fault | None = None
     settles: bool = False
+    found: Checkpoint | None = None
 
 
 class Amended(Struct, frozen=True, tag="amended"):
@@ -366,7 +369,8 @@ def fold(state: RunState, entry: Entry) -> RunState:
         case Rewound():
             checks = state.checks.after_rewind(entry.step, entry.fault)
             state = _settled(_rewind(_settled(state) if entry.settles else state, entry))
-            return replace(state, lost=state.lost + entry.lost, checks=checks)
+            state = replace(state, lost=state.lost + entry.lost, checks=checks)
+            return _go_forward(state, entry.found) if entry.found else state
         case Amended():
             return _amend(state, entry)
     raise Illegal(f"{entry!r} is not an entry")
@@ -472,6 +476,19 @@ def _rewind(state: RunState, entry: Rewound) -> RunState:
     voided = (*state.voided, *later)
     return replace(
         state, live=False, ended=None, step=step, position=step, checkpoints=kept, voided=voided
+    )
+
+
+def _go_forward(state: RunState, found: Checkpoint) -> RunState:
+    """It is pinned, since the lost entries may have. Nothing is known of their spot checks."""
+    _require(found.step > state.step, f"step {found.step} is not past the log's last")
+    _require(found not in state.stored, f"the checkpoint of step {found.step} is not new")
+    return replace(
+        _pin(state, (found.step,)),
+        step=found.step,
+        position=found.step,
+        checkpoints=(*state.checkpoints, found),
+        checks=state.checks.after_start((), found.step, found.step),
     )
 
 

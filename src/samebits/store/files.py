@@ -11,9 +11,9 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, wraps
 from pathlib import Path
-from typing import Any, Literal, TypeAlias, TypeVar
+from typing import Any, Literal, ParamSpec, TypeAlias, TypeVar
 
 from numpy.typing import NDArray
 
@@ -26,6 +26,7 @@ Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
 Kind = Literal["read", "write", "list", "delete"]  # of request
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+Arguments = ParamSpec("Arguments")
 
 PATIENCE = 30.0
 TIMEOUT = 60.0  # for a command. A job's hosts use `cluster.timeout`.
@@ -41,6 +42,25 @@ _DESCRIPTION = ("specs", "log")  # A run has files in these for as long as it ex
 _LASTING = (*_DESCRIPTION, "sources", "checkpoints", "weights")
 _MOST_WITNESSES = 4
 _BUCKETS = ("s3://", "az://")
+
+
+class _Unreadable(Damaged):
+    """A file that has failed for as long as there was patience."""
+
+
+def read_twice(read: Callable[Arguments, Result]) -> Callable[Arguments, Result]:
+    """For a reader that checks its bytes: they are damaged only if they are wrong again."""
+
+    @wraps(read)
+    def twice(*arguments: Arguments.args, **options: Arguments.kwargs) -> Result:
+        try:
+            return read(*arguments, **options)
+        except _Unreadable:
+            raise
+        except Damaged:
+            return read(*arguments, **options)
+
+    return twice
 
 
 class Store:
@@ -231,7 +251,7 @@ class Store:
     ) -> Exception:
         """What a failure is that has outlasted all patience: the file's own, or the store's."""
         if kind == "read" and error.errno in _BAD_MEDIUM and self._fails_alone(name, attempt):
-            return Damaged(f"{problem} Other files can be read, so this one is damaged.")
+            return _Unreadable(f"{problem} Other files can be read, so this one is damaged.")
         if kind == "read" and error.errno in _DENIED and self._fails_alone(name, attempt):
             return Refused(f"{problem} Other files can be read, so check its owner and mode.")
         return (Full if error.errno in _NO_SPACE else Unavailable)(

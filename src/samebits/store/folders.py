@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from samebits.errors import Damaged
-from samebits.store.checkpoints import MANIFEST, Manifest, read_manifest
+from samebits.store.checkpoints import MANIFEST, PENDING, Manifest, read_manifest
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
@@ -35,6 +35,11 @@ def list_folders(store: Store) -> list[Folder]:
 def last_generation(store: Store) -> int:
     """The highest number that any folder has. A log that was restored may not know of it."""
     return max((folder.generation for folder in list_folders(store)), default=0)
+
+
+def is_pending(store: Store, folder: str) -> bool:
+    """Whether it is marked as never committed. A store that can't delete empties the mark."""
+    return bool(store.size(f"{folder}/{PENDING}"))
 
 
 def checkpoint_in(store: Store, folder: str) -> tuple[Checkpoint, Manifest]:

@@ -4,12 +4,15 @@ import time
 from itertools import takewhile
 
 from samebits.errors import Damaged
-from samebits.store.entries import RunState
+from samebits.store.checkpoints import manifest_name
+from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
 from samebits.store.records import (
     FOLDER_ENTRIES,
     PACKS,
+    Record,
     entry_name,
+    read_ahead,
     read_record,
     slots_of,
     taken_in,
@@ -44,8 +47,8 @@ def missing_entries(store: Store, state: RunState) -> list[int]:
 def take_back(store: Store, state: RunState, writer: str) -> None:
     """Moves out of the log what `writer` appended while its end was being removed.
 
-    A restore removes the entries that it listed, and would leave those few behind a hole. If fewer
-    have gone than follow them, it was no restore, and the later entries are worth more.
+    A restore removes the entries that it listed, and would leave those few behind a hole. Any other
+    loss is no restore, and the entries after it are then worth more than a log without holes.
     """
     missing = missing_entries(store, state)
     for _ in range(_MOST_LOOKS):
@@ -54,7 +57,7 @@ def take_back(store: Store, state: RunState, writer: str) -> None:
         if missing == before:
             break
     tail = range(max(missing, default=0) + 1, state.entries)
-    if len(missing) <= len(tail):
+    if len(missing) <= len(tail) or not _is_restore(store, state, missing):
         return
     try:
         records = [read_record(store, index) for index in tail]
@@ -65,3 +68,20 @@ def take_back(store: Store, state: RunState, writer: str) -> None:
             name = entry_name(record.index)
             store.create(f"{SET_ASIDE}/{record.index}-{record.hash}", [store.read(name) or b""])
             store.delete(name)
+
+
+def _is_restore(store: Store, state: RunState, missing: list[int]) -> bool:
+    """It cuts the log in one place, and changes the checkpoints too. A deletion takes the spec."""
+
+    def is_there(checkpoint: Checkpoint) -> bool:
+        return store.size(manifest_name(checkpoint)) is not None
+
+    first = missing[0]
+    if missing[-1] - first + 1 != len(missing):
+        return False
+    if first == 0:
+        return not store.files("specs")
+    before = (found for _, found in read_ahead(store, range(first - 1, -1, -1)))
+    then = next((each.state for each in before if isinstance(each, Record) and each.state), None)
+    resumes = then is not None and then.latest is not None and is_there(then.latest)
+    return resumes or not all(map(is_there, state.checkpoints))

@@ -45,6 +45,7 @@ from samebits.store.records import (
     follow,
     last_index,
     parse,
+    parse_or_read_again,
     read_ahead,
     read_record,
     scan,
@@ -67,6 +68,7 @@ class RunLog:
         self.store = store
         self._writer = os.urandom(8).hex()
         self._written = ""  # the hash of the last entry that this writer made durable
+        self._deletes = True
         self._read_tail()
 
     @classmethod
@@ -82,7 +84,7 @@ class RunLog:
         new = []
         with _way_past(self.store):
             while (data := self.store.appeared(entry_name(self.state.entries))) is not None:
-                record = parse(self.store, self.state.entries, data)
+                record = parse_or_read_again(self.store, self.state.entries, data)
                 self._accept(record)
                 new.append(record.entry)
         return new
@@ -105,11 +107,20 @@ class RunLog:
             return False
         match entry:
             case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
-                with suppress(Refused, Unavailable):  # A store that can't delete can still train.
-                    self.store.delete(f"{saved.folder}/{PENDING}")
+                self._unmark(f"{saved.folder}/{PENDING}")
         self._accept(record)
         self._written = record.hash
         return True
+
+    def _unmark(self, name: str) -> None:
+        """A store that can't delete can still train, and only one save waits to find that out."""
+        if self._deletes:
+            try:
+                self.store.with_patience(0).delete(name)
+            except (Refused, Unavailable):
+                self._deletes = False
+        if not self._deletes:
+            self.store.replace(name, b"")
 
     def _require_whole(self) -> None:
         if not (missing := missing_entries(self.store, self.state)):
@@ -353,7 +364,7 @@ def _stands(store: Store, state: RunState, head: str, durable: bool = False) -> 
     index = state.entries - 1
     data = (store.read if durable else store.settled)(entry_name(index))
     with _way_past(store):
-        return data is not None and parse(store, index, data).hash == head
+        return data is not None and parse_or_read_again(store, index, data).hash == head
 
 
 def _claim(store: Store, state: RunState, head: str, writer: str, entry: Entry) -> Record | None:

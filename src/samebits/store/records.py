@@ -102,8 +102,17 @@ def parse(store: Store, index: int, data: bytes | None) -> Record:
     return replace(record, hash=hash)
 
 
+def parse_or_read_again(store: Store, index: int, data: bytes | None) -> Record:
+    """One garbled answer is no damage. A missing file has been asked for twice already."""
+    if data is not None:
+        with suppress(Damaged):
+            return parse(store, index, data)
+        data = store.read(entry_name(index))
+    return parse(store, index, data)
+
+
 def read_record(store: Store, index: int) -> Record:
-    return parse(store, index, store.read(entry_name(index)))
+    return parse_or_read_again(store, index, store.read(entry_name(index)))
 
 
 def follow(store: Store, state: RunState, head: str, record: Record) -> RunState:
@@ -194,7 +203,10 @@ def read_ahead(store: Store, slots: Iterable[int]) -> Iterator[tuple[int, Record
 
     for index, data in store.ahead(fetch, slots):
         try:
-            yield index, data if isinstance(data, Damaged) else parse(store, index, data)
+            yield (
+                index,
+                data if isinstance(data, Damaged) else parse_or_read_again(store, index, data),
+            )
         except Damaged as error:
             yield index, error
 

@@ -8,9 +8,9 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from xxhash import xxh3_128
 
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Unavailable
 from samebits.store.entries import Number, checkpoint_folder
-from samebits.store.files import Buffer, Store, as_bytes
+from samebits.store.files import Buffer, Store, as_bytes, read_twice
 from samebits.store.hashed import CHECKPOINT_FORMAT
 from samebits.system import pages
 
@@ -78,6 +78,8 @@ class Draft:
         self._bytes[: _HEADER.size] = shard.header
         if not store.create(shard.name, [self._bytes]):
             # It should be this rank's own, after a lost reply.
+            if store.size(shard.name) is None:
+                raise Unavailable(f"{store.path(shard.name)} is said to exist, but can't be read.")
             check_header(store, shard)
             if store.read(shard.name, shard.size) != bytes(self._bytes):
                 raise _damaged(store, shard, "was there already, with other bytes")
@@ -105,6 +107,7 @@ def located(shard: Shard) -> list[tuple[int, StoredBlock]]:
     return list(zip(offsets, shard.blocks, strict=False))
 
 
+@read_twice
 def read_located(
     store: Store,
     shard: Shard,
@@ -131,6 +134,7 @@ def is_intact(block: StoredBlock, arrays: Sequence[Buffer]) -> bool:
     return _checksum([as_bytes(array) for array in arrays]) == block.checksum
 
 
+@read_twice
 def check_header(store: Store, shard: Shard) -> None:
     """Checks that the file is there, has the right length and says that it is `shard`."""
     size = store.size(shard.name)

@@ -33,6 +33,11 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     return Spares(tuple(proven), later[-1] if later else "")
 
 
+def has_lost_all(state: RunState) -> bool:
+    """Whether skipping damaged entries has left the log no checkpoint. A spare then saves time."""
+    return bool(state.damaged and state.step and not state.checkpoints)
+
+
 def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
     """The checkpoints to resume from. A spare comes before the kept ones of earlier steps."""
     order = list(reversed(state.checkpoints))

@@ -16,7 +16,7 @@ from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
 from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex, kept_in_the_run
-from samebits.store.files import THREADS, Buffer, Store, as_bytes, in_threads
+from samebits.store.files import THREADS, Buffer, Store, as_bytes, in_threads, read_twice
 
 _MOST_BYTES = 1 << 32
 
@@ -81,6 +81,7 @@ class StoredWeights:
             parts.append(piece.reshape(-1, *entry.shape[1:])[max(start - first, 0) : stop - first])
         return np.concatenate(parts)
 
+    @read_twice
     def _file(self, hash: str) -> bytes:
         if (last := self._last)[0] == hash:
             return last[1]

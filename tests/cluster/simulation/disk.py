@@ -48,6 +48,11 @@ class Mount:
             raise OSError(errno.ETIMEDOUT, "The reply was lost")
         return created
 
+    def replace(self, name, data):
+        self._reach()
+        if not self.create(name, [data], False):
+            self.disk.files[name] = data
+
     def read(self, name, most):
         self._reach()
         return self.disk.files.get(name)

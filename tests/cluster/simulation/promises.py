@@ -122,6 +122,12 @@ class Promises:
 
     def _on_generation(self, entry):
         self.generations.append(entry)
+        if entry.revived:
+            own = self.digests.get(entry.checkpoint.step) == entry.checkpoint.digest
+            require(own, "a checkpoint of another history was revived")
+            later = [c for c in self.kept if c.step >= entry.checkpoint.step]
+            require(self.damaged >= set(later), "it didn't resume from the last whole checkpoint")
+            self.kept.append(entry.checkpoint)
         passed = (
             self.kept[self.kept.index(entry.checkpoint) + 1 :] if entry.checkpoint else self.kept
         )

@@ -28,6 +28,7 @@ from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Store, open_store
 from samebits.store.endings import damage_at_the_end, pin
+from samebits.store.older_log import catch_up
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Callback, Loop
@@ -117,6 +118,8 @@ def run_hosts(
         raise Refused(f"Each host needs at least one rank, but they have {list(ranks_per_host)}.")
     job.seal()
     store = store if isinstance(store, Store) else open_store(store)
+    if caught_up := catch_up(copy.copy(store), job.spec.hash):
+        on_event(Notice(caught_up))
     launch = Launch(
         job,
         settings,
@@ -134,7 +137,7 @@ def run_hosts(
     end = run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
     if isinstance(end, Interrupted):
         raise end
-    if until and end.reason == "until":
+    if until and end.reason != "stopped":
         pin(copy.copy(store), until)
     return end
 

@@ -21,7 +21,7 @@ from samebits.errors import Diverged
 from samebits.results.times import Times
 from samebits.store import entries as log
 from samebits.store.checkpoints import Manifest
-from samebits.store.spares import Spares, none_whole
+from samebits.store.spares import Spares, has_lost_all, none_whole
 
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 
@@ -160,6 +160,8 @@ class Leader:
             self._log.collect_later(all_retired=done is not None)
         else:
             self._cause = "resumed" if state.generation else "started"
+        if has_lost_all(state):
+            self._policy.spares = None
         self._admission.on_log(state)
         self._log.ask(requests.ReadPast(), self._on_past)
 

@@ -41,7 +41,7 @@ class LogWriter:
     def commit(self, manifest: Manifest, saved: Callable[[], None], lost: Then) -> None:
         """Run the commit protocol. `saved` is called at its commit point, or else `lost`."""
         final = manifest.step == self._context.setup.steps_in(self.state)
-        protocol = commit_protocol(manifest, final)
+        protocol = commit_protocol(self.state, manifest, final)
 
         def committed() -> None:
             saved()
