@@ -261,6 +261,9 @@ _LABELS = {
 }
 
 
+_NOT_IN_THE_GRAPH = ("train.steps", "train.seed", "train.skip", "train.non_finite")
+
+
 def differences(a: Spec, b: Spec, form: str = "{} against {}") -> list[str]:
     """A line such as `train.seed: 0 against 1` for each field that differs."""
     left, right = (msgspec.json.decode(spec.encode()) for spec in (a, b))
@@ -268,7 +271,8 @@ def differences(a: Spec, b: Spec, form: str = "{} against {}") -> list[str]:
     left["amends"] = right["amends"] = ""
     lines = list(_differing("", left, right, form))
     # Most settings change the graph too. Name it only where nothing else explains the change.
-    if not any(line.startswith(("model", "lora", "train.")) for line in lines):
+    others = (line for line in lines if not line.startswith(_NOT_IN_THE_GRAPH))
+    if not any(line.startswith(("model", "lora", "train.")) for line in others):
         first = next(_differing("graph", graphs[0], graphs[1], form), None)
         if first:
             lines.append(f"the model's traced operations, first at {first}")

@@ -105,7 +105,6 @@ def small_job(activation, steps):
     return samebits.Job(Model(), {"x": x, "y": x[:, :1]}, samebits.Train(steps, 4))
 
 
-@pytest.mark.xfail(strict=True, reason="`differences` takes any key of [train] for the cause")
 def test_a_changed_model_is_named_beside_a_changed_length(tmp_path):
     samebits.train_reference(small_job(nn.tanh, 2), tmp_path / "run")
     _, changes = samebits.fork(tmp_path / "run", small_job(nn.gelu, 4), tmp_path / "fork")

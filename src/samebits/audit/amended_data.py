@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits import data as datasets
-from samebits.audit.overlap import checked_sources
+from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.config import Evaluation, Table
+from samebits.data.apart import trained_held_out_rows
 from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
 from samebits.data.memo import afresh, confirmed, memo_for
@@ -48,11 +49,12 @@ def with_data(
     job.hold_out({})
     _require_apart_from(measured, data)
     given = [data] if held_out is None else [data, held_out]
-    if flaw := unread_boundaries(data, given[1:]) or mispaired_masks(given):
+    flaw = unread_boundaries(data, given[1:]) or mispaired_masks(given)
+    if flaw := flaw or trained_held_out_rows(data, given[1:]):
         raise Refused(flaw)
     read_whole = _seal(stage, data, keys)
     new = replace(job.seal(), weights=old.weights)
-    recorded = checked_sources(old, sources, after, job, reshuffle)
+    recorded = checked_sources(old, with_ancestors(stage.log, sources), after, job, reshuffle)
     job.with_spec(new.after(old, after)).require_targets(after, evaluation)
     for name, source in read_whole.items():  # so that no host reads it whole again
         source.seal(afresh(memo_for(StoreMemo(store), name)))

@@ -15,7 +15,7 @@ from samebits import config
 from samebits import job as jobs
 from samebits.audit.history import step_record
 from samebits.audit.interject import interject
-from samebits.audit.overlap import checked_sources
+from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.audit.status import Run
 from samebits.cluster.protocol.terms import not_default
 from samebits.errors import Damaged, Full, Refused, Unavailable
@@ -159,7 +159,8 @@ def fork(
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
     _require_steps_after(checkpoint, new)
-    sources = checked_sources(old, source.sources(amendments), checkpoint.step, job, reshuffle)
+    inherited = with_ancestors(source, source.sources(amendments))
+    sources = checked_sources(old, inherited, checkpoint.step, job, reshuffle)
     sources["settings"] = not_default(settings)  # for a start without the config
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:

@@ -17,6 +17,7 @@ from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.batches import BATCHES
 from samebits.spec import Spec
+from samebits.store import RunLog
 
 _KEY = "trained_before"  # in a fork's sources
 
@@ -35,9 +36,9 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     """The sources to record for `job`, which takes over after `step` from a run with `sources`."""
     used, recorded = old.rows_used(step), with_samples(job)
     in_use = [each for each in _sampled(old, sources) if each.data in used]
-    trained = list(dict.fromkeys(msgspec.convert(sources.get(_KEY, ()), list[Corpus]) + in_use))
-    held_out = _held_out_files(job.sources)
-    samples = samples_of(held_out).values()
+    trained = _trained(old, sources, step)
+    held_out = _held_out_files(job)
+    samples = samples_of(held_out, retyped=True).values()
     seen = {file for each in trained for file in _shared(each, held_out, samples)}
     if (_held_out_fingerprints(job.sources) - _held_out_fingerprints(sources)) & used.keys():
         seen = seen or {"the new held-out rows"}
@@ -46,8 +47,9 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     for corpus in _sampled(job.spec, recorded):
         if any(corpus.data == each.data for each in in_use):  # It only goes on.
             continue
+        samples = samples_of(corpus.files, retyped=True).values()
         for earlier in trained:
-            if not (shared := _shared(earlier, corpus.files, corpus.samples)):
+            if not (shared := _shared(earlier, corpus.files, samples)):
                 continue
             if corpus.held_out > (most := _most_held_out(corpus, earlier)):
                 raise Refused(
@@ -62,6 +64,29 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
                     "pass --reshuffle."
                 )
     return recorded | {_KEY: msgspec.to_builtins(trained)}
+
+
+def with_ancestors(log: RunLog, sources: Table) -> Table:
+    """A fork of release 0.2.0 or earlier didn't record what its ancestors had trained on."""
+    parent = log.state.start.parent if log.state.start else None
+    if parent is None or _KEY in sources:
+        return sources
+    try:
+        earlier = RunLog.open(parent.url)
+    except Refused:  # It is gone, and nothing else can tell.
+        return sources
+    spec = earlier.spec_after(())
+    if spec.hash != parent.spec:
+        return sources
+    trained = _trained(spec, with_ancestors(earlier, earlier.sources()), parent.step)
+    return sources | {_KEY: msgspec.to_builtins(trained)}
+
+
+def _trained(spec: Spec, sources: Table, step: int) -> list[Corpus]:
+    """What a run through `step`, and its ancestors, have trained on."""
+    used = spec.rows_used(step)
+    own = [each for each in _sampled(spec, sources) if each.data in used]
+    return list(dict.fromkeys(msgspec.convert(sources.get(_KEY, ()), list[Corpus]) + own))
 
 
 def _shared(corpus: Corpus, files: Iterable[str], samples: Iterable[Samples]) -> list[str]:
@@ -105,7 +130,14 @@ def _most_held_out(corpus: Corpus, earlier: Corpus) -> int:
     return max(earlier.held_out * earlier.seq // corpus.seq - 1, 0)
 
 
-def _held_out_files(sources: Table) -> list[str]:
+def _held_out_files(job: Job) -> list[str]:
+    """But for the training files, whose last rows may be held out."""
+    sets = [job.held_out, *job.held_out_sets.values()]
+    read = {path for each in sets if each is not None for path in each.paths} - {*job.data.paths}
+    return sorted({*map(str, read), *_named_held_out_files(job.sources)})
+
+
+def _named_held_out_files(sources: Table) -> list[str]:
     tables = sources.get("held_out_tables", {}).values()
     named = [sources.get("data", {}).get("held_out"), *(table.get("files") for table in tables)]
     return [file for files in named if isinstance(files, list) for file in files]

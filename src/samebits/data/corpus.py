@@ -2,8 +2,11 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import product
 from os.path import isfile
 
+import numpy as np
 from blake3 import blake3
 from msgspec import Struct
 
@@ -16,6 +19,7 @@ from samebits.errors import Refused
 
 Samples = tuple[str, ...]  # hashes of a file's start and end
 _SAMPLE = 1 << 18  # bytes: more than a prompt that two sets of chats may both begin with
+_WIDTHS = (1, 2, 4, 8)  # of a token, in bytes
 
 
 class Corpus(Struct, frozen=True):
@@ -44,26 +48,46 @@ def _corpus(dataset: Dataset, fingerprint: str) -> Corpus:
     return Corpus(fingerprint, (whole.seal() if held_out else fingerprint,), 1, held_out)
 
 
-def samples_of(names: Sequence[str]) -> dict[str, Samples]:
-    """For each name that is a file's. Two files that have a sample in common hold the same data."""
+def samples_of(names: Sequence[str], retyped: bool = False) -> dict[str, Samples]:
+    """For each name that is a file's. Two files that have a sample in common hold the same data.
+
+    With `retyped`, they are also those of its tokens in every other width.
+    """
     names = [name for name in dict.fromkeys(names) if name.startswith(SCHEME) or isfile(name)]
     files = find_anywhere(names) if names else []
     with ThreadPoolExecutor(REQUESTS) as pool:
-        return dict(zip(map(str, files), pool.map(_samples, files), strict=True))
+        found = pool.map(partial(_samples, retyped=retyped), files)
+        return dict(zip(map(str, files), found, strict=True))
 
 
-def _samples(path: File) -> Samples:
-    """A small file has samples of three lengths, so that a longer or shorter copy shares one."""
+def _samples(path: File, retyped: bool) -> Samples:
+    widths: Sequence[int] = ()
     try:
-        path, header, _ = open_tokens(path, "uint8").extent
+        array = open_tokens(path, "uint8")
+        path, header, _ = array.extent
+        # A file with no header doesn't say its type, and a wrong guess only matches nothing.
+        widths = _WIDTHS if array.dtype.itemsize == 1 else (array.dtype.itemsize,)
     except Refused:  # It is text.
         header = 0
     with opened(path) as file:
         size = size_of(file) - header
         file.seek(header)
-        start = file.read(min(size, _SAMPLE))
+        start = file.read(min(size, _SAMPLE * (max(_WIDTHS) if retyped else 1)))
         file.seek(header + size - len(start))
         end = file.read(len(start))
+    found = _hashes(start, end, size)
+    for old, new in product(widths if retyped else (), _WIDTHS):
+        if old == new or size % old:
+            continue
+        tokens = np.frombuffer(start + end, f"<u{old}").reshape(2, len(start) // old)
+        if int(tokens.max(initial=0)) < 256**new:
+            first, last = tokens.astype(f"<u{new}")
+            found += _hashes(first.tobytes(), last.tobytes(), size // old * new)
+    return found
+
+
+def _hashes(start: bytes, end: bytes, size: int) -> Samples:
+    """A small file has samples of three lengths, so that a longer or shorter copy shares one."""
     lengths = sorted({min(2 ** size.bit_length() // part, _SAMPLE) for part in (2, 4, 8)})
     parts = [part for length in lengths for part in (start[:length], end[len(end) - length :])]
     # One token over and over is padding, which any file may have.

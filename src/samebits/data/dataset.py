@@ -3,7 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +21,15 @@ if TYPE_CHECKING:
 Batch = dict[str, NDArray[Any]]
 Indices = NDArray[np.int64]
 _WINDOW = 2048
+
+
+class Targets(NamedTuple):
+    """A range of a file's tokens. A file of records has other tokens for each `field`."""
+
+    file: File
+    start: int
+    stop: int
+    field: str | None = None
 
 
 class Dataset(ABC):
@@ -53,6 +62,10 @@ class Dataset(ABC):
         """The file in which a row of tokens begins, and how many tokens come before it there."""
         return None
 
+    def targets(self, start: int, stop: int) -> list[Targets]:
+        """Where the tokens that these rows predict come from, if from files."""
+        return []
+
     @property
     def shares(self) -> "tuple[Share, ...]":
         """A mixture's sources and their weights. They have fingerprints once it is sealed."""
@@ -79,6 +92,9 @@ class Rows(Dataset):
 
     def position(self, row: int) -> tuple[str, int] | None:
         return self.whole.position(row + self._span.lo)
+
+    def targets(self, start: int, stop: int) -> list[Targets]:
+        return self.whole.targets(start + self._span.lo, stop + self._span.lo)
 
     def seal(self, memo: Memo | None = None) -> str:
         return fingerprint_of("rows", *self._span, self.whole.seal(memo))

@@ -88,16 +88,19 @@ def listed(patterns: Paths) -> list[str]:
     return [os.path.expanduser(pattern) for pattern in names]
 
 
+def identity(path: File) -> object:
+    """What is equal for all the names of a file. A Megatron pair is its tokens."""
+    if path.suffix == ".idx" and path.with_suffix(".bin").exists():
+        path = path.with_suffix(".bin")
+    if isinstance(path, Remote):
+        return path
+    with opened(path) as file:
+        status = os.fstat(file.fileno())
+    return status.st_dev, status.st_ino
+
+
 def require_apart(training: Iterable[File], held_out: Iterable[File]) -> None:
     """Refuses a file that is in both, under any of its names."""
-
-    def identity(path: File) -> object:
-        if isinstance(path, Remote):
-            return path
-        with opened(path) as file:
-            status = os.fstat(file.fileno())
-        return status.st_dev, status.st_ino
-
     kept = {identity(path): path for path in held_out}
     for path in training:
         if (same := kept.get(identity(path))) is not None:

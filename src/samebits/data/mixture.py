@@ -9,7 +9,7 @@ import numpy as np
 from samebits.config import NonNegative, Section, convert
 from samebits.data.arrays import Source, as_dataset
 from samebits.data.chunks import Memo, fingerprint_of, memo_for
-from samebits.data.dataset import Batch, Dataset, Indices
+from samebits.data.dataset import Batch, Dataset, Indices, Targets
 from samebits.data.shares import Share, Weights
 from samebits.errors import Refused
 
@@ -66,6 +66,10 @@ class Joined(Dataset):
     def position(self, row: int) -> tuple[str, int] | None:
         name, own = self.origin(row)
         return self.sources[name].position(own)
+
+    def targets(self, start: int, stop: int) -> list[Targets]:
+        """Those of all of its rows, since its sources may be interleaved."""
+        return [each for own in self.sources.values() for each in own.targets(0, len(own))]
 
     def _located(self, indices: Indices) -> tuple[Indices, Indices]:
         owners = np.searchsorted(self._starts, indices, "right") - 1

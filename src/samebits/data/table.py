@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from samebits.arithmetic.tree import Span
 from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
-from samebits.data.dataset import Dataset, Rows, split_off
+from samebits.data.dataset import Dataset, Rows, Targets, split_off
 from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.masks import find_masks
@@ -392,17 +392,23 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
         raise too_large
     parts, count, starts = [np.empty(0, np.uint8)], 0, []
     tokenizer = load_tokenizer(*data.named(data.tokenizer))
-    for piece in pieces(paths, tokenizer, data.field, apart=data.documents is True, new=new):
-        if piece.chat:
-            raise Refused(f"{name} holds chats. Run samebits prepare on it, for their loss mask.")
-        parts.append(piece.tokens)
-        if (count := count + len(piece.tokens)) > MAX_TEXT:
-            raise too_large
-        if piece.ends:
-            starts.append(count)
+    files = []
+    for path in paths:
+        before = count
+        for piece in pieces([path], tokenizer, data.field, apart=data.documents is True, new=new):
+            if piece.chat:
+                raise Refused(
+                    f"{path} holds chats. Run samebits prepare on it, for their loss mask."
+                )
+            parts.append(piece.tokens)
+            if (count := count + len(piece.tokens)) > MAX_TEXT:
+                raise too_large
+            if piece.ends:
+                starts.append(count)
+        files.append(Targets(path, 0, count - before, data.field or "text"))
     tokens, firsts = np.concatenate(parts), None
     if (end := end_token(data.documents, vocab)) is not None:
         firsts = np.append(False, tokens[:-1] == end)
     elif data.documents:
         firsts = np.isin(np.arange(count), starts)
-    return InMemoryTokens(tokens, name, seq=data.seq, vocab=vocab, firsts=firsts)
+    return InMemoryTokens(tokens, name, seq=data.seq, vocab=vocab, firsts=firsts, files=files)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from samebits.arithmetic import random
 from samebits.data.bucket import File
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
-from samebits.data.dataset import Batch, Dataset, Indices
+from samebits.data.dataset import Batch, Dataset, Indices, Targets
 from samebits.data.formats import (
     ArrayFile,
     Paths,
@@ -74,6 +74,7 @@ class Tokens(Dataset):
         self.paths = [array.extent.path for array in arrays]
         _check_not_masks(arrays, masked=mask is not None)
         self._tokens = _Stream(arrays, vocab, "token")
+        self._files = [Targets(array.extent.path, 0, math.prod(array.shape)) for array in arrays]
         self._mask = None
         if mask is not None:
             masks = find_masks(mask, self.paths)
@@ -106,6 +107,10 @@ class Tokens(Dataset):
     def position(self, row: int) -> tuple[str, int]:
         return self._tokens.position(row * self._stride)
 
+    def targets(self, start: int, stop: int) -> list[Targets]:
+        last = (stop - 1) * self._stride + self._seq
+        return _within(self._files, start * self._stride + 1, last + 1)
+
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
         if self._mask:
@@ -121,6 +126,7 @@ class InMemoryTokens(Dataset):
     """A stream of tokens in memory. `name` is what messages call it.
 
     `firsts` marks the tokens that begin a document, if attention is to stay within each.
+    `files` are those that the tokens were made of, in order.
     """
 
     def __init__(
@@ -131,7 +137,9 @@ class InMemoryTokens(Dataset):
         seq: int,
         vocab: int,
         firsts: NDArray[np.bool_] | None = None,
+        files: Sequence[Targets] = (),
     ) -> None:
+        self._files = files
         self.fields = token_fields(seq, firsts is not None)
         self._name, self._seq, self._firsts = name, seq, firsts
         self._rows = _count_rows(len(tokens), seq, seq, name)
@@ -148,6 +156,9 @@ class InMemoryTokens(Dataset):
 
     def position(self, row: int) -> tuple[str, int]:
         return self._name, row * self._seq
+
+    def targets(self, start: int, stop: int) -> list[Targets]:
+        return _within(self._files, start * self._seq + 1, stop * self._seq + 1)
 
     def seal(self, memo: Memo | None = None) -> str:
         arrays = [each for each in (self._tokens, self._firsts) if each is not None]
@@ -235,6 +246,17 @@ class _Stream:
         values = np.frombuffer(data, np.uint8 if array.dtype.kind == "b" else array.dtype)
         _check_range(values, self._limit, self._what, array.extent.path, offset // values.itemsize)
         return values
+
+
+def _within(files: Sequence[Targets], start: int, stop: int) -> list[Targets]:
+    """The parts of whole `files` that lie in this range of their tokens, end to end."""
+    found, before = [], 0
+    for file in files:
+        part = file._replace(start=max(start - before, 0), stop=min(stop - before, file.stop))
+        if part.start < part.stop:
+            found.append(part)
+        before += file.stop
+    return found
 
 
 def _check_range(values: NDArray[Any], limit: int, what: str, where: object, first: int) -> None:

@@ -17,6 +17,7 @@ from samebits import config, models, nn
 from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Train
+from samebits.data.apart import trained_held_out_rows
 from samebits.data.corpus import corpora_of
 from samebits.data.document_ends import document_ends
 from samebits.data.formats import require_apart
@@ -139,6 +140,7 @@ class Job:
         self.hold_out(held_out_sets or {})
         self.outdated = flaw or unread_boundaries(self.data, self._held_out().values())
         self.outdated = self.outdated or mispaired_masks([self.data, *self._held_out().values()])
+        self.outdated = self.outdated or trained_held_out_rows(self.data, self._held_out().values())
         self.outdated = flaw_of(self.weights) or self.outdated or too_many_terms(self.graph)
         if self.weights and (unused := self.weights.unused):
             kind = "given" if isinstance(self.weights, FromArrays) else "published"
@@ -271,7 +273,7 @@ class Job:
                 raise Refused(f"A held-out set's name must be {config.NAME_RULE}, not {name!r}.")
         self.held_out_sets = {name: datasets.as_dataset(sets[name]) for name in sorted(sets)}
         for name, dataset in self._held_out().items():
-            if isinstance(self.data, datasets.Tokens) and isinstance(dataset, datasets.Tokens):
+            if isinstance(dataset, datasets.Tokens):
                 require_apart(self.data.paths, dataset.paths)
             if dataset.fields != self.data.fields:
                 raise Refused(

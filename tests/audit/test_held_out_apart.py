@@ -1,0 +1,102 @@
+"""Held-out rows are never trained on, however the data was put together."""
+
+import struct
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused
+from samebits import job as jobs
+from samebits.audit import branch
+from samebits.data.table import named_sets, resolve
+
+pytestmark = pytest.mark.filterwarnings("ignore:The learning rate jumps")
+TINY = {"kind": "llama", "dim": 8, "layers": 1, "heads": 2, "ffn": 8, "vocab": 256}
+
+
+@pytest.fixture(autouse=True)
+def files(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for seed, name in enumerate("abc"):
+        values = np.random.default_rng(seed).integers(97, 123, 400, np.uint16)
+        np.save(f"{name}.npy", values)
+        (tmp_path / f"{name}.txt").write_bytes(values.astype("u1").tobytes())
+
+
+def tokens(files, **keys):
+    return samebits.Tokens(files, seq=8, vocab=256, **keys)
+
+
+def job(data, **keys):
+    model = samebits.models.from_table(TINY, ".")[0]
+    return samebits.Job(model, data, samebits.Train(8, 2), **keys)
+
+
+@pytest.mark.parametrize(("kind", "suffix"), [("tokens", "npy"), ("text", "txt")])
+@pytest.mark.parametrize(
+    ("lists", "apart"),
+    [
+        (["abb"], False),
+        (["bab"], False),
+        (["ba", "ac"], False),
+        (["aab"], True),
+        (["ab", "ac"], True),
+    ],
+)
+def test_rows_are_never_held_out_and_trained_on(tmp_path, kind, suffix, lists, apart):
+    tables = [f'kind = "{kind}", files = {[f"{x}.{suffix}" for x in own]}' for own in lists]
+    sources = ", ".join(f"sources.s{n} = {{{own}, weight = 1}}" for n, own in enumerate(tables))
+    model = ", ".join(f"{key} = {value!r}" for key, value in TINY.items())
+    (tmp_path / "job.toml").write_text(
+        f"model = {{{model}}}\ntrain = {{steps = 2, batch = 2}}\n"
+        f"data = {{seq = 8, held_out = 4, {sources if lists[1:] else tables[0]}}}\n"
+    )
+    if apart:
+        assert samebits.train_reference("job.toml", "run").step == 2
+        return
+    with pytest.raises(Refused, match=r"held-out rows of .* would be trained on"):
+        samebits.train_reference("job.toml", "run")
+    stored = jobs.load("job.toml")[0]
+    assert stored.resuming(stored.seal(), dict).spec == stored.seal()
+
+
+def test_a_held_out_file_is_found_in_any_training_data():
+    np.load("b.npy").astype("<i4").tofile("b.bin")
+    with open("b.idx", "wb") as file:
+        file.write(struct.pack("<9sQBQQiqqq", b"MMIDIDX\0\0", 1, 4, 1, 2, 400, 0, 0, 1))
+    mixture = samebits.Mixture(web=(tokens("[ab].npy"), 3), code=(tokens("c.npy"), 1))
+    for data in (mixture, samebits.hold_out(tokens("[bc].npy"), 1)[0]):
+        with pytest.raises(Refused, match="among the training files"):
+            job(data, held_out=tokens("b.npy"))
+    training = resolve({"files": "b.idx", "seq": 8}, Path())
+    with pytest.raises(Refused, match="among the training files"):
+        named_sets({"v": {"files": "b.bin"}}, training, Path(), 256)
+
+
+@pytest.mark.parametrize(
+    ("name", "dtype"),
+    [("x.npy", "uint16"), ("x.npy", "int64"), ("x.npy", "uint8"), ("x.bin", "uint32")],
+)
+def test_a_fork_knows_trained_tokens_in_any_type(name, dtype):
+    values = np.load("b.npy").astype(dtype)
+    np.save(name, values) if name == "x.npy" else values.tofile(name)
+    samebits.train_reference(job(tokens("[ab].npy")), "run", until=2)
+    again = tokens(name, dtype=dtype)
+    for new in (job(tokens("c.npy"), held_out=again), job(again)):
+        with pytest.raises(Refused, match=r"The run has trained on .*b\.npy"):
+            samebits.fork("run", new, "fork")
+    assert samebits.fork("run", job(tokens("c.npy")), "fork")[0].step == 2
+
+
+def test_an_old_forks_ancestors_are_read(monkeypatch):
+    first, second = job(tokens("a.npy")), job(tokens("b.npy"))
+    samebits.train_reference(first, "first", until=2)
+    with monkeypatch.context() as patch:  # as release 0.2.0 forked
+        patch.setattr(branch, "checked_sources", lambda *given: dict(given[3].sources))
+        patch.setattr(type(second.spec), "after", lambda spec, *_: spec)
+        samebits.fork("first", second, "second")
+    samebits.train_reference(second, "second", until=4)
+    with pytest.raises(Refused, match="--reshuffle"):
+        samebits.fork("second", first, "third")
