@@ -16,6 +16,7 @@ These were weighed on paper, and only the last of each pair was built. Nothing h
 | What does the entry hold? | The keys that were set, to be applied by each reader. | A whole spec. Only its place in the data is worked out, by the function that places a fork. |
 | Which spec does a checkpoint name? | Its step's. The checkpoint at an amendment belongs to two. | The run's first. No amendment changes what a checkpoint holds. |
 | What of an amendment that is still to come? | Merge the new one under it. The merged spec was never checked. | Refuse, unless it is withdrawn. |
+| How is a wrong rule of the fold mended? | Change the rule. Entries carry their state, so stored logs would read as damaged. | A new key, which every new entry has: `kept` on an amendment and `settles` on a rewind. Without it, the old rule holds. |
 
 The fold refuses a step that an amendment has changed from a generation that began without it. So no race between the
 command, the ranks and a new leader can commit a step under the wrong spec. It can only cost time.

@@ -235,3 +235,11 @@ def test_a_run_that_was_superseded_at_an_earlier_step_can_be_lengthened():
     samebits.amend("run", {"train.steps": 8})
     samebits.train_reference("job.toml", "run")
     assert bits("run") == forks()
+
+
+def test_settings_that_an_earlier_release_left_invalid_can_be_mended():
+    log = RunLog.open("run")
+    files = describe(log.store, log.spec_after(()), log.sources())
+    assert log.append(Amended(3, *files, 8, {"trace.first": 6, "trace.last": 4}))
+    samebits.amend("run", {"trace.first": 7})
+    assert samebits.train_reference(None, "run").reason == "finished"

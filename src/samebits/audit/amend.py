@@ -160,10 +160,13 @@ def _with_settings(stage: Stage, was: Table, tables: Table) -> Table:
     given = {f"{section}.{key}": table[key] for section, table in tables.items() for key in table}
     if TIMEOUT in given:
         raise Refused(f"Hosts use {TIMEOUT} before they meet. Start them all again to change it.")
-    before = with_given(_last_settings(stage.log.state), was)
+    last = _last_settings(stage.log.state)
     if given.keys() & {"trace.first", "trace.last"}:  # Each is valid only with the other.
-        given = {"trace.first": before.trace.first, "trace.last": None} | given
-    settings = with_given(before, given)
+        given = {
+            "trace.first": was.get("trace.first", last.trace.first),
+            "trace.last": None,
+        } | given
+    settings = with_given(last, was | given)
     layout = settings.layout
     if layout.tp and "layout.tp" in given:
         stage.spec.graph.check_degree(layout.tp)

@@ -14,7 +14,7 @@ from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.mixture import checked_weights, require_a_weight
-from samebits.data.recorded import addressed, sources_of
+from samebits.data.recorded import addressed, names_held_out_files, sources_of
 from samebits.data.table import files_of
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
@@ -125,7 +125,8 @@ def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
 def _seal(stage: Stage, data: datasets.Dataset, keys: Table) -> dict[str | None, datasets.Dataset]:
     """Reads every source whole that a key may have changed, and returns those. Writes nothing."""
     memo = StoreMemo(stage.log.store, read_only=True)
-    changed = {name for name, setting in map(addressed, keys) if setting != "weight"}
+    of_training = [key for key in keys if not names_held_out_files(key, keys[key])]
+    changed = {name for name, setting in map(addressed, of_training) if setting != "weight"}
     read_whole = {}
     for name, source in sources_of(data).items():
         if changed & {name, None}:
