@@ -74,8 +74,8 @@ had neither, and ended the job with retired checkpoints in the store. In the sim
 deletions held up, 8 folders stayed where 3 were kept. A leader that takes over a live generation now sweeps.
 This wasn't the check's failure, which had 16 more generations.
 
-Nothing sweeps a finished run, since a host with nothing to do writes nothing. So a host that wakes after the
-end can still leave its shards. That is from reading the code, and is in formats.md.
+A host that wakes after the end could still leave its shards, since nothing swept a finished run.
+[That is fixed too](bugs/nothing_sweeps_a_finished_run.md).
 
 ## Wrong guesses
 

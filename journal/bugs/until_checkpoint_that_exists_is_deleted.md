@@ -9,6 +9,9 @@
 **Fix:** A command that ends at its `--until` pins that step if nothing keeps it, in an entry that doesn't disturb a
 live job.
 
+The first fix left out a run's last step, which an amendment can make an ordinary one
+(`store/reference_until_does_not_keep_a_saved_step`).
+
 **Test:** `tests/store/test_restores.py`: `test_until_keeps_a_step_that_was_saved_already`.
 
 **Cost:** A `retired` entry has the new key `pinned`.

@@ -9,7 +9,7 @@ import pytest
 import samebits
 from samebits.cluster.events import Saved
 from samebits.errors import Damaged, Refused
-from samebits.store import RunLog, open_store
+from samebits.store import RunLog, open_store, write_shards
 from samebits.store.contents import CheckpointReader
 from tests.jobs import small_job
 from tests.store.writer import flip
@@ -231,6 +231,14 @@ def test_a_copy_with_a_linked_folder_harms_no_original(
     for each in first, second:
         train(each)
         assert is_finished(each, digests)
+
+
+def test_a_finished_run_is_cleared_of_what_came_too_late(job, train, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=None)
+    there = sorted(run.glob("checkpoints/*"))
+    shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+    write_shards(open_store(run), 7, 1, 0, [(0, [b"late"])])
+    assert train(run).reason == "finished" and sorted(run.glob("checkpoints/*")) == there
 
 
 def test_until_keeps_a_step_that_was_saved_already(prepare, train, run):

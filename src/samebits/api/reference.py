@@ -25,7 +25,7 @@ from samebits.job.amended import change_for, held_out_record
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
-from samebits.store.endings import pin
+from samebits.store.endings import pin, sweep_finished
 from samebits.store.folders import last_generation
 from samebits.store.held_out import with_held_out
 from samebits.store.lease import require_idle
@@ -80,6 +80,8 @@ def train_reference(
     reason = "finished" if reference.steps >= steps else "until"
     if until and reference.steps >= until:
         pin(place, until)
+    if reason == "finished":
+        sweep_finished(place)
     outcome = Outcome(
         reference.steps, reference.steps, "stopped" if reference.steps < last else reason
     )

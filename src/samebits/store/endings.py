@@ -2,13 +2,15 @@
 
 from contextlib import suppress
 
-from samebits.errors import Damaged, Unavailable
+from samebits.errors import Damaged, SamebitsError, Unavailable
 from samebits.spec import Spec
+from samebits.store.commit import collect_garbage
 from samebits.store.contents import CheckpointReader
 from samebits.store.entries import Checkpoint, Retired
 from samebits.store.files import Store
+from samebits.store.folders import list_folders
 from samebits.store.log import RunLog
-from samebits.store.retention import kept_for_good
+from samebits.store.retention import is_garbage, kept_for_good
 
 _ATTEMPTS = 100
 
@@ -29,6 +31,15 @@ def damage_at_the_end(store: Store, spec: Spec, until: int | None) -> dict[Check
     except Damaged as error:
         return {state.latest: " ".join(str(error).splitlines())}
     return {}
+
+
+def sweep_finished(store: Store) -> None:
+    """No generation will come to clear what a crash, or a host that woke too late, has left."""
+    with suppress(SamebitsError):  # Files left over cost only space.
+        store = store.with_patience(0)
+        state = RunLog(store).state
+        if any(is_garbage(state, *folder) for folder in list_folders(store)):
+            collect_garbage(store, state)
 
 
 def pin(store: Store, step: int) -> None:

@@ -27,7 +27,7 @@ from samebits.errors import Refused, Unavailable
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Store, open_store
-from samebits.store.endings import damage_at_the_end, pin
+from samebits.store.endings import damage_at_the_end, pin, sweep_finished
 from samebits.store.older_log import catch_up
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
@@ -139,6 +139,8 @@ def run_hosts(
         raise end
     if until and end.reason != "stopped":
         pin(copy.copy(store), until)
+    if end.reason == "finished":
+        sweep_finished(copy.copy(store))
     return end
 
 
