@@ -15,4 +15,7 @@ piece that another thread hadn't finished when its step ended used to count as g
 
 **Test:** `tests/training/spot_checks/test_integer_sums.py` plants a fault in each of the four.
 
-**Cost:** Not yet measured.
+**Cost:** The checks keep their budget, so a sweep is longer. Medians and ranges of three runs, alternated with 0.3.0's,
+on 32 idle AMD EPYC vCPUs: `benchmarks/small.toml` with integer sums and a batch of 16, on 4 hosts of 2 ranks, took 298
+ms a step (277 to 299) against 287 (286 to 301). Of 200 steps, 120 (119 to 123) were cleared at the end, against 138
+(138 to 142).

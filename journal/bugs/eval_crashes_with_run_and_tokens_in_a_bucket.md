@@ -12,4 +12,6 @@ Loading into shared memory would have spared the copy, but that gets no huge pag
 
 **Test:** `tests/inference/test_buckets.py`.
 
-**Cost:** Not yet measured.
+**Cost:** One more copy of the weights at each call that starts ranks. Medians and ranges of three runs, alternated with
+0.3.0's, on 32 idle AMD EPYC vCPUs: `generate` of one token from a Llama of 210M parameters in fp32, on four ranks, took
+1.31 s (1.05 to 1.32) against 1.07 (1.00 to 1.09).

@@ -21,4 +21,6 @@ rounding that follows the rows' sizes. The guide now says which measure it means
 **Test:** `tests/training/test_shared_parameters.py`, and the frozen run in `tests/frozen/use_offsets`.
 
 **Cost:** A new spec key, which earlier releases refuse. New runs with tied or shared weights have other bits than with
-0.3.0. Its time wasn't measured yet.
+0.3.0. Medians and ranges of three runs, alternated with 0.3.0's, on 32 idle AMD EPYC vCPUs: `benchmarks/small.toml`,
+tied, with integer sums and a batch of 16 on 8 ranks, took 252 ms a step (233 to 252) against 240 (231 to 246). That
+includes the new spot checks of integer sums.

@@ -15,4 +15,6 @@ then a rank's first row would be computed in another mode than its others.
 
 **Test:** `tests/training/test_inherited.py`, which sets the rounding mode, since that shows in any model.
 
-**Cost:** Not yet measured.
+**Cost:** A few calls for each row of a dataset class. Medians and ranges of three runs, alternated with 0.3.0's, on 32
+idle AMD EPYC vCPUs: a step of one linear layer on 1,024 such rows, which does little but read them, took 12.3 ms (12.2
+to 13.5) against 10.7 (9.7 to 12.9). That is under 2 µs a row.

@@ -26,6 +26,10 @@ def test_it_replays_from_a_checkpoint():
     assert samebits.replay(STORED, 5, job=job(), ranks=1).ok
 
 
+def test_such_a_step_can_be_inspected():
+    assert samebits.inspect(STORED, skipped()[-1], data=data(), ranks=1).loss is not None
+
+
 def test_an_old_skip_without_such_a_key_still_differs():
     first = replace(samebits.committed_steps(STORED)[skipped()[0] - 1], step=1)
     old = OldSkips(job(padding=0.0), {1: first})

@@ -17,7 +17,7 @@ from samebits import job as jobs
 from samebits.arithmetic import selftest
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
-from samebits.audit import replay
+from samebits.audit import old_skips, replay
 from samebits.audit.computers import Computers
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
@@ -239,13 +239,19 @@ def inspect(
         cores = ranks * (computers.wishes.threads or max(1, machine.core_count() // ranks))
         parts = Dissection(stored, before.weights, step, before.quanta)
         seen = Inspection(parts, loaded, min(cores, machine.core_count()), on_progress)
-        if record := logged.get(step):
+        if (record := logged.get(step)) and not _was_skipped_only_then(record, seen, stored):
             ours = StepRecord(step, seen.loss, seen.grad_norm, seen.tokens, 0.0, record.digest)
             compare_steps(record, ours)
             seen.logged = True
     except Mismatch as error:
         raise error.difference.error() from None
     return seen
+
+
+def _was_skipped_only_then(record: StepRecord, seen: Inspection, job: jobs.Job) -> bool:
+    """Then the log has no numbers to compare with. A replay checks the cause."""
+    is_finite = seen.loss is not None and seen.grad_norm is not None
+    return is_finite and old_skips.may_be_one(record, job.graph)
 
 
 def _cost(stretch: Stretch, ranks: int, machines: int) -> str:
