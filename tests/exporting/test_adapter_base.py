@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 import samebits
 from samebits import Job, LoRA, Optimizer, Refused, Train
@@ -45,6 +46,27 @@ def test_a_base_with_other_settings_is_not_named(tmp_path, keys, named):
     assert (base is not None, "rope_theta = 1000000.0" in notes) == (named, not named)
 
 
+def test_nor_is_one_whose_layers_were_changed(tmp_path):
+    model, weights = samebits.pretrained(STORED / "base")
+    model.blocks.append(model.blocks[0])
+    job = Job(model, TOKENS, Train(1, 2), weights=weights, lora=LoRA(rank=2))
+    samebits.train_reference(job, tmp_path / "run")
+    assert base_and_notes(tmp_path / "run", tmp_path / "out")[0] is None
+
+
+def test_an_adapter_with_the_tensors_of_release_0_2_0_is_not_called_damaged(tmp_path):
+    safetensors, out = needs.module("safetensors.numpy"), tmp_path / "out"
+    samebits.train_reference(job_of("base"), tmp_path / "run")
+    file = samebits.export(tmp_path / "run", out, adapter=True).files[0]
+    safetensors.save_file(safetensors.load_file(file) | {"layer.weight": np.ones(2)}, file)
+    keys = json.loads((out / "samebits.json").read_text())
+    del keys["edition"]
+    keys["files"][file.name] = blake3(file.read_bytes()).hexdigest()
+    (out / "samebits.json").write_text(json.dumps(keys))
+    checked = samebits.verify_export(out)
+    assert not checked.ok and not checked.problems and "Export it again" in checked.unchecked
+
+
 def test_a_new_layer_that_was_adapted_is_held_whole(tmp_path):
     torch, transformers, peft = map(needs.module, ("torch", "transformers", "peft"))
     sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
@@ -58,10 +80,15 @@ def test_a_new_layer_that_was_adapted_is_held_whole(tmp_path):
     job = Job(model, data, Train(3, 4), Optimizer(lr=0.02), weights=weights, lora=lora)
     samebits.train_reference(job, tmp_path / "run")
     assert base_and_notes(tmp_path / "run", tmp_path / "out")[0]
-    base = transformers.AutoModelForSequenceClassification.from_pretrained(tmp_path / "base")
-    theirs = peft.PeftModel.from_pretrained(base, tmp_path / "out")(torch.tensor(ids)).logits
-    ours = samebits.predict(tmp_path / "run", data, ranks=1)
-    np.testing.assert_allclose(ours, theirs.detach(), atol=1e-4)
+    # A run that goes on from that adapter has the layer from there, and must hold it too.
+    job = Job(model, data, Train(3, 4), Optimizer(lr=0.02), weights=tmp_path / "out", lora=lora)
+    samebits.train_reference(job, tmp_path / "second")
+    assert base_and_notes(tmp_path / "second", tmp_path / "again")[0]
+    for run, out in (("run", "out"), ("second", "again")):
+        base = transformers.AutoModelForSequenceClassification.from_pretrained(tmp_path / "base")
+        theirs = peft.PeftModel.from_pretrained(base, tmp_path / out)(torch.tensor(ids)).logits
+        ours = samebits.predict(tmp_path / run, data, ranks=1)
+        np.testing.assert_allclose(ours, theirs.detach(), atol=1e-4)
 
 
 def test_an_adapter_that_peft_would_ignore_is_refused(tmp_path):

@@ -1,6 +1,7 @@
 """A link in a model's folder reaches no private file, and a changed tokenizer isn't the run's."""
 
 import shutil
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -83,3 +84,25 @@ def test_a_tokenizer_that_has_changed_since_training_is_refused(tmp_path, data):
         with pytest.raises(Refused, match="has changed since the run began"):
             use()
     assert samebits.generate(run, "The type", max_tokens=2, tokenizer=kept, ranks=1) == before
+
+
+@pytest.mark.parametrize("had_one", [True, False])
+def test_a_chat_template_may_be_added_after_training_but_not_changed(tmp_path, had_one):
+    byte_level(tmp_path / "tokenizer")
+    template = tmp_path / "tokenizer/chat_template.jinja"
+    if had_one:
+        template.write_text("<{{ messages[0].content }}>")
+    run = trained(tmp_path, LLAMA, 'files = "tokens.npy"\ntokenizer = "tokenizer"')
+    template.write_text("[{{ messages[0].content }}]")
+    with pytest.raises(Refused, match="has changed") if had_one else nullcontext():
+        samebits.export(run, tmp_path / "out")
+
+
+def test_an_export_keeps_the_last_copy_of_a_tokenizer_that_is_gone(tmp_path):
+    byte_level(tmp_path / "tokenizer")
+    run = trained(tmp_path, LLAMA, 'files = "tokens.npy"\ntokenizer = "tokenizer"')
+    samebits.export(run, out := tmp_path / "out")
+    shutil.rmtree(tmp_path / "tokenizer")
+    with pytest.raises(Refused, match=f"--tokenizer {out}"):
+        samebits.export(run, out, overwrite=True)
+    assert out / "tokenizer.json" in samebits.export(run, out, overwrite=True, tokenizer=out).files

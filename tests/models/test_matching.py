@@ -167,7 +167,7 @@ def test_a_teacher_has_its_own_weights_and_the_export_holds_the_student(tmp_path
     assert np.array_equal(logits(tmp_path / "start"), logits(small))
     samebits.export(run, tmp_path / "out")
     out = read_arrays(tmp_path / "out")
-    assert np.array_equal(out[HEAD], samebits.state_dict(run)["student.head.weight"])
+    assert np.array_equal(out[HEAD], samebits.state_dict(run)[HEAD])
     assert samebits.verify_export(tmp_path / "out").ok
     assert samebits.replay(run, data=ROWS, ranks=1).ok
 
@@ -191,6 +191,42 @@ def test_an_export_takes_after_the_student_and_spares_the_teachers_folder(tmp_pa
     run = trained(tmp_path / "second", Detached(teacher, student), ROWS, weights=weights)
     with pytest.raises(Refused, match="holds the run's starting weights"):
         samebits.export(run, folder, overwrite=True)
+
+
+@pytest.mark.parametrize("kind", ["published", "arrays"])
+def test_the_next_stage_starts_from_the_part_that_trained(tmp_path, kind):
+    base = exported(tmp_path / "base", llama(tied=True))
+    (teacher, weights), student = samebits.pretrained(base), llama(tied=True)
+    if kind == "arrays":
+        teacher, weights = llama(tied=True), read_arrays(base)
+        weights[HEAD] = weights[EMBEDDING]
+    with warnings.catch_warnings(action="ignore"):
+        model = Distillation("teacher", student=student, teacher=teacher)
+        run = trained(tmp_path / "run", model, ROWS, weights=weights)
+        plain = trained(tmp_path / "plain", llama(tied=True), weights=run)
+    samebits.export(run, tmp_path / "out")
+    assert np.array_equal(logits(plain, 0), logits(tmp_path / "out"))
+    again = trained(tmp_path / "again", model, ROWS, weights=run)
+    losses = [samebits.evaluate(x, ROWS, step=at, ranks=1).loss for x, at in ((run, 2), (again, 0))]
+    assert losses[0] == losses[1]
+
+
+def test_a_part_with_more_tokens_may_come_from_the_same_folder(tmp_path):
+    class Policy(Distillation):
+        def forward(self, batch):
+            wanted = self.teacher.logits(batch["inputs"]).mean(-1)
+            return ((self.student.logits(batch["inputs"]).mean(-1) - wanted) ** 2).mean()
+
+    student, weights = samebits.pretrained(STORED / "base", vocab=12)
+    model = Policy("student", student=student, teacher=samebits.pretrained(STORED / "base")[0])
+    run = trained(tmp_path / "run", model, ROWS, weights=weights)
+    assert samebits.committed_steps(run)[0].loss < 1e-12  # The new logit is the others' mean.
+
+
+def test_an_export_spares_the_folder_that_a_script_began_from(tmp_path):
+    base = exported(tmp_path / "base", llama())
+    with pytest.raises(Refused, match="holds the run's starting weights"):
+        samebits.export(trained(tmp_path / "run", llama(), weights=base), base, overwrite=True)
 
 
 def test_a_run_that_lost_its_copy_of_the_weights_is_damaged_but_still_predicts(tmp_path):

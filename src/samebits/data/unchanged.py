@@ -9,7 +9,9 @@ from samebits.data import built, hub
 from samebits.data.table import tokenizer_of
 from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer, settings_beside
 from samebits.errors import Refused
-from samebits.userfiles import opened
+from samebits.userfiles import opened, read_text
+
+_TEMPLATES = "{} templates"  # the key of their hash, beside that of a tokenizer's path
 
 
 class TokenizerChanged(Refused):
@@ -21,7 +23,10 @@ def tokenizer_hashes(sources: Table) -> dict[str, str]:
     named = tokenizer_of(sources)
     with suppress(Refused):  # Training on token files doesn't need it.
         if named and not named.kept and (found := _hash(named)):
-            return {str(named.source): found}
+            hashes = {str(named.source): found}
+            if templates := _templates_hash(named):  # The token files may be chats.
+                hashes[_TEMPLATES.format(named.source)] = templates
+            return hashes
     return {}
 
 
@@ -32,12 +37,25 @@ def unchanged_tokenizer(sources: Table) -> TokenizerName | None:
     recorded = sources.get("tokenizer_hashes", {}).get(named.source)
     if named.kept:
         recorded = msgspec.json.decode(named.kept, type=built.Built).files
-    if recorded and _hash(named) not in (recorded, None):
+    templates = sources.get("tokenizer_hashes", {}).get(_TEMPLATES.format(named.source))
+    found = _hash(named) if recorded else None
+    if found and (found != recorded or (templates and templates != _templates_hash(named))):
         raise TokenizerChanged(
-            f"The tokenizer in {named.source} has changed since the run began. Restore it, or pass "
-            "--tokenizer with a folder whose tokens you know to be the run's."
+            f"The tokenizer in {named.source}, or its chat template, has changed since the run "
+            "began. Restore it, or pass --tokenizer with the folder to use."
         )
     return named
+
+
+def _templates_hash(named: TokenizerName) -> str | None:
+    """That of the chat templates beside a tokenizer on disk, if it has any."""
+    path = find_tokenizer(named.source)
+    patterns = (pattern for pattern in hub.TOKENIZER_FILES if pattern.endswith(".jinja"))
+    files = sorted(file for pattern in patterns for file in path.parent.glob(pattern))
+    settings = settings_beside(path).get("tokenizer_config.json", {})
+    if not files and not settings.get("chat_template"):
+        return None
+    return built.hash_of(b"", {"files": {file.name: read_text(file, 1) for file in files}})
 
 
 def _hash(named: TokenizerName) -> str | None:

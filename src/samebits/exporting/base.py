@@ -32,8 +32,8 @@ def base_keys(trained: Trained, notes: list[str]) -> Table:
     origin, unnamed = _origin(trained), {"base_model_name_or_path": None}
     if "weights" in origin or not (name := origin.get("pretrained")):
         return unnamed
-    if "other_architectures" in trained.sources and not trained.trained_architecture():
-        notes.append("The adapter names no base, since it is for several models together.")
+    if not trained.imported and not trained.trained_architecture():
+        notes.append(f"The adapter names no base, since the model is no longer that of {name}.")
         return unnamed
     commit = hub.pinned(name, origin.get("revision"), origin.get("commits", {}))
     if changed := _changed_settings(trained, origin, commit):
@@ -50,6 +50,7 @@ def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
     """The tensors that the base hasn't, such as a new head's. They may be frozen all the same."""
     origin = _origin(trained)
     found = {places[name].tensor for name in origin.get("fresh", ()) if name in places}
+    found.update(trained.sources.get("adapter_held", ()))
     deviation = trained.sources.get("transformers", {}).get("initializer_range", 0.02)
     for info in trained.graph.parameters:
         if info.name not in places or len(info.shape) != 2:

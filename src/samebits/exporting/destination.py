@@ -28,6 +28,17 @@ def require_free(out: Path, checkpoints: Sequence[Trained], overwrite: bool) -> 
             )
 
 
+def require_no_last_tokenizer(out: Path, trained: Trained) -> None:
+    """An export without its run's tokenizer must not remove what may be the last copy of that."""
+    named = tokenizer_of(trained.sources)
+    gone = named and Path(named.source).is_absolute() and not Path(named.source).exists()
+    if named and gone and (out / "tokenizer.json").exists():
+        raise Refused(
+            f"The run's tokenizer is no longer in {named.source}, and the export would remove the "
+            f"one in {out}. To keep that, pass --tokenizer {out}. Or export to another folder."
+        )
+
+
 def published_folder(model: Table) -> Path | None:
     """The folder of the `pretrained` model of a recorded `[model]` table, if it has one."""
     if not (name := model.get("pretrained")):

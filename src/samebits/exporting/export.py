@@ -15,7 +15,7 @@ from samebits.data.tokenizer import TokenizerName
 from samebits.errors import Refused
 from samebits.exporting.base import base_keys
 from samebits.exporting.contents import EDITION, ExportContents, contents_of
-from samebits.exporting.destination import published_folder, require_free
+from samebits.exporting.destination import published_folder, require_free, require_no_last_tokenizer
 from samebits.exporting.provenance import Provenance, Step
 from samebits.models import LanguageModel
 from samebits.models.gpt2 import GPT2
@@ -64,6 +64,8 @@ def export(
     notes: list[str] = []
     contents = contents_of(checkpoints, adapter, notes)
     contents, extras = _files_beside(contents, trained, adapter, dtype, tokenizer, notes)
+    if not adapter and "tokenizer.json" not in extras:
+        require_no_last_tokenizer(out, trained)
     weights = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS
     # transformers and PEFT take a folder without its config for no model at all.
     config = folder.ADAPTER_CONFIG if adapter else folder.CONFIG

@@ -129,6 +129,9 @@ def _hash_from(log: RunLog, spec: Spec, provenance: Provenance, file: Path) -> s
             )
     checkpoints = [Trained.from_run(log.store.url, each.step) for each in provenance.steps]
     contents = contents_of(checkpoints, provenance.adapter, [], provenance.edition)
+    first_adapter = provenance.adapter and provenance.edition == 1
+    if first_adapter and tensors.read_header(file)[1].keys() != contents.named.keys():
+        raise Refused("it has other tensors than an adapter has had since 0.3.0. Export it again.")
     if isinstance(contents.model, Llama):  # The tokenizer decides whether an export has these.
         held, zeros = tensors.read_header(file)[1], llama.zero_biases(contents.model.config)
         contents = contents.with_zeros(

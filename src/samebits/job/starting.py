@@ -11,6 +11,7 @@ from samebits.errors import Refused
 from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
 from samebits.models.hf.load import PublishedWeights
+from samebits.models.peft import FromAdapter
 from samebits.models.several import from_each_source
 from samebits.nn.mending import mended
 from samebits.trained_model.naming import starting_arrays
@@ -22,7 +23,8 @@ def as_weights(
     if given is None:
         return None
     if isinstance(given, str | PathLike):
-        given = starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))[0]
+        given, table = starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))
+        given.origin = given.origin | table
     elif not hasattr(given, "fitted"):
         raise Refused(
             "weights come from samebits.pretrained or from_torch, or are a dict of arrays or "
@@ -60,5 +62,6 @@ def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Table:
         "architecture": parts[0] if parts and models.to_table(model) is None else None,
         "other_architectures": parts[1:],
         "tied": msgspec.to_builtins(weights.tied) if isinstance(weights, FromArrays) else None,
+        "adapter_held": sorted(weights.held) if isinstance(weights, FromAdapter) else None,
     }
     return {key: value for key, value in keys.items() if value}

@@ -106,6 +106,7 @@ class FromArrays:
         self.new_tensors: set[str] = set()  # those that aren't as the base model has them
         self.tied: dict[str, list[SourceRows]] = {}  # a parameter's other places in the source
         self.flaw: str | None = None
+        self.absent: dict[str, str] = {}  # for made-up tensors, the flaw if the graph reads them
         self.ambiguity: str | None = None  # a flaw that doesn't concern the base of an adapter
         self.by_any_holder = False  # see own_places
 
@@ -189,6 +190,8 @@ class FromArrays:
             )
         if quantized := self._quantized & {part.tensor for part in fitted._places.values()}:
             fitted.flaw = self.flaw or QUANTIZED.format(f"{min(quantized)} has 8 bits")
+        if absent := self.absent.keys() & {part.tensor for part in fitted._places.values()}:
+            fitted.flaw = self.flaw or self.absent[min(absent)]
         totals: Counter[str] = Counter()
         for name, part in fitted._places.items():
             totals[part.tensor] += fitted._rows[name]

@@ -42,13 +42,15 @@ class FromAdapter(FromArrays):
             raise Refused(f"The adapter in {folder} names no base. Set model.pretrained.")
         if keys.get("pretrained", name) == name and revision:
             keys = {"revision": revision} | keys
-        base = table.from_table(keys if "pretrained" in keys else _named(name, keys), Path())[1]
-        assert isinstance(base, FromArrays | PublishedWeights)
-        arrays, self.base = base.arrays(), base.origin
         own = {
             name.removeprefix(PREFIX).replace(".base_layer.", "."): array.astype(np.float32)
             for name, array in read_arrays(folder / ADAPTER_WEIGHTS).items()
         }
+        if "pretrained" not in keys:
+            keys = _named(name, keys) | self._labels(own)
+        base = table.from_table(keys, Path())[1]
+        assert isinstance(base, FromArrays | PublishedWeights)
+        arrays, self.base = base.arrays(), base.origin
         self._factors = {
             name: (own.pop(down), own.pop(up))
             for name in arrays
@@ -62,9 +64,19 @@ class FromAdapter(FromArrays):
             )
         super().__init__(arrays | own)
         self.new_tensors = set(own) | (base.new_tensors if isinstance(base, FromArrays) else set())
+        self.held = set(own)  # the tensors that it has whole
+        if isinstance(base, FromArrays):
+            self.absent = {name: why for name, why in base.absent.items() if name not in own}
         self._copies = {name for name in own if self._is_copy(lora.layer_of(name))}
         self.flaw = link_outside(folder, [folder / ADAPTER_CONFIG, folder / ADAPTER_WEIGHTS])
         self.flaw = self.flaw or base.flaw
+
+    def _labels(self, own: Mapping[str, Floats]) -> Table:
+        """What makes a classifier of the base. Its last layer is the smallest one held whole."""
+        kind = (self._settings.get("auto_mapping") or {}).get("base_model_class", "")
+        classifies = self._settings.get("task_type") == "SEQ_CLS" or "SequenceClass" in kind
+        rows = [len(x) for name, x in own.items() if x.ndim == 2 and ".lora_" not in name]
+        return {"num_labels": min(rows)} if classifies and rows else {}
 
     def _is_copy(self, layer: str) -> bool:
         """Whether PEFT trained a copy of a layer, which is tied to no other."""

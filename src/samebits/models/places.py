@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from samebits import nn
 from samebits.graph.nodes import Data
-from samebits.models.architecture import built_in_part
+from samebits.models.architecture import built_in_part, built_in_parts
 from samebits.models.gpt2 import GPT2
 from samebits.models.hf import gpt2, llama
 from samebits.models.llama import Llama
@@ -67,6 +67,15 @@ def own_places(model: nn.Module, by_any_holder: bool = False) -> dict[str, list[
     return places
 
 
+def part_named_by_transformers(
+    model: nn.Module, given: Collection[str]
+) -> tuple[str, Llama | GPT2] | None:
+    """The first built-in part that the `given` tensors don't have under our names, if any."""
+    parts = list(built_in_parts(model))
+    unnamed = [part for part in parts if f"{part[0]}embed.weight" not in given]
+    return next(iter(unnamed or parts), None)
+
+
 def given_places(
     model: nn.Module, given: Collection[str], by_any_holder: bool
 ) -> dict[str, list[SourceRows]]:
@@ -74,7 +83,7 @@ def given_places(
     if not mended():
         return _by_one_naming(model, given)
     places = own_places(model, by_any_holder)
-    if found := built_in_part(model):
+    if found := part_named_by_transformers(model, given):
         prefix, plain = found
         as_built, own_names = own_places(plain), set(places)
         for name, theirs in published_places(prefix, plain).items():

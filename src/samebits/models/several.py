@@ -100,12 +100,12 @@ def _for_which(
     )
 
 
-def _files(origin: Table) -> tuple[str, str | None]:
-    """What is the same for models with the same weights, whatever their settings."""
+def _files(origin: Table) -> tuple[object, ...]:
+    """What is the same for models with the same weights, whatever their other settings."""
     name = origin["pretrained"]
     if commits := origin.get("commits"):
-        return name, hub.pinned(name, origin.get("revision"), commits)
-    return realpath(name), None
+        return name, hub.pinned(name, origin.get("revision"), commits), origin.get("vocab")
+    return realpath(name), None, origin.get("vocab")
 
 
 def _weights(origin: Table) -> PublishedWeights:

@@ -59,6 +59,9 @@ def source_places(trained: Trained) -> dict[str, SourceRows]:
         raise Damaged(trained.lost)
     by_inputs = trained.named_by_inputs if mended() else trained.by_inputs
     own = {name: SourceRows(name, name in by_inputs) for name in trained.base_parameters}
+    if mended() and _holds_several(trained):
+        found = trained.trained_architecture()
+        return own | published_places(*found) if found else own
     if not trained.starting:
         published = "pretrained" in trained.sources.get("model", {})
         found = trained.architecture() if published else None
@@ -71,6 +74,24 @@ def source_places(trained: Trained) -> dict[str, SourceRows]:
     # What a source with transformers' names lacked, such as an added layer, gets those names too.
     by_transformers = any(theirs.get(name) == place for name, place in renamed.items())
     return own | theirs if by_transformers else own | renamed
+
+
+def _embeddings(trained: Trained) -> list[str]:
+    return [name for name in trained.base_parameters if f".{name}".endswith(".embed.weight")]
+
+
+def _holds_several(trained: Trained) -> bool:
+    """Whether it has several Llamas or GPT-2s, of which one had transformers' names.
+
+    The one that trains then gets those, so that a next stage takes no teacher for it.
+    """
+    parts = _embeddings(trained)
+    if trained.imported or len(parts) < 2 or "architecture" not in trained.sources:
+        return False
+    given = trained.starting.index.places if trained.starting else {}
+    renamed = any(place.tensor != name for name, place in given.items() if name in parts)
+    origin = trained.sources.get("model", {})
+    return renamed or ("pretrained" in origin and "weights" not in origin)
 
 
 def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
@@ -122,6 +143,9 @@ def _tied(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, dict[
     for name in recorded.keys() & places.keys():
         for place in recorded[name]:
             tensors.setdefault(place.tensor, {})[name] = place
+    if HEAD in tensors and _holds_several(trained):  # It goes with the embedding of that name.
+        renamed = (name for name in _embeddings(trained) if places[name].tensor != name)
+        tensors[HEAD] = dict.fromkeys(renamed, SourceRows(HEAD))
     return tensors
 
 

@@ -82,6 +82,23 @@ def test_layers_that_the_config_lacks_are_refused_unless_the_user_drops_them(tmp
         _ = job_of(tmp_path).spec
 
 
+def test_no_setting_leaves_weights_random_in_silence(tmp_path):
+    gemma(tmp_path)
+    with pytest.raises(Refused, match=r"no lm_head\.weight, which is tied there"):
+        _ = job_of(tmp_path, tie_word_embeddings=False).spec
+    with pytest.warns(UserWarning, match=r"9 parameters are missing.*model\.layers\.2"):
+        assert job_of(tmp_path, num_hidden_layers=3).spec
+
+
+@pytest.mark.filterwarnings("ignore:.*not used")
+def test_a_missing_tensor_that_nothing_reads_is_no_flaw(tmp_path):
+    gemma(tmp_path)
+    rewrite(tmp_path, lambda tensors: {k: x for k, x in tensors.items() if "layers.1" not in k})
+    model, weights = samebits.pretrained(tmp_path)
+    model._module.config.num_hidden_layers = 1  # Its forward then leaves the second one out.
+    assert Job(model, TOKENS, Train(2, 2), weights=weights).spec
+
+
 def test_untied_weights_are_refused_for_a_tied_model(tmp_path):
     gemma(tmp_path / "tied")
     gemma(tmp_path / "untied", tie_word_embeddings=False)

@@ -6,6 +6,7 @@ import tempfile
 import warnings
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,8 @@ from samebits.models.hf.tensors import read_header
 from samebits.models.pytorch.model import Imported, from_torch
 from samebits.models.vocabulary import grown
 from samebits.text import first_few
+
+_ADVICE = "Check that its config.json belongs to them"
 
 
 def libraries(refusal: Refused) -> tuple[Any, Any]:
@@ -72,10 +75,11 @@ def load(
     weights.new_tensors = resized | set(report["missing_keys"])
     weights.ambiguity = adapter_beside(folder, origin)
     weights.flaw = link_outside(folder)
-    if not weights.flaw and (report["missing_keys"] or report["unexpected_keys"]):
+    if report["missing_keys"] or report["unexpected_keys"]:
         with torch.device("meta"):
             published = _published_model(transformers, module, as_published)
-        weights.flaw = _misfit(published, report, origin)
+        weights.absent = _absent(published, module, report, origin)
+        weights.flaw = weights.flaw or _left_over(published, report, origin)
     return model, weights
 
 
@@ -134,29 +138,57 @@ def _published_model(transformers: Any, module: Any, config: Any) -> Any:
     return (type(module) if module.can_generate() else type(module.base_model))(config)
 
 
-def _misfit(published: Any, report: Table, origin: Table) -> str | None:
-    """What the folder lacks of the `published` model, or has of a larger one."""
+def _bare(published: Any, names: Collection[str]) -> dict[str, str]:
+    """`names`, by what they are called in the model without a head."""
+    return {name.removeprefix(f"{published.base_model_prefix}."): name for name in names}
 
-    def bare(names: Collection[str]) -> dict[str, str]:
-        return {name.removeprefix(f"{published.base_model_prefix}."): name for name in names}
+
+def _absent(published: Any, module: Any, report: Table, origin: Table) -> dict[str, str]:
+    """The refusal for each tensor that the folder lacks of the `published` model.
+
+    Those that a user's settings add get a warning, but for a classifier's head and pooler.
+    """
+    needed = _bare(published, dict(published.named_parameters()))
+    every = _bare(published, dict(published.named_parameters(remove_duplicate=False)))
+    missing = _bare(published, report["missing_keys"] & dict(module.named_parameters()).keys())
+    absent, added = {}, []
+    for short, name in sorted(missing.items()):
+        lacks = f"The weights in {origin['pretrained']} have no {name}"
+        of_the_head = short == name or "pooler" in name.split(".")
+        if "num_labels" in origin and of_the_head and (short not in needed or short != name):
+            continue
+        if short in needed:
+            absent[name] = f"{lacks}. {_ADVICE}."
+        elif short in every:
+            absent[name] = f"{lacks}, which is tied there. Leave it tied, or save an untied copy."
+        else:
+            added.append(name)
+    if added:
+        warnings.warn(
+            f"{len(added)} parameters are missing from the weights, and start from their "
+            f"initializers: {first_few(added, 5)}",
+            stacklevel=4,
+        )
+    return absent
+
+
+def _left_over(published: Any, report: Table, origin: Table) -> str | None:
+    """Refuses the tensors of a larger model than the `published` one, and warns of others."""
 
     def unnumbered(name: str) -> str:
         return re.sub(r"\.\d+\.", ".", name)
 
-    advice = "Check that its config.json belongs to them"
-    needed, missing = bare(dict(published.named_parameters())), bare(report["missing_keys"])
-    # A model is often saved without its pooler, which only some tasks read.
-    if lacking := [name for name in missing.keys() & needed if not name.startswith("pooler.")]:
-        return f"The weights in {origin['pretrained']} have no {missing[min(lacking)]}. {advice}."
+    bare = partial(_bare, published)
     given = bare(set(report["unexpected_keys"]) - set(origin.get("ignore", ())))
     left = {name: given[name] for name in given.keys() - bare(published.state_dict())}
+    needed = bare(dict(published.named_parameters()))
     layers = {unnumbered(name).rpartition(".")[0] for name in needed}
     for name in sorted(left):
         layer, _, kind = unnumbered(name).rpartition(".")
         if layer in layers and kind in ("weight", "bias"):
             return (
                 f"The weights in {origin['pretrained']} have {left[name]}, which the model has no "
-                f'place for. {advice}, or drop it with model.ignore = ["{left[name]}"].'
+                f'place for. {_ADVICE}, or drop it with model.ignore = ["{left[name]}"].'
             )
     if left:  # such as the head of another task
         unused = first_few(sorted(left.values()), 5)
