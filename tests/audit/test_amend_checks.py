@@ -8,6 +8,7 @@ import pytest
 
 import samebits
 from samebits import Job, Refused, Train, nn
+from samebits.api import reference
 from samebits.store import Amended, Generation, RunLog
 from samebits.store.description import describe
 from tests import needs
@@ -243,3 +244,18 @@ def test_settings_that_an_earlier_release_left_invalid_can_be_mended():
     assert log.append(Amended(3, *files, 8, {"trace.first": 6, "trace.last": 4}))
     samebits.amend("run", {"trace.first": 7})
     assert samebits.train_reference(None, "run").reason == "finished"
+
+
+@pytest.mark.parametrize(("step", "redone"), [(None, []), (7, []), (6, [4, 5])])
+def test_the_reference_follows_an_amendment_while_it_trains(step, redone, monkeypatch):
+    monkeypatch.setattr(reference, "_LOG_SECONDS", 0)
+    change, seen = {"optimizer.lr": 0.01, "train.steps": 9}, []
+
+    def on_step(record):
+        seen.append(record.step)
+        if seen == [4, 5]:
+            samebits.amend("run", change, step=step)
+
+    assert samebits.train_reference("job.toml", "run", on_step=on_step).step == 9
+    assert seen == [*redone, *range(4, 10)]
+    assert bits("run") == forks((step - 1 if step else 6, change))

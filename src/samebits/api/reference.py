@@ -74,8 +74,11 @@ def train_reference(
         last = min(until or steps, steps)
         if reference.steps < last:
             with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
-                generation.train(last, stop, guard)
-        if stop.asked or reference.steps >= last:
+                try:
+                    generation.train(last, stop, guard)
+                except _Overtaken:
+                    continue
+        if stop.asked or (reference.steps >= last and not generation.amended):
             break
     reason = "finished" if reference.steps >= steps else "until"
     if until and reference.steps >= until:
@@ -91,6 +94,10 @@ def train_reference(
     if stop.signal:
         signal.raise_signal(stop.signal)
     return unless_stopped(outcome)
+
+
+class _Overtaken(Exception):
+    """An amendment has changed a step that was computed already, or about to be."""
 
 
 class _Stop:
@@ -126,6 +133,7 @@ class _Generation:
         self._settings = with_given(settings, state.settings)
         self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}
+        self.amended = False  # since it read the log
         self.reference, self._checkpoint = self._resume(job, plain)
         self._pending: list[StepRecord] = []
 
@@ -153,17 +161,19 @@ class _Generation:
                     logged_at = saved_at = time.monotonic()
                 elif now - logged_at >= _LOG_SECONDS:
                     committed, logged_at = self._commit(), now
+                    if self.amended:
+                        committed.append(self._save(record))
                 else:
                     continue
                 for event in committed:
                     tell(event)
-                if final:
+                if final or self.amended:
                     break
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
             self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
             raise
-        finished = reference.steps == self.steps
+        finished = reference.steps == self.steps and not self.amended
         self._append(store.Ended(self._number, "finished" if finished else "stopped"))
 
     def _begin(self, last: int, tell: OnEvent) -> Checkpoints:
@@ -229,9 +239,20 @@ class _Generation:
         return after(0), None
 
     def _append(self, entry: store.Entry) -> None:
-        if not self._log.append(entry):
-            url = self._log.store.url
-            raise Refused(f"Something else is writing to {url}. Use another --run.")
+        """It goes on past an amendment, unless that has changed what the entry says."""
+        log = self._log
+        while True:
+            head, amendments = log.head, log.state.amendments
+            if log.append(entry):
+                return
+            if not log.pass_harmless(head) or log.state.amendments == amendments:
+                raise Refused(f"Something else is writing to {log.store.url}. Use another --run.")
+            self.amended = True
+            late = isinstance(entry, store.Steps) and not log.state.may_commit(
+                entry.records[-1].step
+            )
+            if late or isinstance(entry, store.Generation):
+                raise _Overtaken
 
 
 def _require_trusted(state: store.RunState) -> None:
