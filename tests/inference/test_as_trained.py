@@ -73,6 +73,16 @@ def test_a_model_that_would_drop_the_documents_is_refused(file, tmp_path, use):
         getattr(samebits, use)(run, rows(file, 0), ranks=1)
 
 
+def test_one_that_trained_on_packed_rows_without_their_documents_runs_as_it_did(file, tmp_path):
+    class Unaware(Own):
+        def forward(self, batch):
+            return super().forward({name: batch[name] for name in ("inputs", "targets", "mask")})
+
+    run = trained(Unaware, rows(file, 0), tmp_path)
+    packed, plain = (samebits.predict(run, rows(file, end), ranks=1) for end in (0, False))
+    assert np.array_equal(packed, plain)
+
+
 def test_threads_that_ask_at_once_get_one_graph(run, monkeypatch):
     model, trace, both = samebits.load(run, threads=1), Trained.graph_for, threading.Barrier(2)
 

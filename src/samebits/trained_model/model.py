@@ -14,6 +14,7 @@ import msgspec
 from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
 from samebits.data import Memo
+from samebits.data.document_ends import recorded_ends
 from samebits.data.tokenizer import Tokenizer, TokenizerName, load_tokenizer
 from samebits.data.unchanged import unchanged_tokenizer
 from samebits.errors import Damaged, Refused
@@ -140,7 +141,8 @@ class Trained:
         train, needs = convert(train, Train), self.graph.fields
         fits = train == self.train and all(fields.get(name) == needs[name] for name in needs)
         unread = "documents" in fields and "documents" not in needs and "inputs" in needs
-        if fits and not unread:
+        # A model that trained on packed rows without reading their documents has no use for them.
+        if fits and (not unread or (self.table is None and recorded_ends(self.sources))):
             return self.graph
         if fits and self.table is None:
             raise Refused(
