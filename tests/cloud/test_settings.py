@@ -86,3 +86,11 @@ def test_a_folders_marker_is_no_file(minio, s3_url):  # noqa: F811
     for key in "tokens/", "tokens/a":
         client.put_object(Bucket=BUCKET, Key=f"{prefix}/{key}", Body=b"")
     assert open_store(s3_url).files("tokens") == ["a"]
+
+
+def test_a_failed_exchange_of_a_web_identity_shows_no_token():
+    exceptions, s3 = needs.module("obstore.exceptions"), needs.module("samebits.cloud.s3")
+    text = "Error performing POST https://sts/?WebIdentityToken=dummy-token&RoleArn=a in 1s"
+    with pytest.raises(OSError, match="RoleArn") as error, s3.translated("s3://runs/a"):
+        raise exceptions.GenericError(text)
+    assert "dummy-token" not in str(error.value)

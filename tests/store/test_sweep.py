@@ -9,6 +9,7 @@ import pytest
 
 import samebits
 from samebits.errors import Damaged, Refused
+from samebits.models.arrays import FromArrays
 from samebits.store import (
     Manifest,
     RunLog,
@@ -23,6 +24,8 @@ from samebits.store.description import write_by_hash
 from samebits.store.directory import Directory
 from samebits.store.log import survey
 from samebits.store.records import Flaw, entry_name
+from samebits.store.starting import keep_weights
+from tests.jobs import small_job
 from tests.store.writer import Writer, flip, load, record_of, spied
 
 
@@ -213,3 +216,20 @@ def test_a_save_that_could_not_delete_its_mark_is_still_known_as_committed(local
     assert len(refused) == 1
     cut_log(local, entries)
     assert steps_in(Writer(local, keep=9).save(4).store) == [1, 2, 3, 4]
+
+
+def test_saves_that_outlast_a_deleted_run_block_no_new_start(local):
+    writer = Writer(local).train(2)
+    for name in local.list(""):
+        local.delete(name)
+    writer.shards(1)
+    writer.manifest(2, writer.shards(2))
+    assert steps_in(Writer(open_store(local.url)).save(3).store) == [3]
+
+
+def test_a_piece_of_starting_weights_that_is_there_already_is_compared(local):
+    norm = next(info for info in small_job().graph.parameters if len(info.shape) == 1)
+    weights = FromArrays({norm.name: np.ones(norm.shape, np.float32)}).fitted([norm])
+    ((hash, _),) = weights.pieces()
+    local.create(f"weights/{hash}", [b"damaged"])
+    keep_weights(local, weights).check()

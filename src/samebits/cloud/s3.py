@@ -95,6 +95,7 @@ def translated(url: str) -> Iterator[None]:
         yield
     except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
         text = str(error).partition("\n\nDebug source")[0]
+        text = re.sub(r"WebIdentityToken=[^&\s)]+", "WebIdentityToken=...", text)  # It is a key.
         reason = re.search(r"<Message>(.*?)</Message>", text)
         problem = (reason[1] if reason else text).rstrip(". ")
         if "NoSuchBucket" in text:

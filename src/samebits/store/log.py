@@ -33,7 +33,7 @@ from samebits.store.entries import (
     logged_steps,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
-from samebits.store.folders import has_all_files, list_folders
+from samebits.store.folders import has_all_files, is_pending, list_folders
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries, take_back
 from samebits.store.links import claim_checkpoints
@@ -172,9 +172,12 @@ class RunLog:
         return False
 
     def _has_checkpoint_files(self) -> bool:
-        """Shards of generation 0 with no manifest are a failed fork's, and don't count."""
-        listed = ((f.generation, self.store.files(f.name)) for f in list_folders(self.store))
-        return any(MANIFEST in files or (generation and files) for generation, files in listed)
+        """A failed fork, or a job whose folder was deleted under it, leaves only failed saves."""
+        store = self.store
+        return any(
+            MANIFEST in store.files(folder.name) and not is_pending(store, folder.name)
+            for folder in list_folders(store)
+        )
 
     def spec(self) -> bytes:
         """The spec that the run began with, which names it."""
