@@ -2,10 +2,11 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
 import samebits
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Refused
 from samebits.store import RunLog, Steps
 from samebits.store.records import entry_name
 from tests.audit.runs import make_run, rewrite, with_step
@@ -106,3 +107,18 @@ def test_inspect_reaches_an_amendment_that_has_no_checkpoint_yet(tmp_path):
     samebits.rewind(run, 10)
     samebits.amend(run, ["train.skip=[11]"])
     assert samebits.inspect(run, 11, ranks=1).loss == loss
+
+
+def test_the_data_of_the_way_round_can_be_brought(tmp_path):
+    (tmp_path / "then").mkdir()
+    run = make_run(tmp_path / "then")
+    np.save(run.parent / "later.npy", np.arange(900, dtype=np.uint16) % 50)
+    samebits.amend(run, {"data.files": str(run.parent / "later.npy")})
+    samebits.train_reference(None, run, until=14)
+    now = run.parent.rename(tmp_path / "now")
+    both = {"ranks": 1, "overrides": {"data.files": str(now / "*.npy")}}
+    with pytest.raises(Refused, match="Leave it out"):
+        samebits.replay(now / "run", 13, **both)
+    damage(now / "run", 12)
+    assert recomputed(now / "run", 13, **both) == list(range(9, 15))
+    assert samebits.inspect(now / "run", 13, **both).logged

@@ -2,6 +2,7 @@
 
 import tempfile
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from samebits.audit.computers import OnStep
@@ -12,11 +13,20 @@ from samebits.cluster.events import Notice
 from samebits.errors import Damaged, Refused
 from samebits.graph.blocks import Block
 from samebits.job import Job
-from samebits.job.finding import stage_after
+from samebits.job.finding import Stage, stage_after
 from samebits.optim.optimizer import Floats
 from samebits.results.record import StepRecord
-from samebits.store import Manifest, RunLog, Shard, open_store, read_manifest, write_shards
+from samebits.store import (
+    Checkpoint,
+    Manifest,
+    RunLog,
+    Shard,
+    open_store,
+    read_manifest,
+    write_shards,
+)
 from samebits.store.commit import write_manifest
+from samebits.store.contents import CheckpointReader
 from samebits.store.reading import was_retired
 from samebits.training.local import OnBlock, Start
 
@@ -91,6 +101,25 @@ class Recomputer:
         elif (saved := stretch.digest_of(found.step)) not in (None, found.digest):
             detail = f"Its digest is {found.digest} here, and {saved} in the run's checkpoint."
             raise Mismatch("state", detail, found.step)
+
+
+def stages_on_the_way(stretch: Stretch) -> list[Stage]:
+    """The earlier ones that `recompute` will have to go through, for want of a whole checkpoint."""
+    stages: list[Stage] = []
+    with suppress(Refused):  # Its parent is gone, which `recompute` reports.
+        while stretch.floor and not any(_is_whole(stretch, each) for each in stretch.starts()):
+            stretch = stretch.before()
+            stages.insert(0, stage_after(stretch.log, stretch.amendments))
+    return stages
+
+
+def _is_whole(stretch: Stretch, checkpoint: Checkpoint) -> bool:
+    log = stretch.log
+    try:
+        CheckpointReader(log.store, log.spec_after(stretch.amendments), checkpoint).check()
+    except Damaged:
+        return False
+    return True
 
 
 def compare_steps(logged: StepRecord, found: StepRecord) -> None:

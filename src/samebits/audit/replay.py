@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 from os import PathLike
 from typing import Any
 
@@ -13,7 +14,7 @@ from samebits.audit.computers import Computers
 from samebits.audit.inputs import Inputs, Mismatch, compare_specs
 from samebits.audit.old_skips import was_followed
 from samebits.audit.receipts import Replay, spans
-from samebits.audit.recomputing import Recomputer
+from samebits.audit.recomputing import Recomputer, stages_on_the_way
 from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
 from samebits.audit.stretches import (
@@ -99,10 +100,20 @@ def replay(
             on_step(record)
         equal[record.step] = record
 
+    tell = on_event or _ignore
     difference = None
     try:
-        inputs = brought_inputs(log, stages, job, data, computers.overrides, on_event or _ignore)
-        recomputer = Recomputer(inputs, computers.compute, matched, on_event or _ignore)
+        bring = partial(
+            brought_inputs, log, job=job, data=data, overrides=computers.overrides, on_event=tell
+        )
+        try:
+            inputs = bring(stages)
+        except Refused:
+            # They may be for the way round a bad checkpoint. Only reading it whole can tell.
+            if not (earlier := stages_on_the_way(stretches[0])):
+                raise
+            inputs = bring([*earlier, *stages])
+        recomputer = Recomputer(inputs, computers.compute, matched, tell)
         for stretch in stretches:
             stretch.require_digest(stretch.last)
             recomputer.recompute(stretch)
