@@ -259,3 +259,17 @@ def test_the_reference_follows_an_amendment_while_it_trains(step, redone, monkey
     assert samebits.train_reference("job.toml", "run", on_step=on_step).step == 9
     assert seen == [*redone, *range(4, 10)]
     assert bits("run") == forks((step - 1 if step else 6, change))
+
+
+def test_a_batch_with_too_many_integer_terms_is_refused():
+    samebits.train_reference("job.toml", "sums", until=1, overrides={"train.gradients": "integer"})
+    with pytest.raises(Refused, match="Integer sums"):
+        samebits.amend("sums", {"train.batch": 20_000})
+
+
+@pytest.mark.parametrize(
+    ("own", "change"), [({}, {"layout.tp": 2}), ({"layout.micro_batch": 4}, {"train.batch": 1})]
+)
+def test_a_host_restarts_with_its_line_whatever_layout_was_amended(own, change):
+    samebits.amend("run", change)
+    assert samebits.train("job.toml", "run", ranks=3, threads=1, overrides=own).step == 8

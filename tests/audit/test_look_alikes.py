@@ -57,3 +57,16 @@ def test_a_run_resumes_though_its_memo_knows_only_a_look_alike():
     shutil.rmtree("run/hashes")
     shutil.copytree("other/hashes", "run/hashes")
     assert samebits.train_reference("job.toml", "run").reason == "finished"
+
+
+@pytest.mark.parametrize("step", [5, 7])
+def test_a_file_is_not_taken_for_the_only_look_alike_that_the_memo_knows(step, monkeypatch):
+    samebits.train_reference("job.toml", "parent", until=4)
+    samebits.fork("parent", "job.toml", "run")
+    for run in "parent", "run":
+        samebits.amend(run, CLEANED, step=step, reshuffle=True)
+        samebits.train_reference("job.toml", run)
+    assert bits("run") == bits("parent", 4)
+    monkeypatch.setattr(chunks.CheckedFiles, "_hash_all", None)  # No file is read whole again.
+    samebits.rewind("run", 4)
+    samebits.train_reference("job.toml", "run")

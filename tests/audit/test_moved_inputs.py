@@ -266,3 +266,15 @@ def test_the_rows_of_amended_steps_are_decoded_by_their_own_tokenizer():
     train(A, 3)
     samebits.amend("run", B | {"data.tokenizer": "bytes"})
     assert samebits.rows("run", 3)[0].text is None and samebits.rows("run", 4)[0].text
+
+
+@pytest.mark.parametrize("key", ["data.held_out", "held_out.web.files"])
+@pytest.mark.parametrize("run", ["run", "fork"])
+def test_a_restart_cannot_hold_out_a_copy_of_what_was_trained_on(run, key):
+    train(A, 3)
+    samebits.fork("run", "job.toml", "fork", overrides=B)
+    samebits.amend("run", B)
+    Path("old/a.npy").rename("copy.npy")
+    with pytest.raises(Refused, match=r"trained on .*a\.npy"):
+        train(B | {key: "copy.npy"}, run=run)
+    assert train(B | {key: "old/c.npy"}, run=run).reason == "finished"

@@ -129,7 +129,7 @@ def test_hosts_that_start_together_divide_the_hashing(
         assert set(pool.map(start, hosts)) == {corpus(tmp_path).seal()}
     # A host may claim one part just as another clears the claims away.
     assert TOKENS.nbytes <= sum(size for size, _ in fetched) < 1.2 * TOKENS.nbytes
-    assert len(store.list("hashes")) == 2  # by the objects' versions, and by their ends
+    assert len(store.list("hashes")) == 3  # by the objects' versions and ends, and their place
     assert hosts[0].read(np.array([70_000]))["inputs"][0, 0] == TOKENS[70_000 * 16]
 
 

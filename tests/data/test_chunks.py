@@ -14,7 +14,7 @@ MIDDLE = 150_050
 
 
 class Memo(dict):
-    recalls = True
+    recalls, by_place = True, False
 
     def put(self, key, value):
         return self.setdefault(key, value) is value

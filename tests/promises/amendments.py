@@ -41,6 +41,8 @@ def an_amendment_begins_where_it_should(history):
         for word in call["words"]
         if call["name"] == "amend" and "--step" in call["words"] and word.startswith("--reason=")
     }
+    calls = [call["words"] for call in history.of["call"] if "--withdraw" in call["words"]]
+    withdrawing = {word[9:] for words in calls for word in words if word.startswith("--reason=")}
     afters, step = [], 0
     for entry in history.entries:
         if entry["type"] in ("generation", "ended", "rewound"):  # A rewind moves none.
@@ -53,8 +55,8 @@ def an_amendment_begins_where_it_should(history):
             if after is not None and after < step:
                 yield f"entry {entry['index']} amends the committed step {after + 1}"
             first = step if after is None else after
-            afters = [each for each in afters if each is None or each <= first]
-            afters = [*afters[: entry["kept"]], after]
+            last = first - (entry["reason"] in withdrawing)
+            afters = [each for each in afters if (step if each is None else each) <= last] + [after]
     if afters != [after for after, _ in in_force(history)]:
         yield f"the run's amendments don't begin after the steps {afters}"
 

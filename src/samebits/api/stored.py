@@ -17,11 +17,10 @@ from samebits.data.table import held_out_files, held_out_rows, named_sets, with_
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
 from samebits.job.amended import HostJob
-from samebits.job.finding import DataFinder, OtherData, Stage, stages_of
+from samebits.job.finding import DataFinder, OtherData, Stage, memo_of, stages_of
 from samebits.spec import Place
 from samebits.store import RunLog
 from samebits.store.held_out import HeldOut, held_out_for
-from samebits.store.memo import StoreMemo
 from samebits.store.starting import stored_weights
 
 _OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
@@ -85,7 +84,7 @@ def from_the_run(
         )
     files = {key: value for key, value in keys.items() if names_held_out_files(key, value)}
     keys = {key: value for key, value in keys.items() if key not in files}
-    stages, memo = stages_of(log), StoreMemo(log.store)
+    stages, memo = stages_of(log), memo_of(log)
     stage, finder = _next_stage(stages), DataFinder(None, keys, memo)
     with _refusing_others():
         finder.require_used(stages)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits.api.stored import from_the_run, records_settings
-from samebits.audit.overlap import with_samples
+from samebits.audit.overlap import require_untrained, with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread, unless_stopped
 from samebits.config import Overrides, Settings
@@ -19,14 +19,13 @@ from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
-from samebits.job.finding import stages_of
+from samebits.job.finding import memo_of, stages_of
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store import RunLog, Store, open_store
-from samebits.store.memo import StoreMemo
 from samebits.store.once import check_once
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
@@ -226,12 +225,13 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         on_event(Notice(f"This host follows the amendments since its config. {changes}"))
     if isinstance(job, HostJob) and on_event and not records_settings(log):
         on_event(Notice(_NO_SETTINGS))
+    require_untrained(resumed, stages)
     return _with_kept_weights(store, for_the_run(resumed, stages))
 
 
 def _seal(job: Job, log: RunLog) -> None:
     """Large files are read whole, unless the run's memo takes them for the run's own."""
-    memo = StoreMemo(log.store)
+    memo = memo_of(log)
     if log.state.start is None:
         job.seal(afresh(memo))
         return

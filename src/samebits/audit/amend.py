@@ -19,6 +19,7 @@ from samebits.errors import Refused
 from samebits.job.batches import graph_for
 from samebits.job.definition import check_recipe
 from samebits.job.finding import Stage, stage_after
+from samebits.optim.quanta import too_many_terms
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
 from samebits.store.description import describe
@@ -204,7 +205,10 @@ def _with_recipe(stage: Stage, recipe: Table, after: int) -> Spec:
     if late := [step for step in train.skip if step <= after and step not in old.train.skip]:
         raise _too_late_to_skip(min(late), after, stage.log.state)
     check_recipe(new)
-    return replace(new, graph=graph_for(train, old, stage.sources))
+    graph = graph_for(train, old, stage.sources)
+    if train.batch > old.train.batch and (flaw := too_many_terms(graph)):
+        raise Refused(flaw)
+    return replace(new, graph=graph)
 
 
 def _require_steps(old: Spec, new: Spec, after: int, state: RunState) -> None:

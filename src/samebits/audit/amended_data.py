@@ -19,10 +19,9 @@ from samebits.data.table import files_of
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
-from samebits.job.finding import Stage
+from samebits.job.finding import Stage, memo_of
 from samebits.spec import Spec
 from samebits.store.held_out import HeldOut, held_out_for
-from samebits.store.memo import StoreMemo
 
 _HELD_OUT = ("held_out", "held_out_mask")
 
@@ -57,7 +56,7 @@ def with_data(
     recorded = checked_sources(old, with_ancestors(stage.log, sources), after, job, reshuffle)
     job.with_spec(new.after(old, after)).require_targets(after, evaluation)
     for name, source in read_whole.items():  # so that no host reads it whole again
-        source.seal(afresh(memo_for(StoreMemo(store), name)))
+        source.seal(afresh(memo_for(memo_of(stage.log), name)))
     return new, recorded | _held_out_as_recorded(sources, measured, table)
 
 
@@ -124,7 +123,7 @@ def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
 
 def _seal(stage: Stage, data: datasets.Dataset, keys: Table) -> dict[str | None, datasets.Dataset]:
     """Reads every source whole that a key may have changed, and returns those. Writes nothing."""
-    memo = StoreMemo(stage.log.store, read_only=True)
+    memo = memo_of(stage.log, read_only=True)
     of_training = [key for key in keys if not names_held_out_files(key, keys[key])]
     changed = {name for name, setting in map(addressed, of_training) if setting != "weight"}
     read_whole = {}

@@ -5,7 +5,7 @@ at its first row, which is right only if it is new. The same files with one more
 rows, are shuffled anew, and no order can then leave out just what was seen.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from os.path import isfile
 
 import msgspec
@@ -16,8 +16,10 @@ from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.batches import BATCHES
+from samebits.job.finding import Stage
 from samebits.spec import Spec
 from samebits.store import RunLog
+from samebits.store.held_out import HeldOut, held_out_for
 
 _KEY = "trained_before"  # in a fork's sources
 
@@ -64,6 +66,21 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
                     "pass --reshuffle."
                 )
     return recorded | {_KEY: msgspec.to_builtins(trained)}
+
+
+def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
+    """Refuses a restart whose new held-out files the run or its ancestors have trained on."""
+    log = stages[0].log
+    own = {job.held_out_fingerprint, *job.sources.get("held_out_sets", {}).values()} - {None}
+    known = [HeldOut.of(stage.sources) for stage in stages]
+    known.append(held_out_for(log.store, stages[0].sources, log.state.current))
+    if own <= {each for had in known for each in (had.fingerprint, *had.sets.values())}:
+        return
+    stage = stages[len(log.state.amendments_before(log.state.step))]
+    samples = samples_of(_read_held_out_files(job), retyped=True).values()
+    for corpus in _trained(stage.spec, with_ancestors(log, stage.sources), log.state.step):
+        if seen := _shared(corpus, (), samples):
+            raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
 
 
 def with_ancestors(log: RunLog, sources: Table) -> Table:
@@ -131,10 +148,14 @@ def _most_held_out(corpus: Corpus, earlier: Corpus) -> int:
 
 
 def _held_out_files(job: Job) -> list[str]:
+    return sorted({*_read_held_out_files(job), *_named_held_out_files(job.sources)})
+
+
+def _read_held_out_files(job: Job) -> list[str]:
     """But for the training files, whose last rows may be held out."""
     sets = [job.held_out, *job.held_out_sets.values()]
     read = {path for each in sets if each is not None for path in each.paths} - {*job.data.paths}
-    return sorted({*map(str, read), *_named_held_out_files(job.sources)})
+    return sorted(map(str, read))
 
 
 def _named_held_out_files(sources: Table) -> list[str]:

@@ -20,9 +20,8 @@ from samebits.audit.status import Run
 from samebits.data.tokenizer import Tokenizer, load_tokenizer
 from samebits.data.unchanged import unchanged_tokenizer
 from samebits.errors import Refused, SamebitsError
-from samebits.job.finding import stage_after, stages_of
+from samebits.job.finding import memo_of, stage_after, stages_of
 from samebits.store import RunLog
-from samebits.store.memo import StoreMemo
 from samebits.text import printable
 
 
@@ -60,7 +59,7 @@ def rows(
     state, last = log.state, last_step(log)
     step = max(state.step, state.first_step + 1) if step is None else step
     step = own_step(log, step, last)
-    memo = StoreMemo(log.store, read_only=True)
+    memo = memo_of(log, read_only=True)
     try:
         inputs = brought_inputs(log, stages_of(log), job, data, overrides, memo=memo)
         stored = inputs.job(stage_after(log, state.amendments_before(step)), from_start=False)

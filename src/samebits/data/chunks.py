@@ -131,6 +131,8 @@ class CheckedFiles:
             key = blake3(b"".join(pool.map(_sample, self.extents))).hexdigest(16)
         if memo.recalls:
             known = recall_all(memo, key, self._first_chunk[-1] * HASH)
+            if memo.by_place:
+                known = [each for each in known if memo.get(self._place_key(key, each))]
             if recalled := self._own_among(known):
                 self._recalled = True
                 return recalled
@@ -138,7 +140,13 @@ class CheckedFiles:
             self._hashes = self._hash_together(memo, inspect)
             self._recalled = False
         keep_another(memo, key, self._hashes)
+        memo.put(self._place_key(key, self._hashes), blake3(self._hashes).hexdigest().encode())
         return self._hashes
+
+    def _place_key(self, key: str, hashes: bytes) -> str:
+        """It has a value once the files at these paths have been found to have these hashes."""
+        paths = (extent.path for extent in self.extents)
+        return f"{key}.at-{fingerprint_of(*paths, blake3(hashes).hexdigest())[:32]}"
 
     def _own_among(self, known: list[bytes]) -> bytes | None:
         """Tells look-alikes, such as a corpus and a cleaned copy, by chunks where they differ."""

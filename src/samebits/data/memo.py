@@ -19,11 +19,15 @@ class Memo(Protocol):
 
     Files are looked up by their sizes and ends, which other files can have too. So what a memo
     `recalls` is only a guess, which counts if it gives a fingerprint that is expected. With one
-    that doesn't recall, files are read whole, and their hashes are kept.
+    that doesn't recall, files are read whole, and their hashes are kept. Where a wrong guess could
+    be an expected one too, it recalls only `by_place`: for files once read where they are.
     """
 
     @property
     def recalls(self) -> bool: ...
+
+    @property
+    def by_place(self) -> bool: ...
 
     def get(self, key: str) -> bytes | None: ...
 
@@ -39,6 +43,7 @@ class MemoView:
 
     def __init__(self, memo: Memo, name: str | None, recalls: bool) -> None:
         self._memo, self._name, self.recalls = memo, name, recalls
+        self.by_place = memo.by_place
 
     def get(self, key: str) -> bytes | None:
         return self._memo.get(self._key(key))

@@ -17,11 +17,10 @@ from samebits.data.table import files_of, held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.job.config_file import vocab_of
 from samebits.job.definition import Job
-from samebits.job.finding import DataFinder, Stage, stage_after
+from samebits.job.finding import DataFinder, Stage, memo_of, stage_after
 from samebits.spec import Spec
 from samebits.store import Amended, RunLog
 from samebits.store.held_out import HeldOut, held_out_in
-from samebits.store.memo import StoreMemo
 
 
 class Brought(Struct, frozen=True):
@@ -77,7 +76,7 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
     host = job if isinstance(job, HostJob) else HostJob(job)
     stage, training, held_out = stage_after(log, amendments), job.data, job.held_out
     if stage.spec.data != host.brought.training:
-        training = DataFinder(job.data, host.named, StoreMemo(log.store)).dataset(stage)
+        training = DataFinder(job.data, host.named, memo_of(log)).dataset(stage)
     recorded = HeldOut.of(stage.sources)
     if not host.owns_held_out and recorded.fingerprint != host.brought.held_out:
         held_out = _held_out(recorded, stage, training)

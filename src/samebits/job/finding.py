@@ -19,6 +19,7 @@ from samebits.job.config_file import vocab_of
 from samebits.spec import Spec
 from samebits.store import Amended, RunLog
 from samebits.store.description import specs_of
+from samebits.store.memo import StoreMemo
 
 Result = TypeVar("Result")
 
@@ -56,6 +57,13 @@ def stage_after(log: RunLog, amendments: Sequence[Amended]) -> Stage:
     return Stage(log, tuple(amendments), log.spec_after(amendments))
 
 
+def memo_of(log: RunLog, read_only: bool = False) -> Memo:
+    """The run's own. A source that an amendment replaced may look like the one in its place."""
+    sources = {pair for stage in stages_of(log) for pair in stage.fingerprints.items()}
+    replaced = len(sources) > len({name for _, name in sources})
+    return StoreMemo(log.store, read_only=read_only, by_place=replaced)
+
+
 class OtherData(Refused):
     """Files that could be read, and that are none of the run's data."""
 
@@ -79,7 +87,8 @@ class DataFinder:
         if not stage.spec.mixture:
             return found[None]
         mixture = Mixture(**{s.name: (found[s.name], s.weights) for s in stage.spec.mixture})
-        mixture.seal()
+        if mixture.seal() != stage.spec.data:
+            raise OtherData("Its files have changed while they were read.")
         return mixture
 
     def source(self, stage: Stage, fingerprint: str) -> Dataset:
@@ -113,6 +122,10 @@ class DataFinder:
         return with_files_listed(self._keys)
 
     def _search(self, stage: Stage, fingerprint: str) -> Dataset:
+        # What was brought may be in use, so its hashes stay as they are.
+        for name, dataset in sources_of(self._given).items() if self._given is not None else ():
+            if self._seal(dataset, name, self._memo) == fingerprint:
+                return dataset
         recorded = list(_recorded(stage, fingerprint))
         for memo in self._memos():
             for name, dataset in self._candidates(recorded, vocab_of(stage.spec)):
@@ -140,8 +153,6 @@ class DataFinder:
     def _candidates(
         self, recorded: Sequence[RecordedSource], vocab: int
     ) -> Iterator[tuple[str | None, Dataset]]:
-        if self._given is not None:
-            yield from sources_of(self._given).items()
         named = (each for source in recorded for each, _ in source.as_named(self._listed))
         for source in (*named, *recorded):
             if not isinstance(dataset := self._open(source, vocab), Refused):

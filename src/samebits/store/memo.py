@@ -10,7 +10,8 @@ class StoreMemo:
 
     recalls = True
 
-    def __init__(self, store: Store, *, read_only: bool = False) -> None:
+    def __init__(self, store: Store, *, read_only: bool = False, by_place: bool = False) -> None:
+        self.by_place = by_place
         self._store = store
         self._read_only = read_only
 

@@ -246,7 +246,9 @@ class Leader:
             state = self._log.state
             checkpoint = self._policy.checkpoint(state)
             context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
-            request = requests.ChooseLayout(partial(choose, self._setup, lineups, resizing))
+            # An amended layout holds for hosts that keep their line, as far as it fits them.
+            lenient = resizing or any(key.startswith("layout.") for key in state.settings)
+            request = requests.ChooseLayout(partial(choose, self._setup, lineups, lenient))
             self._log.ask(request, partial(self._start, pongs, resizing))
 
     def _lacks_checkpoint(self) -> bool:
