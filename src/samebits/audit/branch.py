@@ -15,6 +15,7 @@ from samebits import config
 from samebits import job as jobs
 from samebits.audit.history import step_record
 from samebits.audit.interject import interject
+from samebits.audit.origins import fault_under
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.audit.status import Run
 from samebits.cluster.protocol.terms import not_default
@@ -293,7 +294,8 @@ def _rewound(source: RunLog, step: int | None) -> Checkpoint | None:
         voided = [checkpoint for checkpoint in voided if checkpoint.digest == record.digest]
     # The user may delete a voided one.
     there = [each for each in voided if source.store.size(manifest_name(each)) is not None]
-    return there[-1] if there else None
+    sound = [each for each in there if not fault_under(source, when_kept(source, each)[0], each)]
+    return sound[-1] if sound else None
 
 
 def misfits(old: Spec, new: Spec) -> Iterator[str]:

@@ -6,8 +6,9 @@ from contextlib import contextmanager, suppress
 
 from msgspec import Struct
 
+from samebits.audit.origins import voided_origins
 from samebits.audit.status import Run
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
 from samebits.store import (
@@ -100,6 +101,10 @@ def check_run(
             on_checkpoint(step)
     last = found[-1].hash if isinstance(found[-1], Record) else ""
     notes = _notes(records, state)
+    try:
+        problems.extend(voided_origins(store.url, state))
+    except SamebitsError as error:  # A fork is whole without its parent.
+        notes += (f"Its parent was not checked for wrong results: {error}",)
     return Verification(tuple(problems), notes, last, found[-1].index + 1, state.step, tuple(sound))
 
 
