@@ -11,6 +11,9 @@ history.
 One that hears of a void after another has acted on it does nothing. Comparing only the computed values would have left
 a rewind's later steps on show.
 
+A first version took every step below the last one shown for a late one, and so lost those that another host still
+held when a newcomer wrote. Such a gap is now filled, and the later steps are put back.
+
 **Test:** `tests/api/test_tracking.py`.
 
 **Cost:** A writer keeps a hash of each dropped step.

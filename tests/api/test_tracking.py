@@ -136,6 +136,22 @@ def test_a_host_that_wakes_erases_nothing_that_was_trained_without_it(tmp_path, 
     assert curves(tmp_path)["speed/step_seconds"] == seconds
 
 
+@pytest.mark.parametrize("written", [4, 6, 8])
+def test_a_host_that_joins_may_write_before_the_earlier_steps_are_there(tmp_path, written):
+    first, joined, records = TensorBoard(tmp_path), TensorBoard(tmp_path), timed(range(1, 11), 1.0)
+    for host, some in (
+        (first, records[:2]),
+        (joined, records[6:8]),
+        (first, records[2:written]),
+        (joined, records[8:]),
+        (first, records[written:6]),
+    ):
+        for each in some:
+            host(each)
+        host.close()
+    assert [step for step, _ in curves(tmp_path)["train/loss"]] == list(range(1, 11))
+
+
 def test_a_host_that_hears_of_a_void_late_leaves_the_redone_steps(tmp_path):
     with TensorBoard(tmp_path) as late, TensorBoard(tmp_path) as other:
         for host in (late, other):

@@ -100,6 +100,7 @@ class TensorBoard:
                 else:
                     self._files.add(first.step, first.scalars())
                 self._pending.popleft()
+            self._files.put_back()
 
 
 class _EventFiles:
@@ -120,31 +121,40 @@ class _EventFiles:
         self._shown: dict[int, bytes] = {}  # summaries, in the order of their steps
         self._last, self._read = "", 0  # the last file, and how many of its bytes are whole events
         self._dropped: set[int] = set()  # hashes of the steps that were shown, and are no longer
-        self._behind = False  # whether another writer has gone back since this one's last step
-        self._next: int | None = None  # the step that would go on from this writer's last
+        self._own: tuple[int, bytes] | None = None  # this writer's last step, and its summary
+        self._lifted: dict[int, bytes] = {}  # later steps, taken away while a gap is filled
 
     def add(self, step: int, scalars: Scalars) -> None:
         """With no `scalars`, this only drops what is shown from `step` on."""
         whole, summary = self._catch_up(), self._encode(scalars).SerializeToString()
         # A step that is redone takes another time, so an equal one is another host's copy.
-        if self._shown.get(step) == summary:
-            self._behind = False
-        elif not self._is_late(step, summary):
+        if self._shown.get(step) != summary and not self._is_late(step, summary):
+            if scalars and self._own and step > self._own[0] and step not in self._shown:
+                if step < self._last_step():  # A host that joined has written before this one.
+                    self._lifted |= {at: each for at, each in self._shown.items() if at > step}
+            else:
+                self._lifted = {}
             self._add(step, scalars, whole)
-            self._catch_up()
-            self._behind = False
-        self._next = step + 1 if scalars else None
+        self._own = (step, summary) if scalars else None
+
+    def put_back(self) -> None:
+        """Shows again the steps after a gap that has been filled."""
+        for step in sorted(self._lifted):
+            whole = self._catch_up()
+            if step > self._last_step():
+                values = self._summary.FromString(self._lifted[step]).value
+                self._add(step, {each.tag: each.simple_value for each in values}, whole)
+        self._lifted = {}
 
     def _is_late(self, step: int, summary: bytes) -> bool:
         """Whether it is of a history that the job has left, as from a host that was paused.
 
         A writer whose own steps haven't gone back has no reason to replace another's.
         """
-        if not summary:
-            return self._behind and self._next is not None
-        if step == self._next and (self._behind or step <= self._last_step()):
-            return True
-        return hash((step, summary)) in self._dropped
+        if self._own is None or (summary and step != self._own[0] + 1):
+            return hash((step, summary)) in self._dropped
+        in_line = not self._shown or self._shown.get(self._own[0]) == self._own[1]
+        return not in_line or (bool(summary) and step in self._shown)
 
     def _add(self, step: int, scalars: Scalars, whole: bool) -> None:
         summary = self._encode(scalars)
@@ -226,7 +236,6 @@ class _EventFiles:
         if event.HasField("session_log") or event.HasField("summary"):
             while self._last_step() >= max(event.step, 0):
                 self._dropped.add(hash(self._shown.popitem()))
-                self._behind = True
         if event.HasField("summary"):
             self._shown[event.step] = event.summary.SerializeToString()
 
