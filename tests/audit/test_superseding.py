@@ -14,19 +14,21 @@ def line(tmp_path):
     return make_run(tmp_path), tmp_path / "job.toml", tmp_path / "fork"
 
 
+@pytest.mark.parametrize("until", [6, 10])
 @pytest.mark.parametrize("amended", [False, True])
-def test_a_step_never_selects_a_state_that_the_run_has_abandoned(line, amended):
+def test_a_step_never_selects_a_state_that_the_run_has_abandoned(line, amended, until):
     run, config, fork = line
+    digest = samebits.committed_steps(run)[7].digest
     samebits.rewind(run, 4)
     if amended:
         samebits.amend(run, ["train.skip=[5]"])
-    samebits.train_reference(config, run, until=10, overrides=["checkpoint.every=100"])
+    samebits.train_reference(config, run, until=until, overrides=["checkpoint.every=100"])
     if amended:
         with pytest.raises(Refused, match="no checkpoint of step 8"):
             samebits.fork(run, config, fork, step=8)
     else:
         samebits.fork(run, config, fork, step=8)
-        assert RunLog.open(fork).state.origin.digest == samebits.committed_steps(run)[7].digest
+        assert RunLog.open(fork).state.origin.digest == digest
 
 
 def test_a_supersede_that_was_cut_off_can_be_run_again(line, monkeypatch):

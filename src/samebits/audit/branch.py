@@ -290,12 +290,23 @@ def _rewound(source: RunLog, step: int | None) -> Checkpoint | None:
     voided = [checkpoint for checkpoint in voided if checkpoint in source.state.stored]
     if not voided or any(checkpoint.step == step for checkpoint in source.state.checkpoints):
         return None
-    if record := step_record(source, voided[-1].step):
-        voided = [checkpoint for checkpoint in voided if checkpoint.digest == record.digest]
+    voided = [checkpoint for checkpoint in voided if not _is_abandoned(source, checkpoint)]
     # The user may delete a voided one.
     there = [each for each in voided if source.store.size(manifest_name(each)) is not None]
     sound = [each for each in there if not fault_under(source, when_kept(source, each)[0], each)]
     return sound[-1] if sound else None
+
+
+def _is_abandoned(source: RunLog, voided: Checkpoint) -> bool:
+    """Whether the run now has other bits than those that led to it, as far as the run has got."""
+    if not (now := step_record(source, min(voided.step, source.state.step))):
+        return False
+    head, history = when_kept(source, voided)[0], []
+    for record in source.history():
+        history.append(record)
+        if record.hash == head:
+            break
+    return any(x.step == now.step and x.digest != now.digest for x in log.committed(history))
 
 
 def misfits(old: Spec, new: Spec) -> Iterator[str]:
