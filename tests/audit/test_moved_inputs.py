@@ -278,3 +278,28 @@ def test_a_restart_cannot_hold_out_a_copy_of_what_was_trained_on(run, key):
     with pytest.raises(Refused, match=r"trained on .*a\.npy"):
         train(B | {key: "copy.npy"}, run=run)
     assert train(B | {key: "old/c.npy"}, run=run).reason == "finished"
+
+
+@pytest.mark.parametrize("rate", [1e-3, 0.5])
+def test_a_config_is_checked_with_the_moved_files_of_several_amendments(rate):
+    amended(A, B, until=8)
+    Path("old").rename("new")
+    Path("a.toml").write_text(f'{CONFIG}data.files = "old/a.npy"\noptimizer.lr = {rate}')
+    line = "replay run --ranks 1 --config a.toml --data new/b.npy --data new/a.npy"
+    assert ("8 steps" if rate < 0.1 else "spec differs") in command(line, 0 if rate < 0.1 else 4)
+
+
+def test_a_mixture_that_is_brought_must_have_the_runs_weights():
+    def mixture(weight):
+        a, b = (samebits.Tokens(f"old/{name}.npy", seq=4, vocab=64) for name in "ab")
+        return samebits.Mixture(a=(a, weight), b=(b, 1))
+
+    train(MIXED | ADDED | {"data.held_out": 0}, 2)
+    samebits.amend("run", {"data.sources.a.weight": 3})
+    assert samebits.replay("run", data=mixture(1), plain=True).ok
+    assert samebits.replay("run", data=mixture(9), plain=True).difference.kind == "data"
+    with pytest.raises(Refused, match="other steps"):
+        samebits.replay("run", data=mixture(3), plain=True)
+    with pytest.raises(Refused, match="weights"):
+        samebits.stored_job("run", mixture(9))
+    assert samebits.train_reference(samebits.stored_job("run", mixture(3)), "run").step == 8

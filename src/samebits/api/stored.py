@@ -51,8 +51,8 @@ def stored_job(
             stage = _first_at_hand(stages, finder)
             data = finder.dataset(stage)
         else:
-            data, fingerprint = given, given.seal()
-            stage = next(each for each in stages if each.spec.data == fingerprint)
+            data = given
+            stage = next(each for each in stages if each.has(given))
         if weights is not None and not stored_weights(log.store, stage.spec.weights):
             require_fingerprint(weights, {stage.spec.weights}, memo)
         job = _job(stage, data, starting_weights(stage, weights, memo))

@@ -79,6 +79,14 @@ class Inputs:
         if self._model:
             self._weights = named_weights(stages, self._model, self._memo)
 
+    def keys_for(self, stage: Stage) -> config.Table:
+        """The keys that were set, with only the files that a stage reads."""
+        return {f"data.{key}": value for key, value in self._finder.keys_for(stage).items()}
+
+    def add(self, job: Job) -> None:
+        """The inputs of a job whose spec has been compared."""
+        self._finder.given, self._weights = job.data, job.weights
+
     def job(self, stage: Stage, from_start: bool) -> Job:
         """A job that computes the steps of a stage."""
         with _data_compared():

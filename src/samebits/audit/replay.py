@@ -25,6 +25,7 @@ from samebits.audit.stretches import (
 )
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
+from samebits.data.recorded import names_files
 from samebits.errors import Refused
 from samebits.job.amended import has_spec
 from samebits.job.finding import Stage, stage_after, stages_of
@@ -185,7 +186,7 @@ def brought_inputs(
         return inputs
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
-    given = jobs.resolve(job, overrides, log.sources)[0]
+    given, inputs = _job_and_files(log, stages, job, overrides, memo)
     others = [stage for stage in stages if not has_spec(given, stage)]
     if len(others) == len(stages):
         _refuse_job(given, log, stages)
@@ -194,7 +195,39 @@ def brought_inputs(
         if lines:
             since = f"From step {stage.first_step} on, your job against the run"
             on_event(Notice(f"{since}: {'; '.join(lines)}. The run's values are used."))
-    return Inputs(given.data, given.weights, memo=memo)
+    inputs.add(given)
+    return inputs
+
+
+def _job_and_files(
+    log: RunLog,
+    stages: Sequence[Stage],
+    job: jobs.Job | str | PathLike[str],
+    overrides: config.Overrides,
+    memo: datasets.Memo | None,
+) -> tuple[jobs.Job, Inputs]:
+    """The files that are named may be those of several stages. A config takes only its own."""
+    keys = config.dotted(config.override({}, overrides))
+    paths = [key for key in keys if key.startswith("data.") and names_files(key[len("data.") :])]
+    if not paths or isinstance(job, jobs.Job) or len({each.spec.data for each in stages}) == 1:
+        return jobs.resolve(job, keys, log.sources)[0], Inputs(memo=memo)
+    files = {key: keys.pop(key) for key in paths}
+    tokenizer = {key: keys[key] for key in keys if key == "data.tokenizer"}
+    inputs = Inputs(overrides=files | tokenizer, memo=memo)
+    inputs.require_used(stages)
+    tried: list[jobs.Job | Refused] = []
+    for stage in stages:
+        try:
+            given = jobs.resolve(job, keys | inputs.keys_for(stage), log.sources)[0]
+        except Refused as refusal:  # It may be the config of another stage.
+            tried.append(refusal)
+            continue
+        if has_spec(given, stage):
+            return given, inputs
+        tried.insert(0, given)
+    if isinstance(tried[0], Refused):
+        raise tried[0]
+    return tried[0], inputs
 
 
 def _refuse_job(given: jobs.Job, log: RunLog, stages: Sequence[Stage]) -> None:

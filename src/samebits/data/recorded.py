@@ -100,6 +100,10 @@ class RecordedSource(NamedTuple):
         guesses = [each for each in (*whole, *picked) if len(set(each)) == len(set(recorded))]
         return [list(each) for each in dict.fromkeys([*guesses, tuple(named)])]
 
+    def value_of(self, key: str) -> Any:
+        name, setting = addressed(key)
+        return (self.table if name is None else self.own)[setting]
+
     def _with(self, key: str, value: Any) -> "RecordedSource":
         name, setting = addressed(key)
         if name is None:
@@ -127,13 +131,18 @@ def with_files_listed(keys: Table) -> Table:
     return listed
 
 
+def names_files(key: str) -> bool:
+    """Whether a key of `[data]` has training files or their masks."""
+    return addressed(key)[1] in _PATHS
+
+
 def names_held_out_files(key: str, value: Any) -> bool:
     """Unlike a count of held-out rows, they are no part of the training data."""
     return key in ("held_out", "held_out_mask") and not isinstance(value, int)
 
 
 def named_by(key: str, value: Any) -> set[Named]:
-    return {(key, file) for file in value} if addressed(key)[1] in _PATHS else {(key, "")}
+    return {(key, file) for file in value} if names_files(key) else {(key, "")}
 
 
 def addressed(key: str) -> tuple[str | None, str]:

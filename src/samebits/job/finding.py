@@ -45,6 +45,11 @@ class Stage(NamedTuple):
         """The name of each source of its data, by its fingerprint."""
         return {share.data: share.name for share in self.spec.mixture} or {self.spec.data: None}
 
+    def has(self, data: Dataset) -> bool:
+        """Whether its data is this. A mixture's fingerprint doesn't show its weights."""
+        ours, theirs = ([s.weights for s in each] for each in (self.spec.mixture, data.shares))
+        return data.seal() == self.spec.data and ours == theirs
+
 
 def stages_of(log: RunLog, amendments: Sequence[Amended] | None = None) -> list[Stage]:
     """From the start, through these amendments or all that the run has."""
@@ -77,7 +82,7 @@ class DataFinder:
     def __init__(
         self, given: Dataset | None, keys: Table, memo: Memo | None, option: str = ""
     ) -> None:
-        self._given, self._keys, self._memo, self._option = given, keys, memo, option
+        self.given, self._keys, self._memo, self._option = given, keys, memo, option
         self._opened: dict[bytes, Dataset | Refused] = {}
         self._found: dict[str, Dataset] = {}
 
@@ -99,12 +104,14 @@ class DataFinder:
     def require_used(self, stages: Sequence[Stage]) -> None:
         """Refuses whatever was brought or named, unless it is data of one of these stages."""
         others = [each for log in {stage.log for stage in stages} for each in stages_of(log)]
-        if self._given is not None:
+        if self.given is not None:
             known = {stage.spec.data for stage in (*stages, *others)}
-            if (found := confirmed(self._given.seal, known, self._memo)) not in known:
+            if (found := confirmed(self.given.seal, known, self._memo)) not in known:
                 wanted = stages[-1].spec.data
                 raise OtherData(f"Its fingerprint is {found}, and the run's is {wanted}.")
-            if all(stage.spec.data != found for stage in stages):
+            if not any(stage.has(self.given) for stage in (*stages, *others)):
+                raise OtherData("The run never gave its sources those weights.")
+            if not any(stage.has(self.given) for stage in stages):
                 raise Refused("The data is the run's, but that of other steps than these.")
         named = {each for key, value in self._listed.items() for each in named_by(key, value)}
         if not (unused := self._unused(named, stages)):
@@ -117,13 +124,23 @@ class DataFinder:
             "Leave it out."
         )
 
+    def keys_for(self, stage: Stage) -> Table:
+        """Those that were set, with only the files that are data of this stage."""
+        keys: Table = {}
+        for _, fingerprint, source in _sources([stage]):
+            for each, used in source.as_named(self._listed):
+                if self._fingerprint(each, stage, self._memo) == fingerprint:
+                    keys = {key: each.value_of(key) for key, _ in used} | keys
+                    break
+        return keys
+
     @cached_property
     def _listed(self) -> Table:
         return with_files_listed(self._keys)
 
     def _search(self, stage: Stage, fingerprint: str) -> Dataset:
         # What was brought may be in use, so its hashes stay as they are.
-        for name, dataset in sources_of(self._given).items() if self._given is not None else ():
+        for name, dataset in sources_of(self.given).items() if self.given is not None else ():
             if self._seal(dataset, name, self._memo) == fingerprint:
                 return dataset
         recorded = list(_recorded(stage, fingerprint))
