@@ -57,6 +57,6 @@ back, and compute new steps that nothing checks.
 
 ## Limits
 
-Quarantine goes by name, and a name is new at each start. So an agent that a scheduler restarts in a loop
-costs a generation each time. Three hosts that have all saved, and then fail alike in three different
+A name is new at each start, so a restarted host is [known by its machine](bugs/restarted_bad_host_escapes_quarantine.md). One of several on a machine
+is not, and costs a generation each time. Three hosts that have all saved, and then fail alike in three different
 generations with no step between, end the job even if the rest are sound.

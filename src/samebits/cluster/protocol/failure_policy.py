@@ -87,7 +87,7 @@ class FailurePolicy:
 
     def __init__(self, context: Context, membership: Membership) -> None:
         self._context, self._membership = context, membership
-        self.quarantine = Quarantine(context)
+        self.quarantine = Quarantine(context, membership.first_name)
         self.damaged = dict(context.setup.damaged)
         # None from each new damage until they have been listed.
         self.spares: Spares | None = None if self.damaged else Spares()
@@ -142,6 +142,11 @@ class FailurePolicy:
         """These hosts were paused, cut off or out of touch. Returns as `leave_out` does."""
         again = [name for name in names if self.quarantine.strike(name, "absent", ABSENCES_ALLOWED)]
         return self.leave_out(again, reason)
+
+    def on_failed_join(self, name: str, reason: str) -> None:
+        """It ends with its error. If it is started again and fails again, the next try waits."""
+        if self.quarantine.strike(name, "could not join", allowed=1):
+            self.leave_out([name], reason)
 
     def patience(self, troubles: dict[str, m.Trouble]) -> float:
         """How long to wait for a second opinion, when only hosts that said so before say so."""

@@ -28,6 +28,8 @@ class Membership:
         self.absent: dict[str, str] = {}
         self.walled_off: set[str] = set()
         self._refused: set[str] = set()
+        self._first_names: dict[str, str] = {}
+        self._last_arrived: dict[str, str] = {}  # on each machine
         # How each host was lost, since the last generation was planned.
         self.losses: dict[str, str] = {}
         self.last_arrival = context.now
@@ -55,11 +57,24 @@ class Membership:
                 member.heard = now
             member.pong = pong
         elif pong.serial >= self._fresh:
+            self._note_restart(name, pong.host.hostname)
             self.members[name] = Member(pong, now, now)
             self.absent.pop(name, None)
             self.walled_off.discard(name)
             self._refused.discard(name)
             self.last_arrival = now
+
+    def first_name(self, name: str) -> str:
+        """What a host was called before it was started again, as far as this leader has seen."""
+        return self._first_names.get(name, name)
+
+    def _note_restart(self, name: str, hostname: str) -> None:
+        """Where a machine has several hosts, nothing says whose place a new one takes."""
+        alone = all(each.pong.host.hostname != hostname for each in self.members.values())
+        if hostname and alone and (last := self._last_arrived.get(hostname)):
+            self._first_names.setdefault(name, self.first_name(last))
+        self._first_names.setdefault(name, name)
+        self._last_arrived[hostname] = name
 
     def on_gone(self, address: str) -> None:
         names = [

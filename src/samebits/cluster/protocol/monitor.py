@@ -104,6 +104,7 @@ class GenerationMonitor:
             lasting = trouble.kind == "error" and trouble.failure.exit_code != Unavailable.exit_code
             if lasting and name in self._joiners - tracker.loaded:
                 cause = f"host {name} could not join: {trouble.failure.text}"
+                self._policy.on_failed_join(name, trouble.failure.text)
                 return Verdict(cause, dismissed={name: trouble.failure})
         if troubles:
             return self._policy.judge(tracker.plan, troubles, state)

@@ -1,7 +1,7 @@
 """The hosts that are left out of the job for a while, whatever they did wrong."""
 
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 from samebits.cluster.protocol.context import Context
@@ -22,14 +22,18 @@ class _Record:
 
 
 class Quarantine:
-    """Each term is twice as long as the host's last. The log passes them on to the next leader."""
+    """Each term is twice as long as the host's last. The log passes them on to the next leader.
 
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    Records go by a host's `first_name`, so that a restart doesn't clear them.
+    """
+
+    def __init__(self, context: Context, first_name: Callable[[str], str]) -> None:
+        self._context, self._first_name = context, first_name
         self._records: dict[str, _Record] = {}
 
     def __contains__(self, name: str) -> bool:
-        return name in self._records and self._context.now < self._records[name].until
+        record = self._records.get(self._first_name(name))
+        return record is not None and self._context.now < record.until
 
     def add(self, name: str, reason: str, cost: float = 0.0) -> float:
         """Leave a host out, and return for how long. `cost` is the time that its fault wastes."""
@@ -48,21 +52,22 @@ class Quarantine:
         record.forget_at = max(record.forget_at, self._context.now + MEMORY * self._context.timeout)
         return record.strikes[way] > allowed
 
-    def forgive(self, way: str, but: Container[str]) -> None:
+    def forgive(self, way: str, but: Collection[str]) -> None:
         """Start every other host's count of such faults again."""
+        spared = set(map(self._first_name, but))
         for name, record in self._records.items():
-            if name not in but:
+            if name not in spared:
                 record.strikes[way] = 0
 
     def acquit(self, names: Iterable[str]) -> None:
         """Take hosts back at once, because the fault was not theirs."""
         for name in names:
-            self._records.pop(name, None)
+            self._records.pop(self._first_name(name), None)
 
     def entries(self, names: Iterable[str]) -> tuple[Quarantined, ...]:
         """Those of these hosts that are in quarantine, the soonest to return first."""
         now = self._context.now
-        held = [(name, self._records[name]) for name in names if name in self]
+        held = [(name, self._records[self._first_name(name)]) for name in names if name in self]
         found = [Quarantined(n, r.reason, round(r.until - now, 3), r.terms) for n, r in held]
         return tuple(sorted(found, key=lambda entry: (entry.seconds, entry.name)))
 
@@ -79,4 +84,4 @@ class Quarantine:
     def _record(self, name: str) -> _Record:
         now = self._context.now
         self._records = {n: record for n, record in self._records.items() if now < record.forget_at}
-        return self._records.setdefault(name, _Record())
+        return self._records.setdefault(self._first_name(name), _Record())
