@@ -1,6 +1,7 @@
 """Nothing that ranks inherit from the caller, or share with each other, reaches a result."""
 
 import ctypes
+import mmap
 import os
 import platform
 import socket
@@ -15,7 +16,12 @@ import pytest
 
 import samebits
 from samebits import nn
+from samebits.config import LayoutWishes
 from samebits.data import as_dataset
+from samebits.errors import Diverged
+from samebits.layout.layout import HostShape
+from samebits.planning.choose import choose_layout
+from samebits.training.local import with_worker
 
 ROWS, WIDTH = 4096, 20
 TABLE = np.random.default_rng(0).normal(size=(ROWS, 5)).astype("<f4")
@@ -121,6 +127,32 @@ class RoundsUpward(Rows):
         return super().read(index)
 
 
+class Staged(Rows):
+    """Keeps its last row in memory that forks would share, and opens that after its first row."""
+
+    scratch = None
+
+    def __getstate__(self):
+        return {"scratch": None}
+
+    def read(self, index):
+        if index and self.scratch is None:
+            self.scratch, self.owner = mmap.mmap(-1, WIDTH), os.getpid()
+        assert not index or self.owner == os.getpid(), "another process writes here too"
+        return super().read(index)
+
+
+class Wrapped(Rows):
+    """It can be neither pickled nor unpickled, and its script has a connection of its own."""
+
+    def __init__(self, inner):
+        self.inner = inner
+        Wrapped.tracker = socket.socketpair()
+
+    def __getattr__(self, name):
+        return getattr(self.inner, name)
+
+
 @pytest.fixture
 def path(tmp_path):
     TABLE.tofile(tmp_path / "rows")
@@ -201,7 +233,16 @@ def forked(data, *arguments):
     return subprocess.run(line, env=environment, capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("data", ["FromFile(path)", "FromServer(int(port))"])
+@pytest.mark.parametrize(
+    "data",
+    [
+        "FromFile(path)",
+        "FromServer(int(port))",
+        "Staged(); data[1]",
+        "Wrapped(Rows())",
+        "Wrapped(ctypes.pointer(ctypes.c_int()))",
+    ],
+)
 def test_a_dataset_that_is_only_forked_gives_the_bits_of_one_rank(
     data, path, port, tmp_path, wanted
 ):
@@ -253,3 +294,24 @@ for _ in range(5):
     assert together.tobytes() == alone.tobytes()
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize("part", ["passes", "update"])
+def test_a_step_in_which_the_mode_changed_is_not_reported(part):
+    job = job_on(Rows())
+
+    def change_in_a_step(worker):
+        owner = worker.optimizer if part == "update" else worker.compute
+        real = getattr(owner, part)
+
+        def then_changed(*arguments):
+            result = real(*arguments)
+            ctypes.CDLL(None).fesetround(UPWARD)
+            return result
+
+        setattr(owner, part, then_changed)
+        worker.step(1)
+
+    layout = choose_layout(job.spec, [HostShape(1, 1, 1 << 32)], LayoutWishes())
+    with pytest.raises(Diverged, match="rounding mode"):
+        with_worker(job, layout, change_in_a_step)

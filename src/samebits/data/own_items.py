@@ -1,15 +1,16 @@
 """A user's dataset class, whose reads leave no trace in the process or in other ranks."""
 
+import errno
 import io
 import os
 import pickle
-import threading
+import sys
 from types import FunctionType, ModuleType
 from typing import Any, Protocol
 
 from samebits.arithmetic.float_mode import OwnMode
-from samebits.system import inherited
 
+_HOOKS = ("__getstate__", "__setstate__", "__reduce__", "__reduce_ex__")
 _MANY = 1000  # items, from which a container is taken to hold data
 _CONTAINERS = (list, tuple, dict, set, frozenset, str, bytes, bytearray)
 _ADVICE = (
@@ -29,8 +30,8 @@ class Indexable(Protocol):
 class OwnItems:
     """Calls `items` in a floating-point mode of its own.
 
-    A fork takes no connection and no thread along. If `items` may have any, each rank makes it
-    anew as unpickling would, around the same data.
+    A fork takes no connection and no thread along, and shares a scratch file. So if `items` says
+    how to pickle it, each rank makes it anew as unpickling would, around the same data.
     """
 
     def __init__(self, items: Indexable) -> None:
@@ -38,40 +39,40 @@ class OwnItems:
         self._own: Indexable | None = None  # a rank's copy
         self._mode = OwnMode()
         self._process = os.getpid()
-        self._has_connections: bool | None = None  # known after the first read, which may connect
         self.rows: int = self._mode.call(len, items)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
         self._process, self._own = os.getpid(), None
-        self._has_connections = inherited.has_connections() or threading.active_count() > 1
 
     def fingerprint(self) -> object:
         return self._mode.call(getattr, self._given, "fingerprint", None)
 
     def get(self, index: int) -> Any:
-        is_cut_off = self._has_connections and self._process != os.getpid()
-        if is_cut_off and self._own is None:
+        is_forked = self._process != os.getpid()
+        if is_forked and self._own is None:
             self._own = self._mode.call(_renewed, self._given)
         items = self._given if self._own is None else self._own
         try:
-            row = self._mode.call(items.__getitem__, index)
-        except Exception as error:
-            if is_cut_off:
+            return self._mode.call(items.__getitem__, index)
+        except OSError as error:
+            if is_forked and error.errno in (errno.EBADF, errno.ENOTSOCK):
                 error.add_note(_ADVICE)
             raise
-        if self._has_connections is None:
-            self._has_connections = inherited.has_connections()
-        return row
 
 
 def _renewed(items: Indexable) -> Indexable:
-    """A copy that shares all data and code with `items`, or `items` if it can't be pickled."""
+    """A copy that shares all data and code with `items`, if any part has its own way to pickle.
+
+    Otherwise, or if it can't be pickled, it is `items` itself.
+    """
     shared: list[object] = []
+    kinds: set[type] = set()
 
     class Writer(pickle.Pickler):
         def persistent_id(self, part: object) -> int | None:
             if part is items or not _is_data_or_code(part):
+                kinds.add(type(part))
                 return None
             shared.append(part)
             return len(shared) - 1
@@ -83,10 +84,17 @@ def _renewed(items: Indexable) -> Indexable:
     pickled = io.BytesIO()
     try:
         Writer(pickled).dump(items)
-    except (pickle.PicklingError, TypeError):
+        if not any(map(_pickles_itself, kinds)):
+            return items
+        copy: Indexable = Reader(io.BytesIO(pickled.getvalue())).load()
+    except Exception:  # Pickling runs the user's code, which may raise anything.
         return items
-    copy: Indexable = Reader(io.BytesIO(pickled.getvalue())).load()
     return copy
+
+
+def _pickles_itself(kind: type) -> bool:
+    own = [x for x in kind.__mro__ if x.__module__.partition(".")[0] not in sys.stdlib_module_names]
+    return any(hook in vars(each) for each in own for hook in _HOOKS)
 
 
 def _is_data_or_code(part: object) -> bool:

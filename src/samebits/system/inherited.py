@@ -48,11 +48,6 @@ def separate(offsets: dict[int, int | None]) -> None:
         os.close(own)
 
 
-def has_connections() -> bool:
-    """Whether this process has opened any itself. Those that it was started with don't count."""
-    return any(not (each.is_file or os.get_inheritable(each.number)) for each in _readable())
-
-
 def _opened_again(number: int, offset: int) -> int | None:
     try:
         own = os.open(f"/proc/self/fd/{number}", fcntl.fcntl(number, fcntl.F_GETFL) & _KEPT_FLAGS)

@@ -13,7 +13,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from samebits.arithmetic import kernels, selftest
+from samebits.arithmetic import float_mode, kernels, selftest
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
@@ -151,6 +151,7 @@ class Worker:
         self._checks.enter("update")
         with self._span("update"):
             partial_digest = self._update_and_all_gather(decision, buckets)
+        float_mode.require_standard()  # If it changed in this step, no part of that may count.
         self._checks.end(step, decision.applies, total.compute)
         self._step = step
         record = self._record(decision, total, time.perf_counter() - began)

@@ -99,6 +99,7 @@ class Replica:
         self._checks.enter("backward")
         with self._span("backward", step=step):
             loss, count = program.backward(accumulator)
+        float_mode.require_standard()  # With a delay, this thread is not the one that updates.
         worst = worst_rows.of_pass(leaves.lo * self._job.spec.graph.leaf_rows, *program.by_row())
         return PassResult(leaves, loss, count, metrics.of_pass(program.metrics()), worst)
 
