@@ -9,17 +9,17 @@ difference in versions for the upgrade, and a new release would have made that s
 |---|---|
 | these libraries | it gives that graph |
 | samebits 0.3.0, with this PyTorch and transformers | it gives that graph with this release's fixes turned off ([mending.py](../src/samebits/nn/mending.py)) |
-| other libraries | both graphs hold the same numbers and as many comparisons, and give the same results ([recapture.py](../src/samebits/job/recapture.py)) |
+| other libraries | both graphs hold the same numbers, tables and comparisons, and give the same results ([recapture.py](../src/samebits/job/recapture.py)) |
 
 - The old trace is made only for a run whose sources lack `mended`, and only once the new graph has turned out to differ. Otherwise adding a
   dropout to an LSTM would pass for the old release's loss of it.
 - The check against PyTorch was the first idea for the last row. It turns dropout off, starts from the very weights at which a KL term is 0, and
   refuses an unedited module whose old graph was wrong. Two of our own graphs can be compared with dropout on and disturbed weights.
-- An edit can still pass in the last row, if it adds no number and no comparison and changes nothing on the first rows.
+- An edit can still pass in the last row, if it changes no number, table or comparison, and nothing on the first 256 rows, or as many as a large model affords.
+- A fork of an unedited model keeps its parent's trace, so that adding a metric changes no digest. That release's trace can't show an edit that it
+  would have lost, such as a new dropout in an LSTM, so the fork warns.
 
 **Measured.** [tasks.py](experiments/idiom_sweep/tasks.py) imports 269 pairs of transformers' families and tasks. The 231 that matched PyTorch in
 0.3.0 still do, each with the same graph, with the fixes on and off. Of the 8 that ended in a traceback, 1 matches and 7 are refused.
 
-Of 381 [idioms](second-idiom-sweep.md) that 0.2.0 and this release both take, 319 have the same graph, 48 pass the comparison, and 14 are refused with the advice to use
-`stored_job`. In 10 of those the old graph computes something else. The other 4 are `binary_cross_entropy` and `relu6`, whose rules have other numbers or comparisons since 0.3.0.
-Of 18 small transformers models with a run of 0.2.0, all resume but T5, whose attention 0.3.0 changed.
+Unedited modules of 0.2.0 are refused, with the advice to use `stored_job`, where 0.3.0 changed their import: T5, `binary_cross_entropy` and `relu6` are among them.

@@ -17,5 +17,5 @@ Comparing the graphs alone would miss a counter that acts at step 100. Following
 | GPT-2 from transformers | its code names `__dict__` and `warnings`, which counts changes to its filters | a library's module is followed only to its generators |
 | a model whose settings are in a dict that another thread writes to | the dict is compared whole | a change must repeat in a third pass, and not happen during a pause |
 
-**Limits.** State in C, more than 8 references deep, or past a container's first 1,000 items isn't seen. Under the user's own profiler, only the modules'
+**Limits.** State in C, more than 10 references deep, or past a container's first 1,000 items isn't seen. Under the user's own profiler, only the modules'
 own methods and functions count as the code that ran.

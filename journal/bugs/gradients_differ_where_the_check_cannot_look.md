@@ -6,8 +6,8 @@
 
 **Cause:** The part became a parameter of its own, with no gradient.
 
-**Fix:** A layer is cut only if all of its parts have a gradient, or none. The script's other case, `hardsigmoid`
-exactly at its kink, takes another valid subgradient and is unchanged.
+**Fix:** A layer is cut only if all of its parts have a gradient, or none. The script's other case was a gate at the
+kink of `hardsigmoid`, which trained here and never in PyTorch. That and `hardswish` now have rules of their own.
 
 **Test:** `test_a_detached_part_of_a_fused_layer_stays_in_its_trained_weight` in `tests/models/pytorch/test_unseen.py`.
 

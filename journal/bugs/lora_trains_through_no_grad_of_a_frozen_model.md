@@ -6,9 +6,10 @@
 
 **Cause:** A trace records a `detach` only where something learns, and adapters come later.
 
-**Fix:** For LoRA, a model is traced with every parameter thawed. That also covers whatever else a trace decides by what
-learns.
+**Fix:** The model is traced again as if the weights that get an adapter trained, which also covers whatever else a
+trace decides by what learns. A capture follows what comes from frozen parameters. The first fix set `requires_grad`,
+and [the module could see that](lora_thaws_what_the_module_froze.md).
 
 **Test:** `tests/models/test_lora_tracing.py`.
 
-**Cost:** The check of a frozen import now compares every gradient, as it does for any other.
+**Cost:** A frozen model is traced once more.

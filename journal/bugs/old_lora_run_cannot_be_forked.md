@@ -6,7 +6,7 @@
 
 **Cause:** Only a resume tried the graph that the earlier release made of the job.
 
-**Fix:** A fork tries those graphs too, and takes the first that trains the parent's parameters.
+**Fix:** A fork tries those graphs too, and takes one that stores and trains the parameters as the parent does.
 
 **Test:** `test_its_script_forks_it_and_then_trains_the_fork` in `tests/frozen/test_mended_models.py`, for a run whose adapters
 a later fix changed.

@@ -29,6 +29,8 @@ def test_its_script_resumes_and_replays_it_though_a_new_run_differs(tmp_path, na
 
 def test_its_script_forks_it_and_then_trains_the_fork(tmp_path, name):
     parent = shutil.copytree(STORED / name, tmp_path / "run")
-    samebits.fork(parent, JOBS[name](), tmp_path / "fork")
+    with pytest.warns(UserWarning, match="as its parent's release did"):
+        samebits.fork(parent, JOBS[name](), tmp_path / "fork")
     samebits.train_reference(JOBS[name](), tmp_path / "fork")
-    assert samebits.committed_steps(tmp_path / "fork")[-1].step == 4
+    last = steps_of(tmp_path / "fork").splitlines()[-1]
+    assert last == (STORED / f"{name}.txt").read_text().splitlines()[-1]

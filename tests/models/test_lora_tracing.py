@@ -7,6 +7,7 @@ import samebits
 from samebits import Job, LoRA, Train, nn
 from samebits.data import Zipf
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.reference.trainer import Reference
 from tests import needs
 
 DATA = dict(zip("xy", np.random.default_rng(0).normal(size=(2, 8, 4)), strict=True))
@@ -14,6 +15,10 @@ DATA = dict(zip("xy", np.random.default_rng(0).normal(size=(2, 8, 4)), strict=Tr
 
 def trained(job):
     return [info.name for info in job.graph.parameters if info.trainable]
+
+
+def gradient_norm(job):
+    return Reference(job).step().grad_norm
 
 
 def llama_job():
@@ -54,7 +59,7 @@ def test_a_metric_that_reads_a_weight_leaves_its_adapter():
 def test_a_frozen_model_keeps_its_no_grad():
     target = needs.module("torch").no_grad()(lambda net, y: net(y))
     frozen = Own(target=target).requires_grad_(False)
-    assert job_of(frozen).graph == job_of(Own(target=target)).graph
+    assert gradient_norm(job_of(frozen)) == gradient_norm(job_of(Own(target=target)))
     assert not any(parameter.requires_grad for parameter in frozen.parameters())
 
 
@@ -72,12 +77,13 @@ def imported(trains=True):
                 target = y + later
             return torch.nn.functional.mse_loss(self.net(x), target)
 
+    torch.manual_seed(0)
     return Module().requires_grad_(trains)
 
 
 def test_a_frozen_import_keeps_its_no_grad():
     frozen, plain = (job_of(*samebits.from_torch(imported(trains))) for trains in (False, True))
-    assert frozen.graph == plain.graph
+    assert gradient_norm(frozen) == gradient_norm(plain)
 
 
 @pytest.mark.parametrize("mode", ["no_grad", "inference_mode"])
@@ -139,3 +145,27 @@ def test_a_pattern_matches_whole_parts_of_a_name(pattern, count):
     model, lora = Llama(LlamaConfig(8, 1, 2, 8, 11)), LoRA(train=(pattern,))
     job = Job(model, Zipf(seq=5, vocab=11), Train(1, 2), lora=lora)
     assert sum("norm" in name for name in trained(job)) == count
+
+
+def test_a_module_sees_its_frozen_parameters_as_frozen():
+    torch, module = needs.module("torch"), imported()
+    module.teacher = torch.nn.Linear(4, 4)
+    module.requires_grad_(False).net[1].requires_grad_(True)
+
+    def forward(x, y):
+        weights = module.teacher(x).sigmoid()
+        penalty = sum(p.square().sum() for p in module.parameters() if p.requires_grad)
+        return ((module.net(x) - y).square() * weights).sum() / weights.sum() + penalty
+
+    module.forward = forward
+    model, weights = samebits.from_torch(module)
+    job = Job(model, DATA, Train(1, 8), weights=weights, lora=LoRA(2, layers=("net.0",)))
+    wanted = forward(*(torch.tensor(x).float() for x in DATA.values())).item()
+    assert Reference(job).step().loss == pytest.approx(wanted, rel=1e-5)
+
+
+def test_a_frozen_teacher_gets_no_adapters_by_default():
+    model = Own(target=lambda net, y: model.teacher(y))
+    model.teacher = Own().net.requires_grad_(False)
+    found = trained(Job(model, DATA, Train(1, 4), lora=LoRA(2)))
+    assert found == ["net.0.lora_A.weight", "net.0.lora_B.weight"]

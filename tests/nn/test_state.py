@@ -17,6 +17,7 @@ import samebits
 from samebits import nn
 from samebits.errors import Refused
 from samebits.models.llama import Llama, LlamaConfig
+from tests import needs
 from tests.nn import harness
 
 BATCH = {"x": np.ones((4, 3), np.float32)}
@@ -214,3 +215,24 @@ def test_what_another_thread_counts_beside_a_models_settings_is_not_the_models()
     finally:
         done.set()
         thread.join()
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        itertools.cycle(range(50)),
+        itertools.chain(itertools.repeat(0, 50), itertools.repeat(1)),
+        map(abs, [0] * 50),
+    ],
+)
+def test_an_iterator_that_forward_advances_is_refused(values):
+    with pytest.raises(Refused, match="changes each time"):
+        harness.trace(Model(lambda model: next(values)), BATCH)
+
+
+def test_so_is_a_scheduler_of_pytorch():
+    torch = needs.module("torch")
+    schedule = torch.optim.lr_scheduler.StepLR(torch.optim.SGD([torch.zeros(1)]), 20)
+    schedule.optimizer.step()
+    with pytest.raises(Refused, match="changes each time"):
+        harness.trace(Model(lambda model: schedule.step() or schedule.get_last_lr()[0]), BATCH)

@@ -2,8 +2,7 @@
 
 import copy
 import warnings
-from collections.abc import Callable, Mapping
-from contextlib import AbstractContextManager
+from collections.abc import Container, Mapping
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -14,6 +13,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
 from samebits.models.pytorch.model import Imported
+from samebits.nn.tracing import trace_with_flaw
 from samebits.spec import Spec
 from samebits.trained_model.model import Trained
 
@@ -32,7 +32,7 @@ def with_batch(graph: Graph, batch: int) -> Graph:
 
 
 class OtherBatches:
-    """Traces a job's model at other sizes, in the context `as_traced`. No other process gets it."""
+    """Traces a job's model at other sizes, as `graph` was. No other process gets it."""
 
     def __init__(
         self,
@@ -40,10 +40,10 @@ class OtherBatches:
         fields: Mapping[str, Field],
         train: Train,
         graph: Graph,
-        as_traced: Callable[[], AbstractContextManager[object]],
+        thawed: Container[str],
     ) -> None:
         self._model = copy.copy(model) if isinstance(model, Imported) else model
-        self._fields, self._train, self._graph, self._as_traced = fields, train, graph, as_traced
+        self._fields, self._train, self._graph, self._thawed = fields, train, graph, thawed
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return type(None), ()
@@ -65,10 +65,11 @@ class OtherBatches:
     def _holds(self, rows: int, far: bool = False) -> bool:
         model, train = self._model, replace(self._train, batch=rows, ramp=())
         try:
-            with self._as_traced(), warnings.catch_warnings(action="ignore"):
+            with warnings.catch_warnings(action="ignore"):
                 if isinstance(model, Imported):
                     (model := copy.copy(model)).read(rows)
-                if nn.trace(model, self._fields, train) != with_batch(self._graph, rows):
+                graph, flaw = trace_with_flaw(model, self._fields, train, self._thawed)
+                if flaw or graph != with_batch(self._graph, rows):
                     return False
             if far and isinstance(model, Imported):
                 with model.eager.as_captured():

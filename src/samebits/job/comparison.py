@@ -31,9 +31,10 @@ _VECTORS = 4
 _MOST_ROWS, _MOST_FLOPS = 16, 2.5e11
 
 
-def most_rows(graph: Graph) -> int:
-    """How many rows a comparison can afford. It is at least one."""
-    return min(graph.batch, _MOST_ROWS, int(_MOST_FLOPS / (graph.flops + 1)) or 1)
+def most_rows(graph: Graph, wanted: int | None = None) -> int:
+    """How many rows a comparison can afford, by default of one batch. It is at least one."""
+    wanted = wanted or min(graph.batch, _MOST_ROWS)
+    return min(wanted, int(_MOST_FLOPS / (graph.flops + 1)) or 1)
 
 
 def rows_with_a_target(

@@ -2,9 +2,10 @@
 
 import copy
 import warnings
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from fnmatch import fnmatchcase
 from functools import partial
+from itertools import chain
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -33,7 +34,7 @@ from samebits.job.comparison import ROWS_SEARCHED, most_rows, rows_with_a_target
 from samebits.job.earlier import Earlier
 from samebits.job.starting import as_weights, flaw_of, moved_branch, parts_and_ties
 from samebits.models.arrays import FromArrays, kept_in_the_run
-from samebits.models.lora import chosen, thawed, with_adapters
+from samebits.models.lora import chosen, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.places import source_places
 from samebits.models.pytorch.model import Imported
@@ -47,6 +48,10 @@ from samebits.text import first_few
 
 _SOURCES_EDITION = 2  # Sources without it are those of release 0.1.0, and are read by its rules.
 _MENDED = "mended"  # in the sources of a run whose graph has the fixes of nn/mending.py
+_FORKED_UNMENDED = (
+    "The fork traces this model as its parent's release did, without the fixes that the changelog "
+    'lists. To get those, start a new run from the parent\'s weights: weights = "RUN".'
+)
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
 Recorded = Callable[[], config.Table]
@@ -101,14 +106,13 @@ class Job:
         again = partial(
             Job, data=self.data, train=train, optimizer=optimizer, weights=given, lora=lora
         )
-        as_traced = partial(thawed, () if lora is None else list(_parameters_of(model)))
-        with as_traced() as frozen:
-            captured = {}
-            if isinstance(model, Imported):
-                captured = model.prepare(self.data.fields, train.batch, train.precision, weights)
-            graph, flaw = trace_with_flaw(model, self.data.fields, train)
-        self._earlier = Earlier(again, model, frozen)
-        self.other_batches = OtherBatches(model, self.data.fields, train, graph, as_traced)
+        captured, fields = {}, self.data.fields
+        if isinstance(model, Imported):
+            adapted = lora is not None
+            captured = model.prepare(fields, train.batch, train.precision, weights, adapted)
+        graph, flaw = trace_with_flaw(model, fields, train)
+        self._earlier = Earlier(again, model)
+        self.other_batches = OtherBatches(model, fields, train, graph, thawed=())
         weights = weights and weights.meant_for(model)
         sources = sources or ({"model": weights.origin} if weights else {})
         self.sources: dict[str, Any] = sources | captured | {"edition": _SOURCES_EDITION}
@@ -129,7 +133,7 @@ class Job:
         self._sealed = False
         self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
-            self._adapt(model, config.convert(lora, models.LoRA, "lora"), frozen)
+            self._adapt(model, config.convert(lora, models.LoRA, "lora"))
         if "model" in self.sources:
             self.sources["model"] = led_by_the_trained(self.sources["model"], model, self.graph)
         if isinstance(self.weights, FromAdapter):
@@ -150,20 +154,21 @@ class Job:
                 stacklevel=2,
             )
 
-    def _adapt(self, model: nn.Module, lora: models.LoRA, frozen: Collection[str]) -> None:
+    def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
         names = {name: part.tensor for name, part in source_places(model).items()}
         weights, plain = self.weights, self.graph
-
-        def is_frozen(name: str) -> bool:
-            return name in frozen or names.get(name) in frozen
-
-        def layers_with(is_new: Callable[[str], bool]) -> tuple[list[str], list[str]]:
-            return chosen(plain, lora, names, lambda n: is_new(n) and not is_frozen(n))
-
-        absent = layers_with(lambda n: weights is not None and n not in weights)
+        absent = chosen(plain, lora, names, lambda n: weights is not None and n not in weights)
         # A layer that lora.layers names learns its new values through its adapter.
         named = absent[0] if lora.layers else ()
-        layers = layers_with(lambda n: bool(weights and weights.lacks(n)) and n not in named)
+        layers = chosen(
+            plain, lora, names, lambda n: bool(weights and weights.lacks(n)) and n not in named
+        )
+        # A trace leaves out what only a gradient needs, such as a no_grad, where nothing learns.
+        frozen = {info.name for info in plain.parameters if not info.trainable}
+        if mended() and (thawed := frozen.intersection(chain(*layers))):
+            fields, train = self.data.fields, self._spec.train
+            plain = trace_with_flaw(model, fields, train, thawed).graph
+            self.other_batches = OtherBatches(model, fields, train, plain, thawed)
         if layers != absent:
             self._frozen_graph = with_adapters(plain, lora, *absent)
         graph = with_adapters(plain, lora, *layers)
@@ -222,7 +227,7 @@ class Job:
         return None
 
     def _computes_as(self, stored: Graph) -> bool:
-        count = most_rows(stored)
+        count = most_rows(stored, min(len(self.data), ROWS_SEARCHED))
         order = self._spec.order(self.data, Span(0, ROWS_SEARCHED + count))
         batch = rows_with_a_target(stored, self.data.read, order, count)
         return recapture.same_results(
@@ -250,16 +255,17 @@ class Job:
             yield self.with_spec(msgspec.structs.replace(self._spec, graph=graph))
 
     def forking(self, parent: Spec, sources: Mapping[str, Any]) -> "Job":
-        """This job, or as the parent's release traced it if only that trains the same weights.
+        """This job, or as the parent's release traced it, so that equal steps have equal bits.
 
-        It keeps the parent's way to round shared parameters, so that equal steps have equal bits.
+        It keeps the parent's way to round shared parameters too.
         """
-
-        def trained(graph: Graph) -> list[tuple[str, bool]]:
-            return [(info.name, info.trainable) for info in graph.parameters]
-
-        wanted = trained(parent.graph)
-        job = next((job for job in self._tracings(sources) if trained(job.graph) == wanted), self)
+        old = parent.graph
+        fitting = (x for x in self._tracings(sources) if recapture.same_layout(old, x.graph))
+        job = next(fitting, self)
+        if not recapture.same_training(old, job.graph):
+            job = next((x for x in fitting if recapture.same_training(old, x.graph)), job)
+        if _MENDED not in job.sources and job.graph != self.graph and self._earlier:
+            warnings.warn(_FORKED_UNMENDED, stacklevel=3)
         if parent.shares_integer_sums and not parent.use_offsets:
             return job.with_spec(msgspec.structs.replace(job.seal(), use_offsets=False))
         return job
@@ -424,10 +430,6 @@ class Job:
         if self._spec.optimizer.kind == "muon":
             _check_muon(self.graph, model)
         check_recipe(self._spec)
-
-
-def _parameters_of(model: nn.Module) -> Iterable[tuple[str, Any]]:
-    return model.source_parameters() if isinstance(model, Imported) else model.named_parameters()
 
 
 def _check_muon(graph: Graph, model: nn.Module) -> None:

@@ -2,7 +2,7 @@
 
 import copy
 import warnings
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import cached_property
 from pathlib import Path
@@ -20,10 +20,8 @@ AnyJob = TypeVar("AnyJob")
 class Earlier(Generic[AnyJob]):
     """`make` gives the job of a model. Other processes get None in its place."""
 
-    def __init__(
-        self, make: Callable[..., AnyJob], model: nn.Module, frozen: Collection[str]
-    ) -> None:
-        self._make, self._frozen = make, frozen
+    def __init__(self, make: Callable[..., AnyJob], model: nn.Module) -> None:
+        self._make = make
         self._model = copy.copy(model) if isinstance(model, Imported) else model
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
@@ -44,6 +42,6 @@ class Earlier(Generic[AnyJob]):
             stack.enter_context(warnings.catch_warnings(action="ignore"))
             model = self._model
             if isinstance(model, Imported):
-                model = stack.enter_context(model.afresh(self._frozen))
+                model = stack.enter_context(model.afresh())
             return self._make(model)
         return None

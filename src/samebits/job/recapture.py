@@ -4,6 +4,7 @@ Only for libraries whose capture can't be repeated. Two graphs count as one modu
 the same numbers and comparisons, and give the same results with their dropout on.
 """
 
+from collections import Counter
 from collections.abc import Callable, Mapping
 from functools import cache
 from typing import Any
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from samebits.arithmetic import random
 from samebits.arithmetic.floats import Array
-from samebits.graph.graph import Graph
+from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Node, ParameterInfo
 from samebits.graph.ops.attention import Settings
 from samebits.job.comparison import difference, results_of
@@ -21,7 +22,7 @@ from samebits.nn.mending import UNMENDED_RELEASE
 
 _TOLERANCE = 1e-3
 _NOISE = 0.02  # on every weight, so that a term that starts at zero shows too
-_COMPARISONS = ("less", "less_equal")
+_COMPARISONS = ("less", "less_equal", "equal")
 
 
 def libraries_differ(recorded: Mapping[str, Any], own: Mapping[str, Any]) -> bool:
@@ -31,22 +32,65 @@ def libraries_differ(recorded: Mapping[str, Any], own: Mapping[str, Any]) -> boo
     return bool(changed - {"samebits"} if then.get("samebits") == UNMENDED_RELEASE else changed)
 
 
+def same_layout(stored: Graph, own: Graph) -> bool:
+    """Whether they train the same parameters, and store them in the same way."""
+
+    def layout(graph: Graph) -> object:
+        turned = {graph.types[x.inputs[1]].parameter for x in graph.nodes if x.op == "row_linear"}
+        return [(x.name, x.trainable, x.shape, x.split, x.name in turned) for x in graph.parameters]
+
+    return layout(stored) == layout(own)
+
+
+def same_training(stored: Graph, own: Graph) -> bool:
+    """Whether their losses take the same operations in one precision, whatever the sizes."""
+
+    def steps(graph: Graph) -> object:
+        nodes = [graph.nodes[index] for index in needed_nodes(graph.nodes, [graph.loss])]
+        return graph.precision, [(node.op, node.name, node.unrounded) for node in nodes]
+
+    return steps(stored) == steps(own)
+
+
 def alike(stored: Graph, own: Graph) -> bool:
     """Whether they agree in all that shows without computing, such as a clamp's bounds."""
     return _outline(stored) == _outline(own)
 
 
 def _outline(graph: Graph) -> object:
-    numbers = {each for node in graph.nodes for each in node.floats}
-    constants = (graph.constants[node.ints[0]] for node in graph.nodes if node.op == "constant")
-    numbers |= {float(array.item()) for each in constants if (array := each.array()).size == 1}
+    numbers: set[tuple[str, ...]] = {
+        (f"{each:.5g}",) for node in graph.nodes for each in node.floats
+    }
+    numbers |= {_values(graph, index) for index in range(len(graph.nodes))}
+    # A tensor is compared with itself only to take its shape.
+    tests = [x for x in graph.nodes if x.op in _COMPARISONS and len(set(x.inputs)) > 1]
+    choices = [x for x in graph.nodes if x.op == "where" and not _takes_a_shape(graph, x)]
     return (
         (graph.batch, graph.precision, graph.fields, graph.parameters),
         [each.name for each in graph.metrics],
-        {f"{number:.5g}" for number in numbers - {-1, 0, 1}},
-        sum(node.op in _COMPARISONS for node in graph.nodes),
+        numbers - {(), ("-1",), ("0",), ("1",)},
+        Counter((node.op, *(_values(graph, i) for i in node.inputs)) for node in tests),
+        {tuple(_values(graph, i) for i in node.inputs[1:]) for node in choices},
         [_reach(graph, node) for node in graph.nodes if node.op == "attention"],
     )
+
+
+def _values(graph: Graph, index: int) -> tuple[str, ...]:
+    """A constant's numbers, without their last bits, or its only one. Other nodes have none."""
+    while graph.nodes[index].op in ("reshape", "detach", "split"):
+        (index,) = graph.nodes[index].inputs
+    if graph.nodes[index].op != "constant":
+        return ()
+    values = graph.constants[graph.nodes[index].ints[0]].array().ravel() + 0.0
+    return tuple(f"{each:.5g}" for each in (values[:1] if (values == values[0]).all() else values))
+
+
+def _takes_a_shape(graph: Graph, where: Node) -> bool:
+    """Whether it is a part of `expand_as`."""
+    condition = graph.nodes[where.inputs[0]]
+    if condition.op == "where":
+        return _takes_a_shape(graph, condition)
+    return condition.op == "equal" and len(set(condition.inputs)) == 1
 
 
 def _reach(graph: Graph, attention: Node) -> Settings:

@@ -2,11 +2,9 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Mapping, Sequence
 from fnmatch import fnmatchcase
 from itertools import count
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -59,21 +57,19 @@ def adapted(graph: Graph) -> list[str]:
     return list(dict.fromkeys(found))
 
 
-@contextmanager
-def thawed(parameters: Iterable[tuple[str, Any]]) -> Iterator[set[str]]:
-    """Lets frozen parameters train while a model is traced for LoRA, and gives their names.
-
-    A trace leaves out what only a gradient needs, such as a `no_grad`, wherever nothing learns.
-    With adapters, frozen layers do.
-    """
-    frozen = {name: each for name, each in parameters if not each.requires_grad and mended()}
-    try:
-        for parameter in frozen.values():
-            parameter.requires_grad = True
-        yield set(frozen)
-    finally:
-        for parameter in frozen.values():
-            parameter.requires_grad = False
+def _teachers(graph: Graph) -> set[str]:
+    """The parameters of each network that is wholly frozen, beside another whose output trains."""
+    infos = {info.name: info for info in graph.parameters}
+    students: set[str] = set()
+    frozen = []
+    for index in graph.output_layers:
+        network = {graph.types[i].parameter for i in needed_nodes(graph.nodes, [index])} - {""}
+        if any(infos[name].trainable for name in network):
+            students |= network
+        else:
+            frozen.append(network)
+    apart = [network for network in frozen if students and students.isdisjoint(network)]
+    return set[str]().union(*apart) if mended() else set()
 
 
 def chosen(
@@ -95,7 +91,8 @@ def chosen(
         weights = _matching("layers", lora.layers, linear, other_names)
     else:
         hidden = _linear_weights(graph, without=graph.output_layers)
-        weights = [name for name in hidden if name not in {*tied, *full}]
+        left_out = {*tied, *full, *_teachers(graph)}
+        weights = [name for name in hidden if name not in left_out]
     for name in weights:
         if name in tied or name in full:
             why = "more than linear layers read it" if name in tied else "it is trained in full"

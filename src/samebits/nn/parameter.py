@@ -11,6 +11,7 @@ from samebits.arithmetic.floats import Array
 from samebits.graph.graph import parameter_type
 from samebits.graph.nodes import Init, Node, ParameterInfo, Type
 from samebits.graph.ops.base import require
+from samebits.nn import tape
 from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor
 
@@ -62,7 +63,8 @@ class Parameter(Tensor):
         self._init = init if isinstance(init, Init) else Init("constant", float(init))
 
     def _info(self, name: str) -> ParameterInfo:
-        flags = self._split, False, self.requires_grad
+        on = tape.current() if tape.is_recording() else Tape({})
+        flags = self._split, False, self.requires_grad or on.names.get(id(self), "") in on.thawed
         return ParameterInfo(name, self._shape, self._shape[0], *flags, self.init, self._padded)
 
     @property

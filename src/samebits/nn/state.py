@@ -18,7 +18,8 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import count, islice
+from itertools import count, islice, repeat
+from operator import length_hint
 from types import (
     BuiltinMethodType,
     CodeType,
@@ -52,7 +53,7 @@ _TORCH_DRAWS = re.compile(
     r"exponential|r?sample)(_|_like)?"
 )
 _SEEDING = (random.Random.seed.__code__, random.Random.setstate.__code__)
-_DEEPEST, _MOST_ITEMS, _MOST_VALUES = 8, 1000, 20_000  # of a container, and behind one name
+_DEEPEST, _MOST_ITEMS, _MOST_VALUES = 10, 1000, 20_000  # of a container, and behind one name
 _LEAST_PAUSE = 0.1  # seconds, in which another thread's changes show
 _LARGEST_ARRAY = 1 << 26
 
@@ -231,7 +232,10 @@ class _Walker:
             with suppress(AttributeError):
                 stored.update(object.__getattribute__(value, "__dict__"))
         found = {}
-        for key in sorted(self._names.intersection(stored) - {"__dict__"}):
+        # PyTorch's own code names what its objects keep, such as a scheduler's count.
+        theirs = kind is not value and kind.__module__.startswith("torch.optim")
+        names = vars(value) if theirs else self._names.intersection(stored) - {"__dict__"}
+        for key in sorted(names):
             found[key] = stored[key]
             if type(stored[key]) is MemberDescriptorType and kind is not value:  # a slot
                 with suppress(AttributeError):
@@ -271,6 +275,8 @@ def _enclosed(value: Any) -> Mapping[str, object]:
         return {"": value.__func__}
     if _is(value, GeneratorType):
         return dict(value.gi_frame.f_locals) if value.gi_frame else {}
+    if _is(value, map, filter, zip, enumerate) or type(value).__module__ == "itertools":
+        return {"": gc.get_referents(value)}
     if not _is(value, FunctionType):
         return {}
     variables = {"": [value.__defaults__, value.__kwdefaults__]}
@@ -292,6 +298,8 @@ def _summary(value: Any) -> object:
         return zlib.crc32(np.asarray(value).tobytes()) if value.nbytes < _LARGEST_ARRAY else 0
     if _is(value, int, float, str, np.generic, count):
         return repr(value)
+    if _is(value, repeat):
+        return length_hint(value)
     if type(value).__module__ == "builtins" and hasattr(type(value), "__length_hint__"):
         return value.__length_hint__()
     return None

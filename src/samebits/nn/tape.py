@@ -1,6 +1,6 @@
 """The record that a model's forward pass leaves while it is traced."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 
@@ -14,7 +14,8 @@ from samebits.nn import ambient
 
 
 class Tape:
-    def __init__(self, names: Mapping[int, str]) -> None:
+    def __init__(self, names: Mapping[int, str], thawed: Container[str] = ()) -> None:
+        self.thawed = thawed  # frozen parameters that are traced as if they trained
         self.names = names  # of the model's modules and parameters, by id()
         self.nodes: list[Node] = []
         self.types: list[Type] = []

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
@@ -52,7 +52,10 @@ def trace(model: Module, fields: Mapping[str, Field], train: Train) -> Graph:
     return graph
 
 
-def trace_with_flaw(model: Module, fields: Mapping[str, Field], train: Train) -> Trace:
+def trace_with_flaw(
+    model: Module, fields: Mapping[str, Field], train: Train, thawed: Container[str] = ()
+) -> Trace:
+    """The `thawed` parameters are traced as if they trained, which their model can't tell."""
     require(
         isinstance(model, Module),
         f"The model must be an instance of samebits.nn.Module, not of {type(model)}.",
@@ -71,7 +74,7 @@ def trace_with_flaw(model: Module, fields: Mapping[str, Field], train: Train) ->
     modules = [model, *(part for _, part in model.named_parts() if isinstance(part, Module))]
     watch = Watch([(type(module).__name__, module) for module in modules], any_growth=False)
     with watch.first_pass():
-        tape, loss, mask = _forward(model, fields, train.batch)
+        tape, loss, mask = _forward(model, fields, train.batch, thawed)
     graph = _graph_of(tape, loss, mask, fields, train)
     if tape.flaw or not watch.ran_users_code:
         return Trace(graph, tape.flaw)
@@ -80,7 +83,7 @@ def trace_with_flaw(model: Module, fields: Mapping[str, Field], train: Train) ->
     def second_pass() -> None:
         nonlocal again
         with suppress(Refused):  # as when a cache holds tensors of the first pass
-            again = _graph_of(*_forward(model, fields, train.batch), fields, train)
+            again = _graph_of(*_forward(model, fields, train.batch, thawed), fields, train)
 
     flaw = watch.flaw(second_pass)
     return Trace(graph, flaw or (None if again == graph else _UNSTEADY))
@@ -148,9 +151,11 @@ def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:
         )
 
 
-def _forward(model: Module, fields: Mapping[str, Field], rows: int) -> tuple[Tape, int, int]:
+def _forward(
+    model: Module, fields: Mapping[str, Field], rows: int, thawed: Container[str]
+) -> tuple[Tape, int, int]:
     """The tape of one forward pass, and the nodes of its losses and its mask."""
-    tape = Tape({id(part): name for name, part in model.named_parts()})
+    tape = Tape({id(part): name for name, part in model.named_parts()}, thawed)
     with tape.recording():
         batch = _Batch()
         for name in sorted(fields):

@@ -5,7 +5,7 @@ import pytest
 
 import samebits
 from samebits.errors import Refused
-from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.modules import VOCAB, NanoGPT, small, torch
 from tests.models.pytorch.test_check import F, Net, job_of
 from tests.models.pytorch.test_runs import digests
 
@@ -71,3 +71,42 @@ def test_a_run_of_the_second_release_lacks_a_window_that_its_rows_never_reach(tm
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job(4), tmp_path)
     samebits.train_reference(job(8), tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (
+            lambda y: torch.tensor([1.0, 2.0])[(y > 9).long()],
+            lambda y: torch.tensor([1.0, 50.0])[(y > 9).long()],
+        ),
+        (lambda y: y != 0, lambda y: y != 1),
+        (lambda y: y < 9, lambda y: (y < 9) * (y != 1)),
+        (lambda y: torch.where(y < 9, y, 0), lambda y: torch.where(y < 9, y, 1)),
+    ],
+)
+def test_an_edit_for_rows_that_never_come_is_refused(tmp_path, before, after):
+    def job(factor):
+        return job_of(Net(loss=lambda x, y: (x.square() * factor(y)).mean()), steps=2)
+
+    first = job(before)
+    first.sources["captured_with"] |= {"torch": "1.0"}
+    samebits.train_reference(first, tmp_path, until=1)
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(job(after), tmp_path)
+
+
+def test_attention_that_is_captured_in_another_form_resumes(tmp_path):
+    ids = np.random.default_rng(0).integers(0, VOCAB, (8, 6))
+
+    def job(fused):
+        torch.manual_seed(0)
+        data = {"inputs": ids, "targets": ids}
+        return job_of(NanoGPT(fused), data, steps=2, precision="bf16")
+
+    first = job(fused=False)
+    first.sources["captured_with"] |= {"torch": "1.0"}
+    samebits.train_reference(first, tmp_path / "whole")
+    samebits.train_reference(first, tmp_path / "run", until=1)
+    samebits.train_reference(job(fused=True), tmp_path / "run")
+    assert digests(tmp_path / "run") == digests(tmp_path / "whole")

@@ -177,6 +177,8 @@ def test_a_penalty_beside_a_clamp_that_may_bind_is_refused():
         job(torch.abs, 1).spec  # noqa: B018
     assert job(torch.abs, 1e-6).spec
     assert job(lambda y: (y > 0).long().float(), 1).spec
+    assert job(lambda y: (y > 0).float()[:, :1].expand_as(y) * (1 - (y > 2).float()), 1).spec
+    assert job(lambda y: torch.where(y > 0, 1.0, 0.0), 1).spec
 
 
 @pytest.mark.parametrize("reduction", ["mean", "sum", "none"])
@@ -237,7 +239,13 @@ def test_a_relu_that_is_off_stops_an_infinite_gradient():
 
 
 @pytest.mark.parametrize(
-    "function", [lambda zero, h: torch.xlogy(zero, h.abs()), lambda zero, h: zero.sinc()]
+    "function",
+    [
+        lambda zero, h: torch.xlogy(zero, h.abs()),
+        lambda zero, h: zero.sinc(),
+        lambda zero, h: F.hardsigmoid(zero + 3) + F.hardsigmoid(zero - 3),
+        lambda zero, h: F.hardswish(zero + 3) + 2 * F.hardswish(zero - 3),
+    ],
 )
 def test_gradients_at_zero_are_pytorchs(function):
     agrees(Net(lambda m, h: h + function(h - h.detach(), h)), tensors(points()))

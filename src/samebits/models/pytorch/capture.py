@@ -41,9 +41,10 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
     """The module, as a function from the batch to its loss and metrics, by the log's names."""
 
     def __init__(
-        self, module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
+        self, module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str], adapted: bool
     ) -> None:
         super().__init__()
+        self._adapted = adapted
         self.module, self.arguments = module, _arguments(module, fields, renamed)
 
     def tensors(self, batch: Mapping[str, Array]) -> dict[str, Any]:
@@ -53,7 +54,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         return {name: torch.tensor(x, dtype=dtypes[x.dtype.kind]) for name, x in batch.items()}
 
     def forward(self, batch: dict[str, Any]) -> dict[str, Any]:
-        with _Watch(), gradients.without_checkpoints():
+        with _Watch(gradients.Learning(self._adapted)), gradients.without_checkpoints():
             return self.results(batch)
 
     def results(self, batch: dict[str, Any]) -> dict[str, Any]:
@@ -151,6 +152,10 @@ def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:
 class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     """Notes the line behind each operation, and refuses a backward that export would drop."""
 
+    def __init__(self, learning: gradients.Learning) -> None:
+        super().__init__()
+        self._learning = learning
+
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
@@ -177,8 +182,8 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         with torch.fx.traceback.annotate({"line": current_line()}):
             function = as_called(function, args, kwargs or {})
             if trusted:
-                return function(*args, **(kwargs or {}))
-            return gradients.call(function, args, kwargs or {})
+                return self._learning.call(function, args, kwargs or {})
+            return gradients.call(function, args, kwargs or {}, self._learning)
 
 
 def _simpler(node: Any) -> Any:

@@ -51,6 +51,10 @@ def _hardtanh(x: nn.Tensor, low: float, high: float) -> nn.Tensor:
     return nn.where(x <= low, float(low), nn.where(x >= high, float(high), x))
 
 
+def _hardsigmoid(x: nn.Tensor) -> nn.Tensor:
+    return (_hardtanh(x, -3.0, 3.0) + 3.0) / 6.0
+
+
 def _softplus(c: Call) -> Any:
     smooth = nn.softplus(c[0] * c["beta"]) / c["beta"]
     if c["threshold"] >= 20:  # From there on it rounds to its argument anyway.
@@ -89,8 +93,13 @@ def _binary_cross_entropy_with_logits(c: Call) -> Any:
 
 
 _METHODS = "exp log log1p sqrt rsqrt sin cos tanh sigmoid relu abs square detach"
-# PyTorch's definitions of these in other operations have another gradient at 0.
-REDEFINED: Mapping[str, Rule] = {"xlogy": _xlogy, "sinc": _sinc}
+# PyTorch's definitions of these in other operations have another gradient at some points.
+REDEFINED: Mapping[str, Rule] = {
+    "xlogy": _xlogy,
+    "sinc": _sinc,
+    "hardsigmoid": lambda c: _hardsigmoid(c[0]),
+    "hardswish": lambda c: c[0] * _hardsigmoid(c[0]),
+}
 ELEMENTWISE: Mapping[str, Rule] = {
     **REDEFINED,
     **{name: _single(getattr(nn.Tensor, name)) for name in _METHODS.split()},

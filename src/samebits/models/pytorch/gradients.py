@@ -7,16 +7,45 @@ from typing import Any
 import torch
 import torch.utils.checkpoint
 from torch.nn import functional
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 # These read their parameters as they are stored, so it is their results that are detached.
 _LAYERS = (functional.linear, functional.embedding, functional.layer_norm, torch.addmm)
 
 
-def call(function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+class Learning:
+    """The tensors that have a gradient. If the module is `adapted`, also those that may get one.
+
+    Its frozen parameters stay frozen meanwhile, since its code may ask.
+    """
+
+    def __init__(self, adapted: bool) -> None:
+        self._adapted = adapted
+        self._results: dict[int, Any] = {}  # of frozen parameters, by id()
+
+    def __contains__(self, x: Any) -> bool:
+        frozen = self._adapted and isinstance(x, torch.nn.Parameter)
+        return bool(x.requires_grad or frozen or id(x) in self._results)
+
+    def call(self, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        """Calls a function of PyTorch as with autograd on."""
+        result, name = function(*args, **kwargs), getattr(function, "__name__", "")
+        follows = self._adapted and name != "detach" and not name.endswith("_like")
+        if follows and any(x in self for x in _floats((args, kwargs))):
+            made = _floats(args[0] if name == "__setitem__" else result)
+            self._results |= {id(x): x for x in made}
+        return result
+
+
+def _floats(values: Any) -> list[Any]:
+    with torch._C.DisableTorchFunction():
+        return [x for x in tree_leaves(values) if torch.is_tensor(x) and x.is_floating_point()]
+
+
+def call(function: Any, args: Any, kwargs: dict[str, Any], learning: Learning) -> Any:
     """Calls a function of PyTorch. If autograd is off, in whatever way, on detached tensors."""
     if torch.is_grad_enabled() and not torch.is_inference_mode_enabled():
-        return function(*args, **kwargs)
+        return learning.call(function, args, kwargs)
     if function in _LAYERS:
         return function(*args, **kwargs).detach().clone()
     if getattr(function, "__name__", "") in ("__get__", "__set__"):
@@ -25,7 +54,7 @@ def call(function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
     originals = {}
 
     def detached(x: Any) -> Any:
-        alias = x.detach() if x.requires_grad else x
+        alias = x.detach() if x in learning else x
         originals[id(alias)] = x
         return alias
 

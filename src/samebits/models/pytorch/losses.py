@@ -13,6 +13,11 @@ from samebits.nn.loss import WeightedLoss
 
 _NONE, _MEAN = 0, 1  # PyTorch's reductions; the other is the sum
 _TINY = 1e-6  # Added to a count, so little only keeps it from being 0.
+_KEEP_WHOLE = (
+    "cast detach reshape permute slice slice_scatter expand repeat repeat_interleave cat stack pad "
+    "constant_pad_nd flip roll tril triu index index_select gather add sub rsub mul neg abs sum "
+    "cumsum amax amin maximum minimum clamp clamp_min clamp_max where masked_fill"
+)
 _SIGNS = {"add": (1, 1), "sub": (1, -1), "rsub": (-1, 1)}
 
 
@@ -130,6 +135,18 @@ def _vanishes(values: Any, mask: Call) -> bool:
     return _alike(values, mask) or any(_vanishes(x, mask) for x, _ in either_way(values, "mul"))
 
 
+def _is_whole(x: Any) -> bool:
+    """Whether it can hold nothing but whole numbers, whatever the data."""
+    if isinstance(x, list):
+        return all(map(_is_whole, x))
+    if not isinstance(x, Call):
+        return not isinstance(x, float) or x.is_integer()
+    if x.op == "constant":
+        return bool((x["value"] == x["value"].astype(int)).all())
+    keeps = x.op in _KEEP_WHOLE.split()
+    return x.dtype != "float32" or (keeps and all(map(_is_whole, x.args.values())))
+
+
 def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
     """values.sum() / weights.sum(). If the weights are a mask, the step divides by its count."""
     terms, weights = top.terms, bottom.terms
@@ -149,8 +166,7 @@ def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
         divisor = divisor.reshape(values.shape)
         mask = divisor != 0
     divisor = divisor + weights.plus / divisor.numel() if weights.plus else divisor
-    whole = behind(weights.call, "cast", "reshape", "slice").dtype != "float32"
-    may_bind = weights.least > _TINY and not whole
+    may_bind = weights.least > _TINY and not _is_whole(weights.call)
     return BatchTotal(WeightedLoss(values, mask, divisor, weights.least, may_bind), factor)
 
 

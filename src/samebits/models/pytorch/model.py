@@ -2,7 +2,7 @@
 
 import json
 import sys
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
@@ -94,12 +94,14 @@ class Imported(Placed):
         batch: int,
         precision: str = "fp32",
         weights: object = None,
+        adapted: bool = False,
     ) -> dict[str, Any]:
+        """If it is to be `adapted`, any of its frozen layers may come to learn."""
         from samebits.models.pytorch.capture import Capture, WithLoss, is_users
         from samebits.models.pytorch.eager import Eager
 
         self._rounds = precision != "fp32" and mended()
-        wrapped = WithLoss(self._module, fields, self._arguments)
+        wrapped = WithLoss(self._module, fields, self._arguments, adapted and mended())
         arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
         with with_buffers(self._module, arrays) as self._own_buffers:
             self.eager = Eager(wrapped)
@@ -117,19 +119,10 @@ class Imported(Placed):
         own = {"own_code": True} if any(map(is_users, self._module.modules())) else {}
         return {"captured_with": versions, "transformers": keys} | own
 
-    def source_parameters(self) -> list[tuple[str, Any]]:
-        """Those of the module's parameters that can have a gradient."""
-        return [(name, p) for name, p in self._module.named_parameters() if p.is_floating_point()]
-
     @contextmanager
-    def afresh(self, frozen: Container[str]) -> Iterator["Imported"]:
-        """Another import of the module as it was given, for use inside the context.
-
-        The parameters that were `frozen` may have been thawed for its capture.
-        """
+    def afresh(self) -> Iterator["Imported"]:
+        """Another import of the module as it was given, for use inside the context."""
         with self.eager.as_captured(), with_buffers(self._module, self._own_buffers):
-            for name, parameter in self.source_parameters():
-                parameter.requires_grad &= name not in frozen
             yield Imported(self._module, self._wishes, self._arguments)
 
     def read(self, batch: int) -> None:

@@ -191,7 +191,7 @@ def _embedding(s: Scope, c: Call) -> Value:
         if (steps == (start := int(steps.flat[0]))).all():
             ids = nn.positions(s.tokens) + start if start else nn.positions(s.tokens)
     rows = nn.embedding(ids, table)
-    if c["padding_idx"] >= 0 and table.requires_grad:
+    if c["padding_idx"] >= 0 and table.type.learns:
         rows = nn.where((ids == c["padding_idx"]).unsqueeze(-1), rows.detach(), rows)
     return Value.of(rows, [*given.order, len(given.shape)], c, given.outer)
 
