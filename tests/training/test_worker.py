@@ -190,7 +190,7 @@ def test_the_norm_counts_every_element_once():
 def test_flags_come_back_from_every_rank_to_every_rank():
     job = job_of(*llama())
     flags = on_workers(
-        job, layout_of([2, 3]), lambda worker: worker.step(1, 1 << worker.rank).flags
+        job, layout_of([2, 3]), lambda worker: worker.step(1, lambda: 1 << worker.rank).flags
     )
     assert flags == [0b11111] * 5
 
@@ -243,3 +243,13 @@ def test_ranks_that_make_different_calls_are_told_both():
 
     with pytest.raises(Refused, match="Rank 0 is at the held-out loss, but rank 1 is at the end"):
         on_workers(job, layout_of([2]), disagree)
+
+
+def test_flags_are_read_after_the_passes():
+    def events_of(worker):
+        events, passes = [], worker.compute.passes
+        worker.compute.passes = lambda step: events.append("passes") or passes(step)
+        worker.step(1, lambda: events.append("flags") or 0)
+        return events
+
+    assert on_workers(job_of(*llama()), layout_of([1]), events_of) == [["passes", "flags"]]

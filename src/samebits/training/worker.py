@@ -7,7 +7,7 @@ update's change. Odd and even steps then each have a working copy, and a `turn` 
 
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -112,9 +112,10 @@ class Worker:
             return self._start(manifest.step, ours, manifest.digest)
 
     def step(
-        self, step: int, flags: int = 0, norms: bool = False, scored: bool = False
+        self, step: int, flags: Callable[[], int] = int, norms: bool = False, scored: bool = False
     ) -> StepPart:
         """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together.
+        They are read as late as can be, so that an order to stop costs no further step.
 
         With `norms`, the record has each layer's. If the step will be `scored` on held-out data, no
         work is done ahead: a pass that failed would leave its TP group unable to run another.
@@ -140,7 +141,7 @@ class Worker:
         not_finite = compute.not_finite(step)
         if norms:
             ours = replace(ours, named=ours.named | named(self.optimizer.layer_squares(not_finite)))
-        ours = replace(ours, flags=flags, seconds=time.perf_counter() - began)
+        ours = replace(ours, flags=flags(), seconds=time.perf_counter() - began)
         self._totals.root = Span(0, self._spec.leaves(step))
         with self._span("totals"):
             total = compute.all_reduce(step, ours)

@@ -1,7 +1,10 @@
 """When a live job learns of an amendment, and whom it admits before one is due."""
 
+import pytest
+
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.terms import PROTOCOL
+from tests.cluster.simulation import amendments, commands
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.scenes import TIMEOUT, last_hosts
 from tests.cluster.simulation.world import World
@@ -18,3 +21,31 @@ def test_a_host_may_give_the_value_of_an_amendment_that_is_not_due():
     world.run(TIMEOUT)
     (newcomer,) = world.launch(1, terms=terms(5))
     assert world.run(2 * TIMEOUT, lambda: newcomer.name in last_hosts(world))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_ranks_stop_before_a_step_that_is_amended_while_they_are_two_short_of_it(seed):
+    world = World(seed, steps=10**6)
+    world.step_seconds = 10
+    world.launch(2)
+    world.run(100, lambda: world.promises.step == 3)
+    amend(world, ahead=2)
+    assert world.run(200, lambda: 7 in world.promises.digests)
+    assert not world.promises.redone
+
+
+def test_looking_for_amendments_does_not_hold_off_the_watchdog():
+    world = World(steps=10**6)
+    world.step_seconds = 10
+    world.launch(2)
+    world.run(100, lambda: world.promises.step == 3)
+    world.sabotage = lambda ranks, step: ranks.plan.generation == 1  # They hang.
+    watchdog = world.settings.cluster.watchdog
+    assert world.run(watchdog + 2 * TIMEOUT, lambda: len(world.promises.generations) > 1)
+
+
+def test_random_schedules_with_slow_steps():
+    for seed in range(40):
+        world = commands.make_world(seed)
+        world.step_seconds = 1.5
+        amendments.run(world)

@@ -64,12 +64,12 @@ class SharedOrders:
         self._counters.set(self.STOP, orders.stop)
         self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
 
-    def flags_for(self, step: int, last_saved: int) -> int:
-        """Wait until the leader allows `step`, and give this rank's flags.
-
-        Orders reach hosts at different times, so ranks act only on the all-reduced flags.
-        """
+    def wait_for(self, step: int) -> None:
+        """Wait until the leader allows `step`."""
         self._counters.wait(self.LIMIT, step)
+
+    def flags(self, last_saved: int) -> int:
+        """Orders reach hosts at different times, so ranks act only on the all-reduced flags."""
         save = SAVE if self._counters.get(self.SAVE) > last_saved else 0
         stop = STOP if self._counters.get(self.STOP) else 0
         return save | stop
@@ -159,7 +159,8 @@ class Rank:
 
         def take_step(step: int) -> StepPart:
             with span("step", step=step):
-                flags = context.orders.flags_for(step, last_saved)
+                context.orders.wait_for(step)
+                flags = partial(context.orders.flags, last_saved)
                 scored = is_scored(context.job, plan.evaluation, step)
                 return worker.step(step, flags, plan.evaluation.has_norms(step), scored)
 

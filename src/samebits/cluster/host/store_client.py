@@ -17,6 +17,7 @@ from samebits.store.downtime import times_at
 from samebits.store.folders import last_generation
 from samebits.store.held_out import HeldOut, with_held_out
 from samebits.store.lease import read_lease, write_lease
+from samebits.store.records import entry_name
 from samebits.store.spares import find_spares
 
 PROOFS = "cluster/proofs"
@@ -78,6 +79,8 @@ class StoreClient:
                 return self._log.state if self._log.start(self._spec, self._sources) else None
             case requests.Append(slot, entry):
                 return self._append(entry) if self._log.state.entries == slot else None
+            case requests.LookAhead(slot):
+                return self._look_ahead() if self._log.state.entries == slot else None
             case requests.WriteManifest(manifest):
                 return write_manifest(self._store, manifest, self._blocks)
             case requests.ChooseLayout(choose):
@@ -105,6 +108,12 @@ class StoreClient:
                 if began <= (checkpoint.generation, checkpoint.step):
                     break
         return found
+
+    def _look_ahead(self) -> requests.Overtaken | None:
+        log = self._log
+        if self._store.size(entry_name(log.state.entries)) is None:
+            return None
+        return requests.Overtaken(log.state) if log.pass_harmless(log.head) else None
 
     def _savers(self) -> tuple[str, ...]:
         """The hosts of the generation that made the last checkpoint."""

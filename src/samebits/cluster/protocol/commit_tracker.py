@@ -88,13 +88,17 @@ class CommitTracker:
         return Loading.of_all(self._loadings) if whole else None
 
     @property
+    def longest_step(self) -> float:
+        return max(self._step_seconds, default=0.0)
+
+    @property
     def usual_wait(self) -> float | None:
         """The longest recent step, unless the ranks are at something that may take longer."""
         plan = self.plan
         evaluating = is_due(plan.evaluation, self.whole_step + 1, self._last_step)
         if evaluating or self.stopping or self.whole_step == plan.until:
             return None
-        return max(self._step_seconds, default=None)
+        return self.longest_step if self._step_seconds else None
 
     @property
     def urgent(self) -> bool:

@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.requests import Append, ReadLog, Reply, Request
+from samebits.cluster.protocol.requests import Append, LookAhead, ReadLog, Reply, Request
 from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
@@ -176,6 +176,11 @@ class Context:
     def waited(self, queue: str) -> float:
         """How long its first request has been without an answer."""
         return self.now - self._queues[queue].began if self.asking(queue) else 0.0
+
+    @property
+    def waits_for_log(self) -> bool:
+        """A look ahead holds up no rank."""
+        return any(not isinstance(each[0], LookAhead) for each in self._queues["log"].waiting)
 
     def on_reply(self, reply: Reply) -> None:
         queue = self._queues[reply.queue]

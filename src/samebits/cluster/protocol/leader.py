@@ -49,7 +49,7 @@ class Leader:
         self._save_costs: list[SaveCost] = []
         self._steps_down = False
         self._fruitless = 0
-        self._start_at = self._log_at = self._leave_at = 0.0
+        self._start_at = self._log_at = self._look_at = self._leave_at = 0.0
         self._dismissed: set[str] = set()
         self._waiting_for = ""
         self._has_begun = self._has_loaded = False
@@ -461,7 +461,7 @@ class Leader:
     def _commit(self, monitor: GenerationMonitor) -> bool:
         """Start the next write that is due, if there is one. What is whole outlives a halt."""
         tracker, now = monitor.tracker, self._context.now
-        generation = tracker.plan.generation
+        generation, interval = tracker.plan.generation, 2 * self._context.beat
         damaged = {
             c: text for c, text in self._policy.damaged.items() if c in self._log.state.checkpoints
         }
@@ -480,6 +480,11 @@ class Leader:
         elif tracker.steps and (now >= self._log_at or tracker.urgent or not monitor.running):
             entry, self._log_at = tracker.take_steps(), now + self._context.beat / 2
             self._log.append(entry, lambda: self._on_steps(tracker, entry))
+            self._look_at = now + interval
+        elif monitor.running and tracker.longest_step > interval and now >= self._look_at:
+            # By the next commit, ranks would have begun the step after it.
+            self._look_at = now + interval
+            self._log.look_ahead()
         return self._log.busy
 
     def _on_steps(self, tracker: CommitTracker, entry: log.Steps) -> None:

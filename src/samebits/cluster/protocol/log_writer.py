@@ -35,6 +35,15 @@ class LogWriter:
         """For an entry made from `state`. If that changes first, `afresh` is called instead."""
         self._write(requests.Append(self.state.entries, entry), then, afresh)
 
+    def look_ahead(self) -> None:
+        """Reads an amendment before the next commit would. A fence is left for that to find."""
+
+        def found(answer: requests.Overtaken | None) -> None:
+            if answer:
+                self._move_to(answer.state)
+
+        self.ask(requests.LookAhead(self.state.entries), found)
+
     def start_run(self, then: Callable[[], None]) -> None:
         self._write(requests.StartRun(), then, self._fenced)
 

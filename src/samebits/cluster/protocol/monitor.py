@@ -159,7 +159,7 @@ class GenerationMonitor:
         """The watchdog. Time spent waiting for the log is the store's fault, not the ranks'."""
         tracker, now = self.tracker, self._context.now
         watchdog = self._context.setup.settings.cluster.watchdog
-        if self._context.asking("log"):
+        if self._context.waits_for_log:
             tracker.moved_at = max(tracker.moved_at, now - watchdog / 2)
         if now > tracker.moved_at + watchdog:
             text = f"the ranks were alive, but stuck for {watchdog:g} s"

@@ -80,6 +80,12 @@ class Append(Request, frozen=True):
     entry: Entry
 
 
+class LookAhead(Request, frozen=True):
+    """Answers with `Overtaken` if an entry that is no fence has taken `slot`, or else with None."""
+
+    slot: int
+
+
 class Overtaken(Struct, frozen=True):
     """Nothing was appended, since an entry that is no fence took the slot. `state` includes it."""
 
