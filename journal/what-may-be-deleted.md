@@ -31,7 +31,7 @@ A folder is deleted manifest first, so that one that is half deleted never looks
 
 In the last case no logged digest vouches for the state. The manifest's `amendments` shows that no lost entry changed the spec, so any sound
 host would have computed those bits. A lost void is no worse than in any backup that is older than it. Earlier releases' manifests lack the key, so
-for them the user decides, with a fork of that folder.
+only those of the log's last generation count, since an amendment begins a new one. For the rest the user decides, with a fork of that folder.
 
 ## What was turned down
 

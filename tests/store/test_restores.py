@@ -122,16 +122,48 @@ def test_an_older_log_takes_up_no_checkpoint_of_a_lost_amendment(
     prepare, train, job, run, tmp_path
 ):
     backup = backup_at(job, run, 2, tmp_path / "backup", until=5)
+    old = shutil.copytree(backup / "checkpoints", tmp_path / "old")
     samebits.amend(run, {"optimizer.lr": 0.5})
     prepare(run, 10)
     replace_folder(run, backup, "checkpoints")
-    shutil.rmtree(next(backup.glob("checkpoints/step-000000005-*")))
-    with pytest.raises(Damaged, match="samebits fork") as error:
+    with pytest.raises(Damaged, match="lacks an amendment") as error:
         train(backup)
     folder = re.search(r"samebits fork (\S+) CONFIG", str(error.value))[1]
     with pytest.warns(UserWarning, match="amended in entries that are lost"):
         assert samebits.fork(folder, job, tmp_path / "new")[0].step == 10
     assert train(tmp_path / "new").reason == "finished"
+    samebits.rewind(backup, int(re.search(r"--to (\d+)", str(error.value))[1]))
+    shutil.copytree(old, backup / "checkpoints", dirs_exist_ok=True)
+    assert train(backup, 3).saved == 3
+
+
+@pytest.mark.parametrize("trouble", ["a failed start", "a bad block", "an earlier release"])
+def test_an_older_log_still_finds_a_whole_checkpoint(
+    job, train, run, tmp_path, digests, trouble, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        if trouble == "an earlier release":
+            patch.setattr("samebits.store.commit.amendments_hash", lambda *_: None)
+        backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
+    shutil.rmtree(backup / "checkpoints")
+    if trouble == "a failed start":
+        with pytest.raises(Damaged, match="Restore one from a copy"):
+            train(backup)
+    elif trouble == "a bad block":
+        spoil(run, 9)
+    shutil.copytree(run / "checkpoints", backup / "checkpoints", dirs_exist_ok=True)
+    train(backup)
+    assert state_of(backup).current.checkpoint.step == (8 if trouble == "a bad block" else 9)
+    assert is_finished(backup, digests)
+
+
+def test_an_older_log_takes_up_the_checkpoint_of_its_amendment_too(prepare, job, run, tmp_path):
+    prepare(run, 1)
+    samebits.amend(run, {"optimizer.lr": 0.01}, step=7)
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)
+    assert kept(backup) == [1, 6, 10, 12] and samebits.replay(backup, job=job, ranks=1).ok
 
 
 def test_a_rewind_is_not_undone_by_a_checkpoint_past_the_log(job, train, run, tmp_path):

@@ -64,7 +64,7 @@ def train_reference(
     job = job_for(place, job, settings, on_event)
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
-    if caught_up := catch_up(place, job.spec.hash):
+    if caught_up := catch_up(place, job.spec):
         deliver(events.Notice(caught_up))
     stop = _Stop()
     guard = Guard(deliver, stop.ask)

@@ -5,30 +5,82 @@ restored. No logged digest vouches for a later checkpoint, but its manifest show
 run's spec and amendments, which fix its bits.
 """
 
+import shlex
+from collections.abc import Iterator
 from contextlib import suppress
 
 from samebits.errors import Damaged
-from samebits.store.checkpoints import amendments_hash
-from samebits.store.entries import Checkpoint, Retired, Rewound
+from samebits.spec import Spec
+from samebits.store.checkpoints import Manifest, amendments_hash
+from samebits.store.contents import CheckpointReader
+from samebits.store.entries import Checkpoint, Retired, Rewound, RunState, Steps
 from samebits.store.files import Store
 from samebits.store.folders import checkpoint_in, has_all_files, is_pending, list_folders
 from samebits.store.log import RunLog
 
 
-def catch_up(store: Store, spec: str) -> str | None:
-    """Does so if it is needed, for a job whose first spec has this hash. Returns what it did."""
-    with suppress(Damaged):  # The job's start reports that.
+def catch_up(store: Store, spec: Spec) -> str | None:
+    """Does so if it is needed, for a job with this first spec. Returns what to tell the user."""
+    try:
         log = RunLog(store)
-        if found := _newest_past_the_end(log, spec):
-            step = log.state.step
-            reason = (
-                f"The log ends at step {step}, and keeps no checkpoint of that time, so it is from"
-                f" an older backup. The run goes on from the checkpoint of step {found.step}."
-            )
-            if log.append(Rewound(step, reason, settles=True, found=found)):
-                _retire_missing(log)
-                return reason
-    return None
+        later = list(_past_the_end(log, spec))
+    except Damaged:  # The job's start reports that.
+        return None
+    state = log.state
+    if not later or RunLog(store).head != log.head:  # A live job saves past any log just read.
+        return None
+    needed = not (state.latest and has_all_files(store, state.latest))
+    newest, manifest = later[0]
+    if manifest.amendments not in (None, amendments_hash(state, newest.step)):
+        lost = (
+            f"The log in {store.url} ends at step {state.step}, and lacks an amendment that the "
+            f"checkpoint of step {newest.step} was trained with, so it is from an older backup."
+        )
+        if needed:
+            raise Damaged(f"{lost} {_ways_on(store, state, newest)}")
+        return f"{lost} The run goes on from step {state.saved} without that amendment."
+    same = [found for found, manifest in later if _has_the_logs_amendments(state, manifest)]
+    best = next((found for found in same if needed and _is_whole(store, spec, found)), None)
+    if best is None:
+        return None
+    # A replay starts again at each amendment, so it needs those checkpoints too.
+    boundaries = {each.after for each in state.amendments}
+    on_the_way = {c.step: c for c in reversed(same) if c.step in boundaries and c.step < best.step}
+    for found in (*(on_the_way[step] for step in sorted(on_the_way)), best):
+        reason = (
+            f"The log ends at step {state.step}, and keeps no checkpoint of that time, so it is "
+            f"from an older backup. The run goes on from the checkpoint of step {found.step}."
+        )
+        if not log.append(Rewound(log.state.step, reason, settles=True, found=found)):
+            return None
+    _retire_missing(log)
+    return reason
+
+
+def _ways_on(store: Store, state: RunState, newest: Checkpoint) -> str:
+    folder, run = shlex.quote(store.path(newest.folder)), shlex.quote(store.url)
+    return (
+        f"Restore a newer log, or go on in a new run: `samebits fork {folder} CONFIG --run NEW`, "
+        f"with the amended config. Or give up the later steps: `samebits rewind {run} --to "
+        f"{state.step}`."
+    )
+
+
+def _has_the_logs_amendments(state: RunState, manifest: Manifest) -> bool:
+    """Earlier releases' manifests don't say. But an amendment begins only with a generation."""
+    if manifest.amendments is not None:
+        return manifest.amendments == amendments_hash(state, manifest.step)
+    followed = len(state.amendments_before(manifest.step)) <= state.followed
+    return manifest.generation == state.generation and followed
+
+
+def _is_whole(store: Store, spec: Spec, checkpoint: Checkpoint) -> bool:
+    """Every byte is read, since the log can't come back to one before it."""
+    try:
+        CheckpointReader(store, spec, checkpoint).check()
+    except Damaged:
+        return False
+    return True
 
 
 def _retire_missing(log: RunLog) -> None:
@@ -39,35 +91,28 @@ def _retire_missing(log: RunLog) -> None:
         log.append(Retired(tuple(gone), "Its files were gone when an older log was restored."))
 
 
-def _newest_past_the_end(log: RunLog, spec: str) -> Checkpoint | None:
+def _past_the_end(log: RunLog, spec: Spec) -> Iterator[tuple[Checkpoint, Manifest]]:
+    """The committed checkpoints that may have continued this log, the newest first."""
     store, state = log.store, log.state
-    if not (state.start and state.start.spec == spec):
-        return None
-    # Only the generation that the log last knew of, or a later one, can have continued it.
-    since = state.current.number if state.current else 0
+    if not (state.start and state.start.spec == spec.hash):
+        return
     stored = {checkpoint.folder for checkpoint in state.stored}
-    later = [
-        folder
-        for folder in list_folders(store)
-        if folder.step > state.step and folder.generation >= since and folder.name not in stored
-    ]
-    if not later or _was_rewound(log) or (state.latest and has_all_files(store, state.latest)):
-        return None
+    later = [f for f in list_folders(store) if f.step > state.step and f.name not in stored]
+    if not later or (since := _last_to_train(log)) is None:
+        return
     for folder in sorted(later, key=lambda each: (each.generation, each.step), reverse=True):
-        with suppress(Damaged):
-            checkpoint, manifest = checkpoint_in(store, folder.name)
-            same = manifest.spec == spec and manifest.amendments == amendments_hash(
-                state, folder.step
-            )
-            if same and not is_pending(store, folder.name) and has_all_files(store, checkpoint):
-                return checkpoint
-    return None
+        if folder.generation >= since and not is_pending(store, folder.name):
+            with suppress(Damaged):
+                checkpoint, manifest = checkpoint_in(store, folder.name)
+                if manifest.spec == spec.hash:
+                    yield checkpoint, manifest
 
 
-def _was_rewound(log: RunLog) -> bool:
-    """Whether later steps have been given up on purpose since the last generation began."""
-    if log.state.live or log.state.ended:
-        return False
-    began = log.state.elections[-1] if log.state.elections else -1
-    entries = (record.entry for record in log.records(range(log.state.entries - 1, began, -1)))
-    return any(isinstance(entry, Rewound) and not entry.lost for entry in entries)
+def _last_to_train(log: RunLog) -> int | None:
+    """The last generation that committed a step. None if later steps were given up on purpose."""
+    for record in log.newest_first():
+        if isinstance(record.entry, Steps):
+            return record.entry.generation
+        if isinstance(record.entry, Rewound) and not (record.entry.lost or record.entry.found):
+            return None
+    return 0

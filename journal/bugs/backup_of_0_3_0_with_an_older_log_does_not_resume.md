@@ -1,0 +1,15 @@
+# A backup by 0.3.0 with an older log didn't resume
+
+**Found by:** a model, testing the new code, with `data/backup_of_0_3_0_with_an_older_log_does_not_resume`. No release
+had it.
+
+**How it showed:** `train` ended with code 3, and advised a fork.
+
+**Cause:** Its manifests don't say which amendments they have.
+
+**Fix:** Those of the log's last generation count, since an amendment begins a new one. That `specs/` holds one spec is
+no proof, as it may be from the older backup too. So a later generation's still needs the fork.
+
+**Test:** `tests/store/test_restores.py`: `test_an_older_log_still_finds_a_whole_checkpoint`.
+
+**Cost:** None.
