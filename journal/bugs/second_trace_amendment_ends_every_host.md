@@ -11,6 +11,8 @@ at each restart too.
 value can make them invalid. `layout.isa` and `layout.threads` get the kernels' own check, on the machine that runs
 `amend`: the log doesn't say which instructions the hosts have.
 
+A host that lacks the amended set therefore uses its own, which gives the same bits.
+
 **Test:** `tests/audit/test_amend_checks.py`.
 
 **Cost:** An instruction set can't be amended from a machine that lacks it.

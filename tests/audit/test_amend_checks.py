@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -273,3 +274,11 @@ def test_a_batch_with_too_many_integer_terms_is_refused():
 def test_a_host_restarts_with_its_line_whatever_layout_was_amended(own, change):
     samebits.amend("run", change)
     assert samebits.train("job.toml", "run", ranks=3, threads=1, overrides=own).step == 8
+
+
+def test_a_host_that_lacks_the_amended_instruction_set_uses_its_own():
+    """The machine that ran `amend` had it."""
+    with patch("samebits.arithmetic.machine.require_usable"):
+        samebits.amend("run", {"layout.isa": "of another processor"})
+    assert samebits.train("job.toml", "run", ranks=1).reason == "finished"
+    assert bits("run") == forks()

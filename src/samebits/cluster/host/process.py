@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 
 import samebits
+from samebits.arithmetic.machine import ORACLE, instruction_sets
 from samebits.cluster.host import forkserver
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
@@ -245,7 +246,15 @@ class Host:
             self._events.append(m.Trouble(plan.generation, "error", change, plan.step))
             return
         cluster = (self._agent or self._launch).settings.cluster
+        start = msgspec.structs.replace(start, plan=self._with_usable_isa(plan))
         self._pipe.send(forkserver.Start(start, change, cluster, self._secret))
+
+    def _with_usable_isa(self, plan: m.GenerationPlan) -> m.GenerationPlan:
+        """An amendment may name kernels that this host lacks. Its own give the same bits."""
+        own = self._launch.settings.layout.isa
+        if plan.layout.get("isa") in (own, None, ORACLE, *instruction_sets()):
+            return plan
+        return msgspec.structs.replace(plan, layout=plan.layout | {"isa": own})
 
     def _in_background(self, work: Callable[[], Any], then: processes.Tell) -> None:
         processes.in_background(lambda: self._loop.soon(partial(then, work())), self._loop.throw)
