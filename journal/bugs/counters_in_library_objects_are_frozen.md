@@ -8,6 +8,6 @@
 
 **Fix:** It follows all attributes of PyTorch's optimizers and schedulers, and what such iterators hold.
 
-**Test:** the last two tests of `tests/nn/test_state.py`.
+**Test:** `tests/nn/test_state.py`.
 
 **Cost:** none.

@@ -11,6 +11,7 @@ raised Python's own errors.
 **Fix:** Empty weights, sparse buffers, that sum and that `gather` work. A view of `x[mask]` and an index that is a
 buffer are refused by name. Any other stray error of the importer becomes a refusal with the operation and its line.
 
-**Test:** the last two tests of `tests/models/pytorch/test_unseen.py`.
+**Test:** `test_unusual_forms_train` and the test after it, in
+`tests/models/pytorch/test_unseen.py`.
 
 **Cost:** none.

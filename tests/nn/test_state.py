@@ -236,3 +236,28 @@ def test_so_is_a_scheduler_of_pytorch():
     schedule.optimizer.step()
     with pytest.raises(Refused, match="changes each time"):
         harness.trace(Model(lambda model: schedule.step() or schedule.get_last_lr()[0]), BATCH)
+
+
+def test_a_model_that_caches_tensors_can_be_traced_again():
+    class Caching(nn.Linear):
+        table = None
+
+        def forward(self, batch):
+            if self.table is None:
+                self.table = nn.constant([1.0, 2, 3]).exp()
+            if not self.tables:
+                self.tables["sine"] = (self.table.sin(),)
+            return (super().forward(batch["x"]) * self.table * self.tables["sine"][0]).mean()
+
+    model = Caching(3, 3)
+    model.tables = {}
+    assert len({repr(harness.trace(model, BATCH)) for _ in range(3)}) == 1
+
+
+def test_an_installed_packages_own_counter_and_generator_are_not_the_models(monkeypatch):
+    package = types.ModuleType("printer")
+    package.__file__ = "/site-packages/printer.py"
+    monkeypatch.setitem(sys.modules, "printer", package)
+    source = "import random\nlines = 0\ndef show():\n global lines\n lines += 1\n random.Random()"
+    exec(source, vars(package))
+    harness.trace(Model(lambda model: package.show() or 0), BATCH)

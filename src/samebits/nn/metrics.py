@@ -36,10 +36,14 @@ def metric(name: str, values: Loss | Operand, mask: Operand | None = None) -> No
 def metric_of_terms(name: str, terms: Sequence[Loss | Operand]) -> None:
     """Log the sum of several means, each of which has its own mask or weights."""
     on = tape.current()
-    metric(name, terms[0])
-    for term in terms[1:]:
-        _record(f"{_own_name(on)}.term", term, None)
-        on.metrics[-1] = replace(on.metrics[-1], adds_to=name)
+    for number, term in enumerate(terms):
+        if number:
+            _record(f"{_own_name(on)}.term", term, None)
+            on.metrics[-1] = replace(on.metrics[-1], adds_to=name)
+        else:
+            metric(name, term)
+        if type(term) is Loss and term.mask is not None:  # If nothing counts, it adds 0.
+            on.metrics[-1] = replace(on.metrics[-1], least=1.0)
 
 
 def _own_name(on: tape.Tape) -> str:

@@ -72,6 +72,7 @@ class Watch:
 
     def __init__(self, parts: list[tuple[str, object]], any_growth: bool) -> None:
         self._parts, self._any_growth = parts, any_growth
+        self._packages = _LIBRARIES | {_package(type(part).__module__) for _, part in parts}
         self._code: dict[CodeType, dict[str, Any]] = {}  # the user's, with its globals
         self._unseeded: set[object] = set()  # generators that the system has seeded
 
@@ -98,13 +99,26 @@ class Watch:
             if (
                 frame.f_globals is vars(random)
                 and frame.f_code in _SEEDING
-                and not _importing(frame)
+                and self._is_models_call(frame)
             ):
                 self._unseeded.discard(generator := frame.f_locals["self"])
                 if frame.f_locals.get("a", "a state") is None:
                     self._unseeded.add(generator)
-        elif called is os.urandom and not _importing(frame):
+        elif called is os.urandom and self._is_models_call(frame):
             self._unseeded.add(called)
+
+    def _is_models_call(self, frame: FrameType) -> bool:
+        """A library may seed generators of its own, as when it is first imported."""
+        frames = [each for each, _ in traceback.walk_stack(frame)]
+        if any(each.f_code.co_filename == "<frozen importlib._bootstrap>" for each in frames):
+            return False
+        callers = (x.f_globals for x in frames if not _is_library(x.f_globals.get("__name__")))
+        return not self._is_others(next(callers, {}))
+
+    def _is_others(self, variables: Mapping[str, Any]) -> bool:
+        """Whether these are the globals of an installed package that the model isn't made of."""
+        installed = "-packages" in str(variables.get("__file__"))
+        return installed and _package(variables.get("__name__")) not in self._packages
 
     def _note(self, code: CodeType, variables: dict[str, Any]) -> None:
         if not _is_library(variables.get("__name__")):
@@ -146,7 +160,7 @@ class Watch:
 
     def _state(self) -> dict[str, _Value]:
         names = {name for code in self._code for name in (code.co_name, *code.co_names)}
-        walker = _Walker(names, self._any_growth or "len" in names)
+        walker = _Walker(names, self._any_growth or "len" in names, self._is_others)
         walker.seen.update((id(part), part) for _, part in self._parts)
         state: dict[str, _Value] = {}
         for place, name, value in self._roots(names):
@@ -162,7 +176,7 @@ class Watch:
                 yield f"{number}.{name}", f"{owner}.{name}", value
             yield f"{number}:class", type(part).__name__, type(part)
         for number, (code, variables) in enumerate(self._code.items()):
-            for instruction in dis.get_instructions(code):
+            for instruction in () if self._is_others(variables) else dis.get_instructions(code):
                 name = instruction.argval
                 if instruction.opname in ("LOAD_GLOBAL", "STORE_GLOBAL"):
                     yield f"{number}:{name}", name, variables.get(name)
@@ -183,17 +197,13 @@ def without_collections() -> Iterator[None]:
             gc.enable()
 
 
-def _importing(frame: FrameType) -> bool:
-    """A library that is first imported in forward may seed generators of its own."""
-    names = (each.f_code.co_filename for each, _ in traceback.walk_stack(frame))
-    return "<frozen importlib._bootstrap>" in names
-
-
 class _Walker:
     """Follows containers, enclosed variables, and the attributes that have one of the `names`."""
 
-    def __init__(self, names: set[str], lengths: bool) -> None:
-        self._names, self._lengths = names, lengths
+    def __init__(
+        self, names: set[str], lengths: bool, is_others: Callable[[dict[str, Any]], bool]
+    ) -> None:
+        self._names, self._lengths, self._is_others = names, lengths, is_others
         self.seen: dict[int, object] = {}  # It keeps them alive, so that no id comes again.
 
     def values(
@@ -206,6 +216,8 @@ class _Walker:
             yield place, _Value(name, summary)
             return
         if not depth or id(value) in self.seen or _is_opaque(value):
+            return
+        if self._is_others(_globals_of(value)):
             return
         self.seen[id(value)] = value
         items = _items(value)
@@ -249,7 +261,11 @@ def _is(value: object, *kinds: type) -> bool:
 
 
 def _is_library(module: object) -> bool:
-    return str(module).partition(".")[0] in _LIBRARIES
+    return _package(module) in _LIBRARIES
+
+
+def _package(module: object) -> str:
+    return str(module).partition(".")[0]
 
 
 def _is_opaque(value: object) -> bool:
@@ -257,6 +273,13 @@ def _is_opaque(value: object) -> bool:
     if _is(value, type, FunctionType):
         return _is_library(value.__module__)
     return _is(value, Aliased, Tape, logging.Logger)
+
+
+def _globals_of(value: Any) -> dict[str, Any]:
+    """Of a module, or of the one that defines a class or a function."""
+    if _is(value, type, FunctionType):
+        value = sys.modules.get(value.__module__)
+    return vars(value) if _is(value, ModuleType) else {}
 
 
 def _items(value: Any) -> Any:
@@ -290,7 +313,7 @@ def _summary(value: Any) -> object:
     """None for a value that only holds others."""
     torch = sys.modules.get("torch")
     if torch and _is(value, torch.nn.Parameter):
-        return value._version
+        return 0 if value.is_inference() else value._version
     if torch and type(value) is torch.Tensor and value.layout is torch.strided and value.is_cpu:
         dense = value.detach().clone(memory_format=torch.contiguous_format).view(-1)
         value = dense.view(torch.uint8).numpy()

@@ -77,7 +77,7 @@ def means(graph: Graph, sums: Mapping[str, Total], prefix: str = "train/") -> di
     weights = {each.over for each in graph.metrics}
     for each in {each.name: each for each in graph.metrics if each.name not in weights}.values():
         total = sums.get(prefix + each.name, Total())
-        mean = total.mean
+        mean = total.over(max(total.targets, each.least or 0))
         if each.over:
             mean = total.over(_weight(sums.get(prefix + each.over, Total()), each.least))
         if each.adds_to:

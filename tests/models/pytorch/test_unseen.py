@@ -293,3 +293,28 @@ def test_unusual_forms_train(between):
 def test_what_cant_be_imported_is_refused_with_its_line(between):
     with pytest.raises(Refused, match=r"test_unseen\.py:\d+"):
         job_of(Net(between, lambda x, y: x.mean(), with_extras))
+
+
+def test_a_train_method_that_is_a_loop_is_not_called():
+    class Looping(Net):
+        def train(self, loader, epochs):
+            raise AssertionError
+
+    require_as_in_pytorch(job_of(Looping()))
+
+
+def test_a_metrics_term_with_an_empty_mask_adds_nothing(tmp_path):
+    def loss(x, y):
+        main, rare = F.mse_loss(x, y), y > 100
+        on_rare = (x * rare).sum() / rare.sum().clamp(min=1)
+        return {"loss": main, "metrics": {"first": on_rare + main, "last": main + on_rare}}
+
+    step = first_step(job_of(Net(loss=loss)), tmp_path)
+    assert step.metrics["train/first"] == step.metrics["train/last"] == pytest.approx(step.loss)
+
+
+def test_a_module_that_was_made_in_inference_mode_is_refused():
+    with torch.inference_mode():
+        module = Net()
+    with pytest.raises(Refused, match="Make it outside"):
+        job_of(module)

@@ -1,6 +1,7 @@
 """Runs a module in PyTorch itself, on real rows, for the check of its import."""
 
 import copy
+import inspect
 import os
 import tempfile
 import warnings
@@ -144,6 +145,18 @@ def _has_own_modes(part: Any) -> bool:
     return not all(each.__module__.startswith(("torch.", "transformers.")) for each in methods)
 
 
+def _switches_modes(part: Any) -> bool:
+    """False if its `train` or `eval` is something else, such as a loop over a loader."""
+    if not _has_own_modes(part):
+        return True
+    train, evaluate = (
+        [x for x in inspect.signature(method).parameters.values() if x.kind is not x.VAR_KEYWORD]
+        for method in (part.train, part.eval)
+    )
+    flags = [x.name in ("mode", "args") or isinstance(x.default, bool) for x in train]
+    return flags == [True] and all(x.kind is x.VAR_POSITIONAL for x in evaluate)
+
+
 def _set_attributes(part: Any, attributes: dict[str, Any]) -> None:
     object.__setattr__(part, "__dict__", attributes)  # A compiled module would pass them on.
 
@@ -197,6 +210,11 @@ class Eager:
         """Gives whether `eval()` computed something, as it does to merge adapters into weights."""
         module, training = self._wrapped.module, self._wrapped.module.training
         with self._undoing_changes():
+            if not all(map(_switches_modes, self._parts)):
+                for part in self._parts:
+                    part.training = False
+                yield False
+                return
             for p in {p for x in self._parts if _has_own_modes(x) for p in x.parameters()}:
                 p.data = p.data.clone()
             try:

@@ -58,6 +58,10 @@ def from_torch(
         raise Refused(f"from_torch takes a torch.nn.Module, not a {type(module).__name__}.")
     lazy = any(map(torch.nn.parameter.is_lazy, module.parameters()))
     require(not lazy, "The module has lazy layers, with no weights yet. Call it once on a batch.")
+    require(
+        not any(p.is_inference() and p.requires_grad for p in module.parameters()),
+        "The module was made under torch.inference_mode(), so it can't train. Make it outside.",
+    )
     model = Imported(module, splits or {}, arguments or {})
     return model, FromArrays(module.state_dict(), model.aliases)
 
