@@ -10,6 +10,8 @@ had it.
 **Fix:** Those of the log's last generation count, since an amendment begins a new one. That `specs/` holds one spec is
 no proof, as it may be from the older backup too. So a later generation's still needs the fork.
 
+**Open** for later generations, with an expected failure in the same file.
+
 **Test:** `tests/store/test_restores.py`: `test_an_older_log_still_finds_a_whole_checkpoint`.
 
 **Cost:** None.

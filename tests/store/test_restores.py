@@ -383,3 +383,16 @@ def test_train_takes_the_secret_file_that_it_asks_for(job, run, tmp_path):
     with pytest.raises(Refused, match="--secret-file"):
         samebits.train(job, run, ranks=1)
     assert samebits.train(job, run, ranks=1, secret_file=secret).reason == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=Damaged, reason="Nothing shows that no amendment was lost.")
+def test_an_older_log_takes_up_a_later_generation_of_an_earlier_release(
+    job, prepare, run, tmp_path, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr("samebits.store.commit.amendments_hash", lambda *_: None)
+        backup = backup_at(job, run, 2, tmp_path / "backup", until=5)
+        prepare(run, 10)
+    samebits.prune(run, [5])
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)

@@ -233,3 +233,10 @@ def test_a_piece_of_starting_weights_that_is_there_already_is_compared(local):
     ((hash, _),) = weights.pieces()
     local.create(f"weights/{hash}", [b"damaged"])
     keep_weights(local, weights).check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may be another run's too.")
+def test_checkpoints_from_before_a_link_go_when_they_are_retired(tmp_path):
+    Writer(open_store(run := tmp_path / "run")).save(1, 2)
+    (run / "checkpoints").symlink_to((run / "checkpoints").rename(tmp_path / "large"))
+    assert steps_in(Writer(open_store(run)).save(3, 4).store) == [3, 4]
