@@ -6,7 +6,7 @@
 
 **Cause:** That release recorded no settings, which was read as all at their defaults.
 
-**Fix:** They can't be recovered from the log, so the host says that, and how to give them. A refusal would strand a run
+**Fix:** **Open.** They can't be recovered from the log, so the host says that, and how to give them. A refusal would strand a run
 whose config is lost, and no bit depends on them. Its retention was recorded, and holds.
 
 **Test:** `tests/audit/test_moved_inputs.py`.

@@ -303,3 +303,11 @@ def test_a_mixture_that_is_brought_must_have_the_runs_weights():
     with pytest.raises(Refused, match="weights"):
         samebits.stored_job("run", mixture(9))
     assert samebits.train_reference(samebits.stored_job("run", mixture(3)), "run").step == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Release 0.2.0 recorded no settings.")
+def test_a_run_whose_release_recorded_no_settings_keeps_them():
+    run = shutil.copytree(LATER / "mixture", Path("mixture"))
+    keys = PLACES | {"held_out.other.files": str(LATER / "inputs/other.npy")}
+    samebits.train_reference(None, run, overrides=keys)
+    assert steps_of(run) == (LATER / "mixture.txt").read_text()
