@@ -22,6 +22,7 @@ from samebits.errors import Diverged
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.training.local import with_worker
+from tests import needs
 
 ROWS, WIDTH = 4096, 20
 TABLE = np.random.default_rng(0).normal(size=(ROWS, 5)).astype("<f4")
@@ -315,3 +316,19 @@ def test_a_step_in_which_the_mode_changed_is_not_reported(part):
     layout = choose_layout(job.spec, [HostShape(1, 1, 1 << 32)], LayoutWishes())
     with pytest.raises(Diverged, match="rounding mode"):
         with_worker(job, layout, change_in_a_step)
+
+
+def test_a_dataset_has_one_thread_of_pytorch_wherever_it_is_read():
+    torch = needs.module("torch")
+
+    class Threads(Rows):
+        def read(self, index):
+            return np.full(5, torch.get_num_threads(), "f4").tobytes()
+
+    before = torch.get_num_threads()
+    torch.set_num_threads(2)
+    try:
+        assert as_dataset(Threads()).read(np.arange(2))["y"].tolist() == [[1], [1]]
+        assert torch.get_num_threads() == 2
+    finally:
+        torch.set_num_threads(before)

@@ -14,8 +14,8 @@ from samebits.cluster.host.launch import (
     ECHO_SECONDS,
     Interrupted,
     Outcome,
+    Stopped,
     require_counts,
-    unless_stopped,
 )
 from samebits.cluster.protocol.terms import not_default, with_given
 from samebits.config import Checkpoints, Overrides, Settings
@@ -93,7 +93,9 @@ def train_reference(
         raise Interrupted(outcome)
     if stop.signal:
         signal.raise_signal(stop.signal)
-    return unless_stopped(outcome)
+    if stop.signal or outcome.reason == "stopped":
+        raise Stopped(outcome)
+    return outcome
 
 
 class _Overtaken(Exception):

@@ -13,7 +13,7 @@ from samebits import config
 from samebits.api.stored import from_the_run, records_settings
 from samebits.audit.overlap import require_untrained, with_samples
 from samebits.cluster.events import Event, Notice
-from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread, unless_stopped
+from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.config import Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Refused
@@ -76,7 +76,7 @@ def train(
     named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, tp=tp, threads=threads)
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
-    outcome = run_hosts(
+    return run_hosts(
         job,
         settings,
         fspath(run),
@@ -86,7 +86,6 @@ def train(
         named=named,
         on_event=listener(on_step, on_event),
     )
-    return unless_stopped(outcome)
 
 
 @fatal_by_default()
@@ -117,7 +116,7 @@ def join(
     job, settings = _prepare(job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
-    outcome = run_hosts(
+    return run_hosts(
         job,
         settings,
         fspath(run),
@@ -130,7 +129,6 @@ def join(
         inherits=inherits,
         on_event=listener(on_step, on_event),
     )
-    return unless_stopped(outcome)
 
 
 def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Event], None]:

@@ -15,7 +15,7 @@ from msgspec import Struct
 from samebits import config
 from samebits.audit.inputs import Mismatch
 from samebits.cluster.events import Event, Notice, Saved, Started
-from samebits.cluster.host.launch import run_hosts
+from samebits.cluster.host.launch import Stopped, run_hosts
 from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.results.record import StepRecord
@@ -208,7 +208,7 @@ class Hosts:
         try:
             saved = catch_up().state.latest
             if saved is None or saved.step < last:
-                outcome = run_hosts(
+                run_hosts(
                     job,
                     self.settings,
                     store,
@@ -218,11 +218,13 @@ class Hosts:
                     joining=self.scratch is not None,
                     on_event=hear,
                 )
-                if outcome.reason == "stopped":
-                    raise Unavailable(f"The replay was stopped at step {tried.done}. Run it again.")
                 catch_up()
             if held:
                 raise held
+        except Stopped:
+            raise Unavailable(
+                f"The replay was stopped at step {tried.done}. Run it again."
+            ) from None
         finally:
             log = RunLog(store)
             for record in log.records(log.state.elections):

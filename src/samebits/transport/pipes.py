@@ -63,11 +63,16 @@ class Pipe:
 
 
 def run_clean(
-    function: Callable[[Tell], Result], on_message: Tell, *, pass_signals: bool = False
+    function: Callable[[Tell], Result],
+    on_message: Tell,
+    *,
+    pass_signals: bool = False,
+    on_signal: Callable[[int], None] = lambda _: None,
 ) -> Result:
     """Call `function(on_message)` in a process that may fork: this one, or a new interpreter.
 
     With `pass_signals`, a new one gets our stop signals, and SIGTERM if `on_message` raises.
+    `on_signal` gets each that is passed on, since it may have ended already.
     """
     if _may_fork():
         return function(on_message)
@@ -84,7 +89,11 @@ def run_clean(
         child.signal(number)
         child.signal(signal.SIGCONT)
 
-    handlers = {number: partial(pass_on, number) for number in STOP_SIGNALS if pass_signals}
+    def signalled(number: int) -> None:
+        on_signal(number)
+        pass_on(number)
+
+    handlers = {number: partial(signalled, number) for number in STOP_SIGNALS if pass_signals}
     with closing(Loop()) as loop, stop_signals_blocked() if pass_signals else nullcontext():
         child = spawn("samebits", partial(_call_for_parent, function))
         try:

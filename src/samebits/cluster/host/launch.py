@@ -44,7 +44,6 @@ __all__ = [
     "require_counts",
     "run_hosts",
     "spread",
-    "unless_stopped",
 ]
 
 STRAGGLER_SECONDS = 3.0
@@ -71,13 +70,6 @@ class Stopped(SystemExit):
 
     def __reduce__(self) -> tuple[type, tuple[Outcome]]:
         return Stopped, (self.outcome,)
-
-
-def unless_stopped(outcome: Outcome) -> Outcome:
-    """What follows a call that trains may take the training to be done."""
-    if outcome.reason == "stopped":
-        raise Stopped(outcome)
-    return outcome
 
 
 def require_counts(**counts: int | None) -> None:
@@ -134,17 +126,28 @@ def run_hosts(
         inherits,
         damage_at_the_end(copy.copy(store), job.spec, until),  # The agents open their own client.
     )
-    end = run_clean(partial(_run_agents, launch), on_event, pass_signals=True)
+    signals: set[int] = set()
+    end = run_clean(
+        partial(_run_agents, launch), on_event, pass_signals=True, on_signal=signals.add
+    )
     if isinstance(end, Interrupted):
         raise end
-    if until and end.reason != "stopped":
+    outcome = end.outcome if isinstance(end, Stopped) else end
+    if until and outcome.reason != "stopped":
         pin(copy.copy(store), until)
-    if end.reason == "finished":
+    if outcome.reason == "finished":
         sweep_finished(copy.copy(store))
-    return end
+    if signal.SIGINT in signals:
+        raise Interrupted(outcome)
+    # What follows this call may take the training to be done, or train on through a preemption.
+    if signals or isinstance(end, Stopped) or outcome.reason == "stopped":
+        raise Stopped(outcome)
+    return outcome
 
 
-def _run_agents(launch: Launch, on_event: Callable[[Event], None]) -> Outcome | Interrupted:
+def _run_agents(
+    launch: Launch, on_event: Callable[[Event], None]
+) -> Outcome | Interrupted | Stopped:
     agents: list[Child] = []
     require_files(max(launch.ranks_per_host))
     with ExitStack() as stack:
@@ -168,15 +171,15 @@ class _Launcher:
         self._news = News(self._guard)
         self._results: dict[Child, Outcome | Failure] = {}
         self._backlog = Backlog(self._take, self._news.skips_steps, partial(loop.later, timeout))
-        self._over = False
+        self._over = self._terminated = False
         self._interrupted: float | None = None
         for agent in agents:
             Pipe(loop, agent.sock, partial(self._hear, agent), partial(self._closed, agent))
 
-    def run(self) -> Outcome | Interrupted:
+    def run(self) -> Outcome | Interrupted | Stopped:
         handlers: dict[signal.Signals, Callback] = {
-            signal.SIGTERM: partial(self._pass_on, signal.SIGTERM),
-            signal.SIGHUP: partial(self._pass_on, signal.SIGTERM),
+            signal.SIGTERM: self._terminate,
+            signal.SIGHUP: self._terminate,
             signal.SIGINT: self._interrupt,
         }
         # At once, so that the agents save even while a callback is stuck in a write.
@@ -185,7 +188,9 @@ class _Launcher:
             self._backlog.flush()
         outcome = self._outcome()
         self._guard.reraise()
-        return outcome if self._interrupted is None else Interrupted(outcome)
+        if self._interrupted is not None:
+            return Interrupted(outcome)
+        return Stopped(outcome) if self._terminated else outcome
 
     def _outcome(self) -> Outcome:
         results = self._results.values()
@@ -223,6 +228,10 @@ class _Launcher:
         for agent in self._agents:
             agent.signal(number)
             agent.signal(signal.SIGCONT)
+
+    def _terminate(self) -> None:
+        self._terminated = True
+        self._pass_on(signal.SIGTERM)
 
     def _interrupt(self) -> None:
         if self._interrupted is None:
