@@ -190,6 +190,10 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             for kind, (a, b, c) in self.turns.items()
         }
 
+    def swept(self, hostnames: Collection[str], mark: int) -> set[str]:
+        """Those of a generation's machines that took part in all the sweeps since step `mark`."""
+        return {name for name in hostnames if self.since.get(name, 0) <= mark}
+
     def after_pass(self, passed: Passed, hostnames: Collection[str]) -> "Checks":
         checks = replace(self, passed=self.passed + passed.pieces, turns=self.turns | passed.turns)
         if passed.lapsed:
@@ -198,7 +202,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         if (mark := passed.cleared) is None:
             return checks
         cleared = max(self.cleared, mark)
-        swept = {name for name in hostnames if self.since.get(name, 0) <= mark}
+        swept = self.swept(hostnames, mark)
         machines = {
             name: max(step, mark) if name in swept else step
             for name, step in self.machines.items()

@@ -9,7 +9,10 @@ from samebits.store.entries import RunState
 
 
 def depth(state: RunState) -> int:
-    """How many voids this search has made. It is 0 once the run has committed a new step."""
+    """How many voids this search has made. It is 0 while the run is past the last one's step.
+
+    A rewind to just that step takes the search up again, which only repeats its last comparison.
+    """
     step = state.step
     for count, fault in enumerate(reversed(state.checks.faults), 1):
         if fault.kept != step or fault.stops:
@@ -18,6 +21,19 @@ def depth(state: RunState) -> int:
             return count
         step = fault.last
     return 0
+
+
+def checks_second_try(state: RunState) -> bool:
+    """Whether a redone step that differs is to be spot-checked before a try is blamed."""
+    return bool(depth(state) and state.checks.machines)
+
+
+def lacks_room(state: RunState, start: int, reached: int) -> bool:
+    """Whether an amendment ended a second try from `start` before the sweeps could clear it.
+
+    The search then goes back all the same. That makes room, so it can't go far unchecked.
+    """
+    return checks_second_try(state) and reached == state.boundary(start)
 
 
 def compares_voided_step(state: RunState, start: int) -> bool:

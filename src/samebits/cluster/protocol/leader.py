@@ -332,7 +332,7 @@ class Leader:
             return
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         now, steps = self._context.now, self._setup.steps
-        checked = bool(backtracking.depth(self._log.state) and self._log.state.checks.machines)
+        checked = backtracking.checks_second_try(self._log.state)
         tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, checked)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
@@ -359,7 +359,8 @@ class Leader:
         return bool(self._log.state.checks.against(host.name, host.hostname, confirmed=True))
 
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
-        if tracker.second_try_cleared:
+        cramped = backtracking.lacks_room(self._log.state, tracker.plan.step, tracker.whole_step)
+        if tracker.second_try_cleared or cramped:
             self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
             return
         untils = (member.pong.until for member in self.membership.members.values())
@@ -493,6 +494,11 @@ class Leader:
             entry.generation, tracker.orders, entry.records, None, self._log.state.entries
         )
         self.membership.tell_all(news)
+        self._lift_doubts(entry)
+
+    def _lift_doubts(self, steps: log.Steps) -> None:
+        if lifted := wrong_hosts.lifted_doubts(steps, self._log.state):
+            self._log.propose(lifted, lambda: None, afresh=partial(self._lift_doubts, steps))
 
     def _on_saved(self, tracker: CommitTracker, parts: list[m.Written]) -> None:
         tracker.on_saved(parts, self._context.now)

@@ -11,7 +11,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.membership import some
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference
-from samebits.store.entries import Rewound, RunState
+from samebits.store.entries import Retired, Rewound, RunState, Steps
 from samebits.store.faults import Fault, Suspect, share_cores
 from samebits.store.retention import kept_for_good
 from samebits.text import count, step_range
@@ -63,8 +63,8 @@ def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
 
 
 def void_for_first_try(finding: m.Finding, plan: m.GenerationPlan, state: RunState) -> Rewound:
-    """A redone step differs and has been cleared. So the barred host's fault is older than it was
-    thought to be, and the checkpoint goes as well."""
+    """A redone step differs, and has been cleared or had no room to be. So the barred host's fault
+    is taken to be older than was thought, and the checkpoint goes as well."""
     return _void(finding, backtracking.next_kept(state, plan.step), False, state)
 
 
@@ -130,3 +130,18 @@ def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
     """The unsettled difference that keeps so few hosts from training, if there is one."""
     found = (state.checks.against(h.name, h.hostname, confirmed=False) for h in hosts)
     return next(filter(None, found), None) if len(hosts) < JUDGES else None
+
+
+def lifted_doubts(steps: Steps, state: RunState) -> Retired | None:
+    """The fold lifts a doubt only if a sweep passes under its very hostname.
+
+    This entry is for a machine that was one host and is now several, or the reverse.
+    """
+    if not (steps.passed and state.current) or steps.passed.cleared is None:
+        return None
+    checks = state.checks
+    swept = checks.swept(state.current.hostnames, steps.passed.cleared)
+    barred = {host.hostname for host in checks.suspects if host.confirmed}
+    doubted = {host.hostname for host in checks.suspects} - barred
+    lifted = [name for name in doubted if any(share_cores(name, other) for other in swept)]
+    return Retired((), readmitted=tuple(sorted(lifted))) if lifted else None

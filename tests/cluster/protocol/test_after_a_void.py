@@ -1,0 +1,136 @@
+"""What a user does after a wrong result: amend, rewind, or go on with other hosts."""
+
+import pytest
+
+from samebits.cluster.protocol import messages as m
+from samebits.config import Checkpoints, Cluster
+from samebits.errors import Diverged
+from samebits.store import Amended, Rewound, RunLog
+from tests.cluster.protocol.test_voiding import run_to
+from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
+from tests.cluster.simulation.amendments import amend
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, goes_on_undisturbed, members, pick
+from tests.cluster.simulation.world import Host, World
+
+EVERY_STEP = Checkpoints(every=1, keep=300)
+
+
+def waiting_for_a_host():
+    """A void has landed on a checkpoint, and too few hosts are left to go on."""
+    world = checked(3, checkpoint=EVERY_STEP, cluster=Cluster(min_hosts=3))
+    run_to(world, 60)
+    fault = caught(world, pick(world, "member"))
+    world.run(TIMEOUT)
+    assert RunLog(world.store).state.saved == fault.kept
+    return world, fault
+
+
+def kill_all(world):
+    for host in world.hosts:
+        host.kill()
+
+
+def test_an_amended_step_is_not_compared_with_its_voided_try():
+    world, fault = waiting_for_a_host()
+    assert amend(world).after == fault.kept
+    Host(world, joining=True)
+    world.run(4 * TIMEOUT)
+    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_nor_is_it_after_a_rewind_to_the_step_that_the_void_kept():
+    world, fault = waiting_for_a_host()
+    Host(world, joining=True)
+    run_to(world, fault.last + 20)
+    kill_all(world)
+    assert RunLog(world.store).append(Rewound(fault.kept, settles=True))
+    amend(world)
+    world.launch(3, joining=True)
+    world.run(4 * TIMEOUT)
+    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+@pytest.mark.parametrize("same_spec", [False, True])
+def test_an_amendment_that_leaves_the_step_alone_does_not_end_the_search(same_spec):
+    def flip_a_bit(ranks, step):
+        if ranks.host is bad and step > 42:
+            ranks.blocks = {id: value ^ 1 for id, value in ranks.blocks.items()}
+            ranks.erred[step] = None  # in no kind of piece
+        return False
+
+    world = checked(3, seconds=2, checkpoint=EVERY_STEP, cluster=Cluster(min_hosts=3))
+    spec = amend(world).spec
+    bad, world.sabotage = pick(world, "member"), flip_a_bit
+    world.wrong |= {"nowhere": 0, bad.address: None}
+    run_to(world, 80)
+    kept = caught(world, bad).kept
+    world.run(TIMEOUT)
+    assert world.promises.wrong_steps
+    if same_spec:
+        assert RunLog(world.store).append(Amended(kept, spec, spec, ENDLESS))
+    else:
+        amend(world, ahead=10 * SWEEP)
+    Host(world, joining=True)
+    world.run(10 * TIMEOUT)
+    assert not world.promises.wrong_steps
+
+
+def test_a_second_bad_host_just_before_an_amendment_costs_few_steps():
+    world, fault = waiting_for_a_host()
+    amend(world, ahead=1)
+    world.launch(joining=True)
+    second = Host(world, joining=True)
+    world.wrong[second.address] = SWEEP // 2
+    world.run(10 * TIMEOUT)
+    assert second.address in world.promises.barred and not world.promises.wrong_steps
+    assert min(each.kept for each in world.promises.faults) > fault.kept - 3 * SWEEP
+
+
+@pytest.mark.parametrize(
+    ("doubted", "swept"),
+    [(("a/0", "a/1"), ("a", "b", "c")), (("a",), ("a/0", "a/1", "a/2"))],
+)
+def test_a_sweep_lifts_a_doubt_whether_a_machine_is_one_host_or_several(doubted, swept):
+    def host_on(hostname):
+        name = f"h{len(world.hosts):03d}"
+        me = m.Peer(name, f"at-{name}", (1,), hostname=hostname)
+        return Host(world, joining=True, me=me)
+
+    world = World(0, ENDLESS)
+    world.sweep = SWEEP
+    world.excuses.add(Diverged)
+    first = [host_on(hostname) for hostname in doubted]
+    run_to(world, 40)
+    caught(world, first[0])
+    world.finish(TIMEOUT)
+    hosts = [host_on(hostname) for hostname in swept]
+    assert world.run(4 * TIMEOUT, lambda: len(world.promises.generations[-1].hosts) == 3)
+    assert RunLog(world.store).state.checks.suspects
+    world.run(3 * TIMEOUT)
+    assert not RunLog(world.store).state.checks.suspects
+    hosts[-1].terminate()
+    world.run(3 * TIMEOUT)
+    assert goes_on_undisturbed(world, TIMEOUT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It erases every machine's mark.")
+def test_a_host_answers_for_its_last_steps_after_a_generation_with_no_spot_checks():
+    def restart(addresses, spot_checks):
+        for host in world.hosts:
+            host.terminate()
+        world.finish(2 * TIMEOUT)
+        world.settings = World(cluster=Cluster(spot_checks=spot_checks)).settings
+        world.sweep = SWEEP if spot_checks else 0
+        return [Host(world, address=address, joining=True) for address in addresses]
+
+    world = checked()
+    bad, *sound = (host.address for host in members(world))
+    world.run(TIMEOUT, lambda: world.promises.step % SWEEP == 2)
+    world.wrong |= {"nowhere": 0, bad: 0}
+    restart(sound, 0)
+    world.run(2 * TIMEOUT)
+    restart([*sound, bad], 0.01)
+    world.run(10 * TIMEOUT)
+    if world.promises.barred != {bad}:
+        pytest.fail("The bad host was not caught.")
+    assert not world.promises.wrong_steps
