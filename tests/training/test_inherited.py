@@ -332,3 +332,14 @@ def test_a_dataset_has_one_thread_of_pytorch_wherever_it_is_read():
         assert torch.get_num_threads() == 2
     finally:
         torch.set_num_threads(before)
+
+
+@pytest.mark.usefixtures("path")
+def test_a_classes_rows_are_converted_in_the_standard_mode():
+    class Doubles(Rows):
+        def __getitem__(self, index):
+            return {"x": np.full(4, 0.7), "y": np.zeros(1)}
+
+    wanted = np.float32(0.7)
+    LIBM.fesetround(UPWARD)
+    assert as_dataset(Doubles()).read(np.arange(1))["x"][0, 0] == wanted

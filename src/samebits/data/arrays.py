@@ -11,6 +11,7 @@ from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 from xxhash import xxh3_64_intdigest
 
+from samebits.arithmetic.float_mode import OwnMode
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
@@ -170,7 +171,8 @@ class _MapStyle(Dataset):
                 f"{self._name}[{index}] is a {type(row).__name__}. A row must be a dict of "
                 "arrays, or a pair (inputs, targets)."
             )
-        return {key: _as_field(row[key], f"{self._name}[{index}][{key!r}]") for key in sorted(row)}
+        # The caller's mode, which no rank has, must not round or flush a float64.
+        return OwnMode().call(_as_fields, row, f"{self._name}[{index}]")
 
     def _checked_row(self, index: int) -> Batch:
         row = self._row(index)
@@ -185,6 +187,10 @@ class _MapStyle(Dataset):
                 "on its index alone: seed any random augmentation with the index."
             )
         return row
+
+
+def _as_fields(row: Mapping[str, Any], where: str) -> Batch:
+    return {key: _as_field(row[key], f"{where}[{key!r}]") for key in sorted(row)}
 
 
 def _fields_of(row: Batch) -> dict[str, Field]:
