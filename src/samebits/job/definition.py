@@ -263,7 +263,9 @@ class Job:
         fitting = (x for x in self._tracings(sources) if recapture.same_layout(old, x.graph))
         job = next(fitting, self)
         if not recapture.same_training(old, job.graph):
-            job = next((x for x in fitting if recapture.same_training(old, x.graph)), job)
+            # What that release would lose may be the very edit that the fork is for.
+            whole = (x for x in fitting if not recapture.loses_a_part(x.graph, self.graph))
+            job = next((x for x in whole if recapture.same_training(old, x.graph)), job)
         if _MENDED not in job.sources and job.graph != self.graph and self._earlier:
             warnings.warn(_FORKED_UNMENDED, stacklevel=3)
         if parent.shares_integer_sums and not parent.use_offsets:

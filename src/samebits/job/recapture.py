@@ -52,6 +52,15 @@ def same_training(stored: Graph, own: Graph) -> bool:
     return steps(stored) == steps(own)
 
 
+def loses_a_part(earlier: Graph, own: Graph) -> bool:
+    """Whether an earlier release's trace lacks a dropout or a field that this one's has."""
+
+    def dropouts(graph: Graph) -> int:
+        return sum(node.name.startswith("dropout.") for node in graph.nodes)
+
+    return dropouts(earlier) < dropouts(own) or not own.fields.keys() <= earlier.fields.keys()
+
+
 def alike(stored: Graph, own: Graph) -> bool:
     """Whether they agree in all that shows without computing, such as a clamp's bounds."""
     return _outline(stored) == _outline(own)

@@ -79,7 +79,11 @@ def _layer_by_layer(
         x = functional.dropout(x, rate) if layer else x
         first = [each[layer * directions : (layer + 1) * directions] for each in states]
         own = weights[layer * count : (layer + 1) * count]
-        settings = biased, 1, 0.0, training, bidirectional, batch_first
+        # Later layers get time first, as inside PyTorch, and so are split as without dropout.
+        turned = batch_first and not layer
+        settings = biased, 1, 0.0, training, bidirectional, turned
         x, *end = function(x, first if function is torch.lstm else first[0], own, *settings)
+        x = x.transpose(0, 1) if turned else x
         ends.append(end)
+    x = x.transpose(0, 1) if batch_first else x
     return x, *(torch.cat(each) for each in zip(*ends, strict=True))
