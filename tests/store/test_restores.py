@@ -166,6 +166,17 @@ def test_an_older_log_takes_up_the_checkpoint_of_its_amendment_too(prepare, job,
     assert kept(backup) == [1, 6, 10, 12] and samebits.replay(backup, job=job, ranks=1).ok
 
 
+def test_a_run_with_an_older_log_can_be_amended_and_forked(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
+    replace_folder(run, backup, "checkpoints")
+    with pytest.warns(UserWarning, match="older backup"):
+        assert samebits.amend(backup, {"optimizer.lr": 0.01}).after == 9
+    samebits.fork(backup, job, fork := tmp_path / "fork")
+    for each in backup, fork:
+        prepare(each)
+    assert samebits.replay(fork, 1, job=job, ranks=1).ok
+
+
 def test_a_rewind_is_not_undone_by_a_checkpoint_past_the_log(job, train, run, tmp_path):
     backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
     replace_folder(run, backup, "checkpoints")

@@ -171,6 +171,14 @@ def test_a_linked_folder_knows_its_run_from_a_copy_at_its_name(tmp_path, copied_
     assert steps_in(Writer(open_store(place)).save(3, 4).store) == steps
 
 
+def test_prune_deletes_nothing_that_may_be_another_runs(tmp_path):
+    Writer(open_store(run := tmp_path / "run")).save(1, 2)
+    (run / "checkpoints").symlink_to((run / "checkpoints").rename(tmp_path / "large"))
+    with pytest.warns(UserWarning, match="another run's"):
+        samebits.prune(run, [1])
+    assert steps_in(open_store(run)) == [1, 2]
+
+
 def test_prune_frees_a_store_that_is_full(tmp_path, monkeypatch):
     store = open_store(tmp_path, patience=0)
     Writer(store, keep=9).save(1, 2, 3)

@@ -23,6 +23,7 @@ from samebits.optim.quanta import too_many_terms
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
 from samebits.store.description import describe
+from samebits.store.older_log import catch_up
 from samebits.text import printable
 
 _RECIPE: dict[str, type[config.Section]] = {
@@ -71,6 +72,9 @@ def amend(
             return replace(draft, after=None)
         return replace(draft, after=after, by=None)
 
+    log = RunLog.open(run)
+    if caught_up := catch_up(log.store, log.spec_after(())):
+        warnings.warn(caught_up, stacklevel=2)
     return interject(open_store(run), entry)[1]
 
 

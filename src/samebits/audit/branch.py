@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from os import PathLike
+from os.path import islink
 from typing import cast
 
 from msgspec.structs import replace
@@ -92,13 +93,25 @@ def prune(run: Run, steps: Iterable[int]) -> int:
 
     if not wanted:
         raise Refused("Name the steps whose checkpoints are to be deleted.")
+
+    def delete(checkpoints: Iterable[Checkpoint]) -> None:
+        folders = {checkpoint.folder for checkpoint in checkpoints}
+        shared = folders & claim_checkpoints(store)
+        for folder in sorted(shared):
+            warnings.warn(
+                f"{store.path(folder)} stays, as it may be another run's too. If not, delete it.",
+                stacklevel=3,
+            )
+        store.each(store.delete, sorted(folders - shared))
+
     try:
         gone = interject(store, entry)[1].checkpoints
     except Full:  # Only deleting can make room for the entry that should come first.
-        claim_checkpoints(store)
-        store.each(store.delete, [each.folder for each in entry(RunLog(store)).checkpoints])
+        if islink(store.path("checkpoints")):  # That would free another disk.
+            raise
+        delete(entry(RunLog(store)).checkpoints)
         gone = interject(store, entry)[1].checkpoints
-    store.each(store.delete, [checkpoint.folder for checkpoint in gone])
+    delete(gone)
     return len(gone)
 
 

@@ -133,7 +133,9 @@ def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[Run
             break
     else:
         raise Refused(f"{log.store.url} is not the parent run, or its log has been changed.")
-    digests = {record.step: record.digest for record in committed(history)}
+    # A checkpoint that an older log took up has no record of its step.
+    digests = {each.step: each.digest for each in last_good_state(history).checkpoints}
+    digests |= {record.step: record.digest for record in committed(history)}
     if log.state.origin:
         digests[log.state.origin.step] = log.state.origin.digest
     if digests.get(parent.step) != digest:
