@@ -100,3 +100,12 @@ def test_an_old_forks_ancestors_are_read(monkeypatch):
     samebits.train_reference(second, "second", until=4)
     with pytest.raises(Refused, match="--reshuffle"):
         samebits.fork("second", first, "third")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A new run knows a file by its inode, and not by its content."
+)
+def test_a_copy_of_a_training_file_is_not_held_out():
+    np.save("copy.npy", np.load("b.npy"))
+    with pytest.raises(Refused, match="held-out"):
+        samebits.train_reference(job(tokens("[ab].npy"), held_out=tokens("copy.npy")), "run")

@@ -10,6 +10,7 @@ import pytest
 import samebits
 from samebits import prepare
 from samebits.data import from_record, from_table
+from samebits.data.masks import mispaired_masks
 from samebits.data.messages import Chat, normalised
 from samebits.data.tokenizer import load_tokenizer
 from samebits.errors import Refused
@@ -169,7 +170,14 @@ def shards(folder, masks="part-{}.mask.npy"):
 
 
 @pytest.mark.parametrize(
-    "masks", ["part-{}.mask.npy", "masks/part-{}.mask.npy", "masks/part-{}.npy"]
+    "masks",
+    [
+        "part-{}.mask.npy",
+        "masks/part-{}.mask.npy",
+        "masks/part-{}.npy",
+        "masks/part-{}_mask.npy",
+        "masks/loss{}x.npy",
+    ],
 )
 def test_a_pattern_gives_each_shard_its_own_mask(tmp_path, masks):
     files, mask = shards(tmp_path, masks), str(tmp_path / masks.format("*"))
@@ -220,3 +228,25 @@ def test_a_calls_arguments_are_kept_or_refused(key):
     else:
         (kept,) = normalised(given).messages[0]["tool_calls"]
         assert kept["function"]["arguments"] == {"city": "Paris"}
+
+
+def test_a_list_that_sorts_suffixed_masks_otherwise_is_refused(tmp_path):
+    files = shards(tmp_path, "masks/part-{}_mask.npy")
+    masks = sorted(map(str, tmp_path.glob("masks/*")))
+    assert "belongs to other" in mispaired_masks(
+        [samebits.Tokens(files, mask=masks, seq=12, vocab=16)]
+    )
+
+
+def test_the_config_of_a_stored_run_is_spared_the_checks_of_new_data(tmp_path):
+    (tmp_path / "a.txt").write_text("some words " * 99)
+    (empty := tmp_path / "b.txt.gz").write_bytes(gzip.compress(b""))
+    (path := tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", dim = 8, layers = 1, heads = 2, ffn = 8, vocab = 256}\n'
+        'data = {kind = "text", files = "[ab].txt*", seq = 8}\ntrain = {steps = 2, batch = 2}'
+    )
+    samebits.train_reference(path, tmp_path / "run", until=1)
+    empty.write_bytes(b"")  # as an earlier release took it
+    assert samebits.train_reference(path, tmp_path / "run").step == 2
+    with pytest.raises(Refused, match="has no bytes"):
+        samebits.train_reference(path, tmp_path / "new")

@@ -343,3 +343,11 @@ def test_a_classes_rows_are_converted_in_the_standard_mode():
     wanted = np.float32(0.7)
     LIBM.fesetround(UPWARD)
     assert as_dataset(Doubles()).read(np.arange(1))["x"][0, 0] == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It takes the caller's mode.")
+@pytest.mark.usefixtures("path")
+def test_a_dict_is_converted_in_the_standard_mode():
+    wanted = np.float32(0.7)
+    LIBM.fesetround(UPWARD)
+    assert as_dataset({"x": np.full((2, 4), 0.7)}).read(np.arange(1))["x"][0, 0] == wanted

@@ -1,5 +1,6 @@
 """Which mask file belongs to which token file."""
 
+import re
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -18,32 +19,27 @@ def find_masks(patterns: Paths, tokens: Sequence[File], base: Path = Path()) -> 
     masks = find_anywhere(patterns, base)
     if [mask.name for mask in masks] == [Path(name).name for name in listed(patterns)]:
         return masks
-    if len(masks) != len(tokens):
-        return masks
+    return _by_name(masks, tokens) or masks
+
+
+def _by_name(masks: Sequence[File], tokens: Sequence[File]) -> list[File] | None:
+    """`masks` in the order of `tokens`, if their places, names or numbers pair them all."""
     beside = [mask_beside(path) for path in tokens]
-    if set(beside) == set(masks):
+    if len(masks) == len(tokens) and set(beside) == set(masks):
         return beside
-    by_stem = {_stem(mask): mask for mask in masks}
-    if len(by_stem) == len(masks) and by_stem.keys() == {path.stem for path in tokens}:
-        return [by_stem[path.stem] for path in tokens]
-    return masks
+    for key in (_stem, _unmarked, _numbers):
+        by_key = {key(mask): mask for mask in masks}
+        if len(by_key) == len(masks) == len(tokens) and by_key.keys() == set(map(key, tokens)):
+            return [by_key[key(path)] for path in tokens]
+    return None
 
 
 def mispaired_masks(datasets: Iterable[Dataset]) -> str | None:
     """Why the targets would be wrong, if a token file is given the mask of another."""
     for dataset in datasets:
-        stems = {tokens.stem for tokens, _ in dataset.masks}
-        masks = {mask for _, mask in dataset.masks}
-        mask_stems = set(map(_stem, masks))
-        for tokens, mask in dataset.masks:
-            own = mask_beside(tokens)
-            if mask == own:
-                continue
-            if _stem(mask) == tokens.stem:
-                swapped = own in masks and mask.name == own.name
-            else:
-                swapped = _stem(mask) in stems and tokens.stem in mask_stems
-            if swapped or (_is_anothers(mask, tokens) and own.exists()):
+        files, masks = [pair[0] for pair in dataset.masks], [pair[1] for pair in dataset.masks]
+        for tokens, mask, own in zip(files, masks, _by_name(masks, files) or masks, strict=True):
+            if mask != own or (_is_anothers(mask, tokens) and mask_beside(tokens).exists()):
                 return (
                     f"{tokens} would be masked by {mask}, which belongs to other tokens. Name "
                     "each file's own mask, in the order of the files, or match all by a pattern."
@@ -60,3 +56,11 @@ def _is_anothers(mask: File, tokens: File) -> bool:
 
 def _stem(mask: File) -> str:
     return mask.name.removesuffix(_SUFFIX) if mask.name.endswith(_SUFFIX) else mask.stem
+
+
+def _unmarked(path: File) -> str:
+    return re.sub(r"(?i)masks?|[\W_]", "", path.stem)
+
+
+def _numbers(path: File) -> str:
+    return " ".join(number.lstrip("0") for number in re.findall(r"\d+", path.stem))

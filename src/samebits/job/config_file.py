@@ -72,12 +72,30 @@ def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
     return kept_in_the_run(earlier) and models.as_recorded(table, first) == first
 
 
+def _open_data(
+    table: config.Table, vocab: int, recorded: Recorded
+) -> tuple[datasets.Dataset, datasets.Dataset | None]:
+    """What a run began with is spared the checks of new data, which its release may have lacked."""
+    try:
+        return datasets.from_table(table, Path(), vocab)
+    except Refused:
+        own = recorded().get("data", {})
+        if any(own.get(key) != value for key, value in table.items()):
+            raise
+    return datasets.from_record(table, vocab)
+
+
 def _with_stored_model(
-    file: _File, base: Path, sources: config.Table, spec: Spec, weights: models.Weights | None
+    file: _File,
+    base: Path,
+    recorded: Recorded,
+    sources: config.Table,
+    spec: Spec,
+    weights: models.Weights | None,
 ) -> Job:
     if weights is None and spec.weights is not None:
         weights = models.from_table(sources["model"], base)[1]
-    data, held_out = datasets.from_table(sources["data"], base, vocab_of(spec))
+    data, held_out = _open_data(sources["data"], vocab_of(spec), recorded)
     asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
     spec = msgspec.structs.replace(spec, **asked, lora=file.lora, mixture=data.shares)
     job = Job.stored(spec, data, weights, sealed=False)
@@ -107,7 +125,9 @@ def load(
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
     if stored and _holds_the_model(earlier, table):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
-        return _with_stored_model(file, base, earlier | {"data": data_table}, *stored()), settings
+        return _with_stored_model(
+            file, base, recorded, earlier | {"data": data_table}, *stored()
+        ), settings
     found = models.as_recorded(table, earlier.get("model", {}))
     model, weights = models.from_table(found, base)
     if "weights" in table:
@@ -117,7 +137,7 @@ def load(
     sources = {"model": weights.origin if weights else table}
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
     vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
-    data, held_out = datasets.from_table(sources["data"], base, vocab)
+    data, held_out = _open_data(sources["data"], vocab, recorded)
     sets, tables = named_sets(file.held_out, sources["data"], base, vocab)
     job = Job(
         model,
