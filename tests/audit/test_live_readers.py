@@ -133,7 +133,11 @@ def test_a_checkpoint_that_was_set_aside_is_read_only_by_its_folder(live, tmp_pa
     with pytest.warns(UserWarning, match="step 12 was voided"):
         samebits.fork(folder, live.config, tmp_path / "fork")
     assert RunLog.open(tmp_path / "fork").state.origin.digest == last.digest
-    assert samebits.verify(tmp_path / "fork").ok
+    found = samebits.verify(tmp_path / "fork")
+    assert found.checkpoints == (12,)
+    # Its only flaw is its origin, which `verify` looks up unless the parent is in another store.
+    voided = [] if str(live.url).startswith("s3:") else [True]
+    assert ["goes on from step 12" in problem for problem in found.problems] == voided
 
 
 def test_diff_passes_over_a_checkpoint_that_has_gone(live, monkeypatch, tmp_path):

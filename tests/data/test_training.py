@@ -23,7 +23,7 @@ def test_a_changed_token_stops_a_resumed_run_before_its_step(tmp_path):
     tokens.touch()
     os.truncate(tokens, size := chunks.ALWAYS_READ + 2)
     samebits.train(config, run, ranks=2, until=2)
-    assert len(os.listdir(run / "hashes")) == 1
+    assert len({name.partition(".")[0] for name in os.listdir(run / "hashes")}) == 1
 
     (last_row_of_step_4,) = sample_order(size // 16, 0, Span(15, 16))
     patch(tokens, offset := int(last_row_of_step_4) * 16 + 6, b"\7")

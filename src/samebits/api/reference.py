@@ -241,14 +241,19 @@ class _Generation:
         return after(0), None
 
     def _append(self, entry: store.Entry) -> None:
-        """It goes on past an amendment, unless that has changed what the entry says."""
+        """It goes on past a prune, and past an amendment unless that has changed what the entry says."""
         log = self._log
         while True:
             head, amendments = log.head, log.state.amendments
             if log.append(entry):
                 return
-            if not log.pass_harmless(head) or log.state.amendments == amendments:
+            if not log.pass_harmless(head):
                 raise Refused(f"Something else is writing to {log.store.url}. Use another --run.")
+            if isinstance(entry, store.Retired):
+                left = tuple(each for each in entry.checkpoints if each in log.state.checkpoints)
+                entry = replace(entry, checkpoints=left)
+            if log.state.amendments == amendments:
+                continue
             self.amended = True
             late = isinstance(entry, store.Steps) and not log.state.may_commit(
                 entry.records[-1].step
