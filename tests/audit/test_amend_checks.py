@@ -280,5 +280,7 @@ def test_a_host_that_lacks_the_amended_instruction_set_uses_its_own():
     """The machine that ran `amend` had it."""
     with patch("samebits.arithmetic.machine.require_usable"):
         samebits.amend("run", {"layout.isa": "of another processor"})
-    assert samebits.train("job.toml", "run", ranks=1).reason == "finished"
+    samebits.train("job.toml", "run", ranks=1, until=RunLog.open("run").state.step + 1)
+    # With no config it inherits that name.
+    assert samebits.join(None, "run", ranks=1, address="127.0.0.1").reason == "finished"
     assert bits("run") == forks()

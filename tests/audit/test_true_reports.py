@@ -170,3 +170,21 @@ def test_inspect_gives_the_gradient_of_a_weighted_mean(tmp_path):
     module(**{name: torch.from_numpy(values) for name, values in data.items()}).backward()
     seen = samebits.inspect(tmp_path / "run", 1, ranks=1, data=data).gradient("layer.weight")
     assert seen == pytest.approx(module.layer.weight.grad.numpy(), abs=1e-5)
+
+
+def test_a_fork_never_turns_a_square_weight(tmp_path):
+    def job(kind):
+        class Model(nn.Module):
+            def __init__(self):
+                self.up, self.down = nn.ColumnLinear(16, 16), kind(16, 16, bias=False)
+
+            def forward(self, batch):
+                hidden = self.up(batch["x"])
+                hidden = hidden if kind is nn.RowLinear else nn.gather(hidden)
+                return nn.mse_loss(nn.gather(self.down(hidden)), batch["x"])
+
+        return samebits.Job(Model(), {"x": np.eye(16)}, samebits.Train(4, 4))
+
+    samebits.train_reference(job(nn.RowLinear), tmp_path / "run", until=2)
+    with pytest.raises(samebits.Refused, match=r"down\.weight is split by its inputs"):
+        samebits.fork(tmp_path / "run", job(nn.ColumnLinear), tmp_path / "fork")

@@ -241,7 +241,7 @@ class _Generation:
         return after(0), None
 
     def _append(self, entry: store.Entry) -> None:
-        """It goes on past a prune, and past an amendment unless that has changed what the entry says."""
+        """It goes on past a prune, and past an amendment that leaves the entry true."""
         log = self._log
         while True:
             head, amendments = log.head, log.state.amendments
@@ -251,7 +251,7 @@ class _Generation:
                 raise Refused(f"Something else is writing to {log.store.url}. Use another --run.")
             if isinstance(entry, store.Retired):
                 left = tuple(each for each in entry.checkpoints if each in log.state.checkpoints)
-                entry = replace(entry, checkpoints=left)
+                entry = store.Retired(left, entry.damage)
             if log.state.amendments == amendments:
                 continue
             self.amended = True

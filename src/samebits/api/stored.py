@@ -71,6 +71,8 @@ def from_the_run(
     last = log.state.current.settings if log.state.current else log.sources().get("settings", {})
     if not joining:
         last = {key: last[key] for key in last if not key.startswith(_OF_THE_CLUSTER)}
+    if "layout.isa" in log.state.settings:  # An amended one holds only on the hosts that have it.
+        last = {key: last[key] for key in last if key != "layout.isa"}
     tables = config.override(config.override({}, last), overrides)
     keys, sets, model = (_keys(tables, section) for section in ("data", "held_out", "model"))
     fixed = [*tables.keys() & {"train", "optimizer", "schedule", "lora"}]

@@ -341,6 +341,8 @@ def misfits(old: Spec, new: Spec) -> Iterator[str]:
             yield f"{a.name} has shape {a.real_shape}, not {b.real_shape}"
         if a.split != b.split:
             yield f"{a.name} is split in one model only"
+        if (a.name in old.graph.by_inputs) != (b.name in new.graph.by_inputs):
+            yield f"{a.name} is split by its inputs in one model only"
         if slots(old, a) != slots(new, b):
             what = "is frozen" if a.trainable != b.trainable else "is one of Muon's matrices"
             yield f"{a.name} {what} in one model only"

@@ -108,6 +108,11 @@ class Graph(Data, frozen=True, dict=True):
         return frozenset(layers)
 
     @cached_property
+    def by_inputs(self) -> set[str]:
+        """The weights that are stored as [inputs, outputs]."""
+        return {self.nodes[node.inputs[1]].name for node in self.nodes if node.op == "row_linear"}
+
+    @cached_property
     def hidden_matrices(self) -> frozenset[str]:
         """The weights of linear layers, unless an output layer or a lookup reads them too."""
         hidden: set[str] = set()

@@ -87,7 +87,7 @@ class FromAdapter(FromArrays):
         placed = self._copy()
         placed._arrays, placed._places = dict(self._arrays), dict(self._places)
         placed._rows = dict(self._rows)
-        by_inputs = {graph.nodes[n.inputs[1]].name for n in graph.nodes if n.op == "row_linear"}
+        by_inputs = graph.by_inputs
         for name in _tied_embeddings(graph):
             if name in self and (tensor := self._places[name].tensor) in self._copies:
                 placed.flaw = self.flaw or (

@@ -199,8 +199,7 @@ class Trained:
     @cached_property
     def by_inputs(self) -> set[str]:
         """The weights that are stored as [inputs, outputs]."""
-        nodes = self.graph.nodes
-        return {nodes[node.inputs[1]].name for node in nodes if node.op == "row_linear"}
+        return self.graph.by_inputs
 
     @cached_property
     def named_by_inputs(self) -> set[str]:
