@@ -164,8 +164,35 @@ def test_a_module_sees_its_frozen_parameters_as_frozen():
     assert Reference(job).step().loss == pytest.approx(wanted, rel=1e-5)
 
 
-def test_a_frozen_teacher_gets_no_adapters_by_default():
-    model = Own(target=lambda net, y: model.teacher(y))
-    model.teacher = Own().net.requires_grad_(False)
-    found = trained(Job(model, DATA, Train(1, 4), lora=LoRA(2)))
-    assert found == ["net.0.lora_A.weight", "net.0.lora_B.weight"]
+def test_a_frozen_network_that_a_gradient_reaches_must_be_detached_or_named():
+    def job(after, **lora):
+        model = Own(target=lambda net, y: after(model.teacher(y)))
+        model.teacher = Own().net.requires_grad_(False)
+        return Job(model, DATA, Train(1, 4), lora=LoRA(2, **lora))
+
+    with pytest.raises(samebits.Refused, match="If it is a teacher"):
+        gradient_norm(job(lambda y: y))
+    assert gradient_norm(job(lambda y: y, layers=("0",)))
+    assert trained(job(nn.Tensor.detach)) == ["net.0.lora_A.weight", "net.0.lora_B.weight"]
+
+
+def asks(h):
+    return 0.1 * h + 0.9 * h.detach() if h.requires_grad else h
+
+
+def fills_a_view(h):
+    filled = needs.module("torch").zeros(h.shape)
+    filled[:, :4].copy_(h[:, :4])
+    with needs.module("torch").no_grad():
+        twice = filled * 2
+    return h + twice
+
+
+@pytest.mark.parametrize("between", [asks, fills_a_view])
+def test_an_adapted_layers_result_has_a_gradient_though_it_was_frozen(between):
+    def norm(trains):
+        module = imported(trains)
+        module.forward = lambda x, y: (module.net[1](between(module.net[0](x))) - y).square().mean()
+        return gradient_norm(job_of(*samebits.from_torch(module)))
+
+    assert norm(trains=False) == pytest.approx(norm(trains=True), rel=1e-6)

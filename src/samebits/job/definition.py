@@ -34,7 +34,7 @@ from samebits.job.comparison import ROWS_SEARCHED, most_rows, rows_with_a_target
 from samebits.job.earlier import Earlier
 from samebits.job.starting import as_weights, flaw_of, moved_branch, parts_and_ties
 from samebits.models.arrays import FromArrays, kept_in_the_run
-from samebits.models.lora import chosen, with_adapters
+from samebits.models.lora import chosen, unclear_teacher, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.places import source_places
 from samebits.models.pytorch.model import Imported
@@ -134,6 +134,8 @@ class Job:
         self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
             self._adapt(model, config.convert(lora, models.LoRA, "lora"))
+            if self._spec.lora and not self._spec.lora.layers:
+                flaw = flaw or unclear_teacher(graph, self.graph)
         if "model" in self.sources:
             self.sources["model"] = led_by_the_trained(self.sources["model"], model, self.graph)
         if isinstance(self.weights, FromAdapter):

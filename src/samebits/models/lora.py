@@ -69,7 +69,21 @@ def _teachers(graph: Graph) -> set[str]:
         else:
             frozen.append(network)
     apart = [network for network in frozen if students and students.isdisjoint(network)]
-    return set[str]().union(*apart) if mended() else set()
+    return set[str]().union(*apart)
+
+
+def unclear_teacher(plain: Graph, adapted_graph: Graph) -> str | None:
+    """A frozen network that a gradient reaches may be a teacher, or a tower that is to adapt."""
+    trained = {info.name for info in adapted_graph.parameters if info.trainable}
+    weights = {name for name in adapted(adapted_graph) if factors(name)[0] in trained}
+    frozen = weights & _teachers(plain)
+    if not frozen or frozen == weights:
+        return None
+    return (
+        f"{layer_of(min(frozen))} is in a frozen network beside one that trains, and by default "
+        "LoRA adapts both. If it is a teacher, detach its output. Or name the layers to adapt in "
+        "lora.layers."
+    )
 
 
 def chosen(
@@ -91,8 +105,7 @@ def chosen(
         weights = _matching("layers", lora.layers, linear, other_names)
     else:
         hidden = _linear_weights(graph, without=graph.output_layers)
-        left_out = {*tied, *full, *_teachers(graph)}
-        weights = [name for name in hidden if name not in left_out]
+        weights = [name for name in hidden if name not in {*tied, *full}]
     for name in weights:
         if name in tied or name in full:
             why = "more than linear layers read it" if name in tied else "it is trained in full"

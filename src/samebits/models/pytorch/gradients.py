@@ -25,15 +25,22 @@ class Learning:
 
     def __contains__(self, x: Any) -> bool:
         frozen = self._adapted and isinstance(x, torch.nn.Parameter)
-        return bool(x.requires_grad or frozen or id(x) in self._results)
+        return bool(x.requires_grad or frozen or self._is_result(x))
+
+    def _is_result(self, x: Any) -> bool:
+        return self._adapted and (id(x) in self._results or id(x._base) in self._results)
 
     def call(self, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         """Calls a function of PyTorch as with autograd on."""
+        if function == torch.Tensor.requires_grad.__get__ and self._is_result(args[0]):
+            return True
         result, name = function(*args, **kwargs), getattr(function, "__name__", "")
         follows = self._adapted and name != "detach" and not name.endswith("_like")
         if follows and any(x in self for x in _floats((args, kwargs))):
             made = _floats(args[0] if name == "__setitem__" else result)
-            self._results |= {id(x): x for x in made}
+            # What is written into a view reaches its base.
+            bases = [x._base for x in made if x._base is not None and x._base not in self]
+            self._results |= {id(x): x for x in (*made, *bases)}
         return result
 
 
