@@ -177,6 +177,15 @@ def test_a_run_with_an_older_log_can_be_amended_and_forked(prepare, job, run, tm
     assert samebits.replay(fork, 1, job=job, ranks=1).ok
 
 
+def test_an_older_log_takes_up_nothing_that_a_lost_rewind_gave_up(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    samebits.rewind(run, 0)
+    prepare(run, 1)
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup, 5)
+    assert state_of(backup).current.checkpoint.step == 1
+
+
 def test_a_rewind_is_not_undone_by_a_checkpoint_past_the_log(job, train, run, tmp_path):
     backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
     replace_folder(run, backup, "checkpoints")

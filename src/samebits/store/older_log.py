@@ -97,11 +97,14 @@ def _past_the_end(log: RunLog, spec: Spec) -> Iterator[tuple[Checkpoint, Manifes
     if not (state.start and state.start.spec == spec.hash):
         return
     stored = {checkpoint.folder for checkpoint in state.stored}
-    later = [f for f in list_folders(store) if f.step > state.step and f.name not in stored]
+    folders = list_folders(store)
+    later = [f for f in folders if f.step > state.step and f.name not in stored]
     if not later or (since := _last_to_train(log)) is None:
         return
     for folder in sorted(later, key=lambda each: (each.generation, each.step), reverse=True):
-        if folder.generation >= since and not is_pending(store, folder.name):
+        # A later generation saves an earlier step only if the run went back.
+        given_up = any(f.generation > folder.generation and f.step <= folder.step for f in folders)
+        if folder.generation >= since and not given_up and not is_pending(store, folder.name):
             with suppress(Damaged):
                 checkpoint, manifest = checkpoint_in(store, folder.name)
                 if manifest.spec == spec.hash:
