@@ -5,6 +5,8 @@ import sys
 
 import pytest
 
+import samebits
+from tests.audit.runs import make_run
 from tests.jobs import ROOT
 
 SCRIPT = """
@@ -33,3 +35,29 @@ def test_a_signal_in_the_last_step_of_a_stage_stops_the_script(
     line = [sys.executable, "-c", SCRIPT.format(keys=keys), ROOT / "examples/tiny.toml"]
     done = subprocess.run([*line, tmp_path, call], capture_output=True, text=True, check=False)
     assert (done.returncode, done.stdout) == (75, "2\n"), done.stderr
+
+
+BETWEEN = """
+import os, signal, sys
+from samebits.api import reference
+from samebits.cli import main
+
+resume, calls = reference._Generation._resume, []
+
+def signalled(*arguments):
+    calls.append(0)
+    if len(calls) == 2:
+        os.kill(os.getpid(), signal.SIGINT)
+    return resume(*arguments)
+
+reference._Generation._resume = signalled
+main(["reference", sys.argv[1], "--run", sys.argv[2]])
+"""
+
+
+def test_the_reference_takes_a_signal_between_two_generations(tmp_path):
+    run = make_run(tmp_path)
+    samebits.amend(run, ["optimizer.lr=0.01"], step=15)
+    line = [sys.executable, "-c", BETWEEN, tmp_path / "job.toml", run]
+    done = subprocess.run(line, capture_output=True, text=True, check=False)
+    assert (done.returncode, samebits.status(run).saved) == (75, 15), done.stderr

@@ -3,6 +3,7 @@
 import signal
 import socket
 import time
+from contextlib import suppress
 from functools import partial
 from os import PathLike
 
@@ -68,18 +69,17 @@ def train_reference(
         deliver(events.Notice(caught_up))
     stop = _Stop()
     guard = Guard(deliver, stop.ask)
-    while True:  # one generation for each amendment
-        generation = _Generation(job, place, settings, plain)
-        reference, steps = generation.reference, generation.steps
-        last = min(until or steps, steps)
-        if reference.steps < last:
-            with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
-                try:
+    generation = _Generation(job, place, settings, plain)
+    with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
+        while True:  # one generation for each amendment
+            reference, steps = generation.reference, generation.steps
+            last = min(until or steps, steps)
+            with suppress(_Overtaken):
+                if reference.steps < last:
                     generation.train(last, stop, guard)
-                except _Overtaken:
-                    continue
-        if stop.asked or (reference.steps >= last and not generation.amended):
-            break
+                if stop.asked or (reference.steps >= last and not generation.amended):
+                    break
+            generation = _Generation(job, place, settings, plain)
     reason = "finished" if reference.steps >= steps else "until"
     if until and reference.steps >= until:
         pin(place, until)
