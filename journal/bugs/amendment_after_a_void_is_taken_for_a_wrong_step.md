@@ -10,7 +10,7 @@ Sound hosts then voided sound steps, or ended with code 4, at every restart. No 
 **Fix:** A try counts only if its generation had the spec that the step has now, which the log's states tell. That covers
 withdrawals, and a rewind to the void's step. Skipping the comparison after any amendment would have been simpler, but
 a change of `cluster.min_hosts` would then end the search for older wrong steps. After a change of spec there is nothing
-to compare, and the search does end. The first attempt stopped reading at the void's own entry, and so found no try at all.
+to compare, and the search does end.
 
 **Test:** `tests/cluster/protocol/test_after_a_void.py`.
 

@@ -15,5 +15,4 @@ apply. A second host that errs only where no spot check looks still passes for s
 
 **Test:** `tests/cluster/protocol/test_voiding.py`.
 
-**Cost:** Each further void waits for three sweeps. Saves that fall due meanwhile are written, never committed, and
-deleted once that generation is over.
+**Cost:** Each further void waits for three sweeps.

@@ -71,7 +71,7 @@ class Fault(Struct, frozen=True):
 
     It voided the steps after `kept` up to `last`, and the `checkpoints`, as (step, generation).
     It `ended` that generation, and with `stops` the job too. The files of those that the user had
-    chosen to keep are `set_aside`, and the others are deleted.
+    chosen to keep, or that only a later step casts doubt on, are `set_aside`. Others are deleted.
     """
 
     generation: Count

@@ -25,6 +25,26 @@ def waiting_for_a_host():
     return world, fault
 
 
+def waiting_for_a_host_after_an_old_fault():
+    """The barred host had passed its checks by luck, so the void has left wrong steps."""
+
+    def flip_a_bit(ranks, step):
+        if ranks.host is bad and step > 42:
+            ranks.blocks = {id: value ^ 1 for id, value in ranks.blocks.items()}
+            ranks.erred[step] = None  # in no kind of piece
+        return False
+
+    world = checked(3, seconds=2, checkpoint=EVERY_STEP, cluster=Cluster(min_hosts=3))
+    amend(world)
+    bad, world.sabotage = pick(world, "member"), flip_a_bit
+    world.wrong |= {"nowhere": 0, bad.address: None}
+    run_to(world, 80)
+    kept = caught(world, bad).kept
+    world.run(TIMEOUT)
+    assert world.promises.wrong_steps
+    return world, kept
+
+
 def kill_all(world):
     for host in world.hosts:
         host.kill()
@@ -52,22 +72,11 @@ def test_nor_is_it_after_a_rewind_to_the_step_that_the_void_kept():
 
 @pytest.mark.parametrize("same_spec", [False, True])
 def test_an_amendment_that_leaves_the_step_alone_does_not_end_the_search(same_spec):
-    def flip_a_bit(ranks, step):
-        if ranks.host is bad and step > 42:
-            ranks.blocks = {id: value ^ 1 for id, value in ranks.blocks.items()}
-            ranks.erred[step] = None  # in no kind of piece
-        return False
-
-    world = checked(3, seconds=2, checkpoint=EVERY_STEP, cluster=Cluster(min_hosts=3))
-    spec = amend(world).spec
-    bad, world.sabotage = pick(world, "member"), flip_a_bit
-    world.wrong |= {"nowhere": 0, bad.address: None}
-    run_to(world, 80)
-    kept = caught(world, bad).kept
-    world.run(TIMEOUT)
-    assert world.promises.wrong_steps
+    world, kept = waiting_for_a_host_after_an_old_fault()
     if same_spec:
-        assert RunLog(world.store).append(Amended(kept, spec, spec, ENDLESS))
+        log = RunLog(world.store)
+        spec = log.state.amendments[-1].spec
+        assert log.append(Amended(kept, spec, spec, ENDLESS))
     else:
         amend(world, ahead=10 * SWEEP)
     Host(world, joining=True)
@@ -84,6 +93,70 @@ def test_a_second_bad_host_just_before_an_amendment_costs_few_steps():
     world.run(10 * TIMEOUT)
     assert second.address in world.promises.barred and not world.promises.wrong_steps
     assert min(each.kept for each in world.promises.faults) > fault.kept - 3 * SWEEP
+
+
+def test_a_crash_just_after_a_newcomer_is_barred_voids_nothing_more():
+    world = checked(3, checkpoint=Checkpoints(every=50), seconds=30)
+    fault = caught(world, Host(world, joining=True))
+    assert world.run(TIMEOUT, lambda: world.promises.generations[-1].number > fault.ended)
+    kill_all(world)
+    assert RunLog(world.store).state.step == fault.kept < fault.last
+    world.launch(3, joining=True)
+    world.run(5 * TIMEOUT)
+    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_a_rewind_to_where_a_barred_newcomer_joined_keeps_that_checkpoint():
+    world = checked(3, checkpoint=Checkpoints(every=50, keep=50), seconds=30)
+    fault = caught(world, Host(world, joining=True))
+    run_to(world, fault.last + 20)
+    kill_all(world)
+    assert RunLog(world.store).append(Rewound(fault.kept, settles=True))
+    world.launch(3, joining=True)
+    world.run(5 * TIMEOUT)
+    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_a_step_is_not_compared_with_a_wrong_try_that_the_user_had_rewound():
+    def flip_a_bit(ranks, step):
+        if (ranks.plan.generation, step) == (1, 61):
+            ranks.blocks = {id: value ^ 1 for id, value in ranks.blocks.items()}
+            ranks.erred[step] = None  # in no kind of piece
+        return False
+
+    world = checked(checkpoint=EVERY_STEP, seconds=2)
+    world.sabotage, world.wrong["nowhere"] = flip_a_bit, 0
+    run_to(world, 100)
+    kill_all(world)
+    assert world.promises.wrong_steps[0] == 61
+    assert RunLog(world.store).append(Rewound(60, settles=True))
+    bad, *_ = [Host(world, address=host.address, joining=True) for host in world.hosts[:4]]
+    assert world.run(4 * TIMEOUT, lambda: RunLog(world.store).state.step > 61)
+    caught(world, bad)
+    world.run(5 * TIMEOUT)
+    assert [fault.kept for fault in world.promises.faults] == [60]
+    assert not world.promises.wrong_steps
+
+
+def test_a_checkpoint_is_not_deleted_for_a_difference_in_the_step_after_it():
+    world, kept = waiting_for_a_host_after_an_old_fault()
+    folder = RunLog(world.store).state.latest.folder
+    Host(world, joining=True)
+    world.run(10 * TIMEOUT)
+    assert world.promises.faults[1].step == kept + 1
+    assert any(name.startswith(folder) for name in world.disk.files)
+
+
+def test_a_second_try_writes_no_checkpoints_that_nothing_would_commit():
+    def note_the_folders():
+        folders.update(name.split("/")[1] for name in world.disk.files if "-gen-000003/" in name)
+        return len(world.promises.faults) > 1
+
+    world, _ = waiting_for_a_host_after_an_old_fault()
+    world.sweep, folders = 5 * SWEEP, set()
+    Host(world, joining=True)
+    assert world.run(10 * TIMEOUT, note_the_folders)
+    assert 0 < len(folders) <= 3
 
 
 @pytest.mark.parametrize(

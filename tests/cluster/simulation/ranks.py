@@ -12,7 +12,7 @@ from samebits.store import read_manifest, write_shards
 from samebits.store.shards import read_shard
 
 BLOCKS = 8
-SAVE, STOP = 1, 2
+SAVE, STOP, TRIAL = 1, 2, 4
 
 
 def update(value, total, step, recipe=0):
@@ -121,7 +121,7 @@ class Ranks:
         if step > orders.limit:
             self.waiting = (self.vote,)
         elif not (self.falls_ill("step") or self.world.sabotage(self, step)):
-            flags = SAVE * (orders.save > self.snapped) | STOP * orders.stop
+            flags = SAVE * (orders.save > self.snapped) | STOP * orders.stop | TRIAL * orders.trial
             self.votes[step] = (sum(self.blocks.values()), flags)
             if sum(step in peer.votes for peer in self.peers.values()) == self.workers:
                 for peer in self.peers.values():
@@ -151,7 +151,7 @@ class Ranks:
         digest, checks = partial_digest(self.blocks), self.spot_checks(self.step - 1)
         self.host.deliver(m.Stepped(self.plan.generation, record, digest, checks))
         last = self.step == self.plan.until or bool(flags & STOP)
-        if last or flags & SAVE or self.plan.saves_at(self.step):
+        if last or flags & SAVE or (self.plan.saves_at(self.step) and not flags & TRIAL):
             return self.snapshot(last)
         return self.vote()
 

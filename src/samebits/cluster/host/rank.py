@@ -42,7 +42,7 @@ from samebits.training.worker import Worker, WrongDigest
 from samebits.transport.addresses import Address
 from samebits.transport.mesh import Mesh, PeerLost
 
-SAVE, STOP = 1, 2  # the flags that are all-reduced with a step's totals
+SAVE, STOP, TRIAL = 1, 2, 4  # the flags that are all-reduced with a step's totals
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
 NICE_STEP = 1.25  # what each step of niceness divides a thread's share of a core by
 
@@ -54,14 +54,15 @@ class Stopping(msgspec.Struct, frozen=True):
 class SharedOrders:
     """The leader's latest orders, in memory that the fork server shares with its ranks."""
 
-    LIMIT, SAVE, STOP = range(3)
+    LIMIT, SAVE, STOP, TRIAL = range(4)
 
     def __init__(self) -> None:
-        self._counters = Counters(3)
+        self._counters = Counters(4)
 
     def post(self, orders: Orders) -> None:
         self._counters.set(self.SAVE, orders.save)
         self._counters.set(self.STOP, orders.stop)
+        self._counters.set(self.TRIAL, orders.trial)
         self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
 
     def wait_for(self, step: int) -> None:
@@ -72,7 +73,8 @@ class SharedOrders:
         """Orders reach hosts at different times, so ranks act only on the all-reduced flags."""
         save = SAVE if self._counters.get(self.SAVE) > last_saved else 0
         stop = STOP if self._counters.get(self.STOP) else 0
-        return save | stop
+        trial = TRIAL if self._counters.get(self.TRIAL) else 0
+        return save | stop | trial
 
 
 class RankContext(msgspec.Struct, frozen=True):
@@ -176,7 +178,8 @@ class Rank:
                 worker.compute.halt()
                 self._report(Stopping())
                 tracer.finish()
-            if last or part.flags & SAVE or plan.saves_at(step):
+            due = plan.saves_at(step) and not part.flags & TRIAL
+            if last or part.flags & SAVE or due:
                 self._save(worker, step, last)
                 last_saved = step
             if last:

@@ -6,12 +6,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from samebits.cluster.protocol import requests
+from samebits.cluster.protocol import backtracking, requests
 from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, SamebitsError
-from samebits.results.record import StepRecord
-from samebits.store import Amended, Checkpoint, Entry, Generation, RunLog, RunState, Steps, Store
+from samebits.store import Entry, Generation, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.downtime import times_at
 from samebits.store.folders import last_generation
@@ -68,7 +67,11 @@ class StoreClient:
                 spec = self._log.spec() if self._log.state.start else self._spec
                 return self._log.state, None if spec == self._spec else spec
             case requests.ReadDigests(after, voided):
-                records = self._first_try_after(voided) if voided else self._log.steps_after(after)
+                if voided:
+                    newest_first = self._log.newest_first()
+                    records = backtracking.first_try_after(voided, self._log.state, newest_first)
+                else:
+                    records = self._log.steps_after(after)
                 digests = {step: record.digest for step, record in records.items()}
                 return digests, times_at(self._log, after, time.time())
             case requests.ReadPast():
@@ -98,28 +101,6 @@ class StoreClient:
             return log.state
         return requests.Overtaken(log.state) if log.pass_harmless(head) else None
 
-    def _first_try_after(self, checkpoint: Checkpoint) -> dict[int, StepRecord]:
-        """The oldest record of the step after it, since it was computed, whatever was voided.
-
-        A try under another spec than the step has now says nothing of the checkpoint.
-        """
-        state = self._log.state
-        spec = _spec_hash(state, state.amendments_through(checkpoint.step))
-        found: dict[int, StepRecord] = {}
-        tried: dict[int, StepRecord] = {}  # The next entry that carries its state has their spec.
-        for record in self._log.newest_first():
-            if isinstance(entry := record.entry, Steps):
-                tried |= {r.step: r for r in entry.records if r.step == checkpoint.step + 1}
-            if not (then := record.state):
-                continue
-            if _spec_hash(then, then.amendments[: then.followed]) == spec:
-                found |= tried
-            tried = {}
-            reached = then.generation, then.position
-            if then.live and reached <= (checkpoint.generation, checkpoint.step):
-                break
-        return found
-
     def _look_ahead(self) -> requests.Overtaken | None:
         log = self._log
         if self._store.size(entry_name(log.state.entries)) is None:
@@ -144,8 +125,3 @@ class StoreClient:
         if there := self._store.read(f"{PROOFS}/{name}") is not None:
             self._store.delete(f"{PROOFS}/{name}")
         return there
-
-
-def _spec_hash(state: RunState, amendments: tuple[Amended, ...]) -> str | None:
-    last = amendments[-1] if amendments else state.start
-    return last.spec if last else None

@@ -5,7 +5,13 @@ barred host passed some checks by luck, or a host of the redo is wrong too. Only
 have cleared the second try does the run go further back. It ends when a redo agrees.
 """
 
-from samebits.store.entries import RunState
+from collections.abc import Iterable, Iterator
+from itertools import dropwhile
+
+from samebits.results.record import StepRecord
+from samebits.store.entries import Amended, Checkpoint, Rewound, RunState, Steps
+from samebits.store.faults import Fault
+from samebits.store.records import Record
 
 
 def depth(state: RunState) -> int:
@@ -37,15 +43,59 @@ def lacks_room(state: RunState, start: int, reached: int) -> bool:
 
 
 def compares_voided_step(state: RunState, start: int) -> bool:
-    """For a generation from `start`. If it has no step to redo, the first voided one stands in.
-
-    There is nothing to look for before the step at which the barred host began.
-    """
+    """For a generation from `start`. If it has no step to redo, the first voided one stands in."""
     if not depth(state) or start != state.step or start == state.first_step:
         return False
-    fault = state.checks.faults[-1]
-    began_here = any(state.checks.since.get(host.hostname) == start for host in fault.hosts)
-    return fault.last > start and not began_here
+    return state.checks.faults[-1].last > start
+
+
+def first_try_after(
+    checkpoint: Checkpoint, state: RunState, newest_first: Iterable[Record]
+) -> dict[int, StepRecord]:
+    """The oldest record of the step after it that faults voided, under the spec that it has now.
+
+    The oldest is the likeliest to be from before a fault began.
+    """
+    spec = _spec_hash(state, state.amendments_through(checkpoint.step))
+    found: dict[int, StepRecord] = {}
+    tried: dict[int, StepRecord] = {}  # The next entry that carries its state has their spec.
+    for record in _voided_since(checkpoint, state.checks.faults[-1], newest_first):
+        if isinstance(entry := record.entry, Steps):
+            tried |= {r.step: r for r in entry.records if r.step == checkpoint.step + 1}
+        if then := record.state:
+            if _spec_hash(then, then.amendments[: then.followed]) == spec:
+                found |= tried
+            tried = {}
+    return found
+
+
+def _voided_since(
+    checkpoint: Checkpoint, fault: Fault, newest_first: Iterable[Record]
+) -> Iterator[Record]:
+    """The entries from `fault` back to the checkpoint, as far as they can cast doubt on it."""
+
+    def is_later(record: Record) -> bool:
+        return not (isinstance(record.entry, Rewound) and record.entry.fault == fault)
+
+    for record in dropwhile(is_later, newest_first):
+        entry, then = record.entry, record.state
+        if then and isinstance(entry, Rewound) and _disowns_try(entry, then, checkpoint.step):
+            return
+        yield record
+        if then and then.live:
+            reached = then.generation, then.position
+            if reached <= (checkpoint.generation, checkpoint.step):
+                return
+
+
+def _disowns_try(rewound: Rewound, then: RunState, step: int) -> bool:
+    """Whether the try after `step` that it dropped says nothing of the steps up to that one.
+
+    That is so if a user gave the try up, or if the host at fault began only there.
+    """
+    if rewound.fault is None:
+        return rewound.step <= step
+    return any(then.checks.since.get(host.hostname) == step for host in rewound.fault.hosts)
 
 
 def next_kept(state: RunState, start: int) -> int:
@@ -55,3 +105,8 @@ def next_kept(state: RunState, start: int) -> int:
     """
     stride: int = 2 ** depth(state) if start == state.step else 1
     return start - stride
+
+
+def _spec_hash(state: RunState, amendments: tuple[Amended, ...]) -> str | None:
+    last = amendments[-1] if amendments else state.start
+    return last.spec if last else None

@@ -110,7 +110,8 @@ class CommitTracker:
     @property
     def orders(self) -> m.Orders:
         if self.differing:
-            return m.Orders(self.whole_step + RUN_AHEAD, self._save, self.stopping, self.stalls)
+            limit = self.whole_step + RUN_AHEAD
+            return m.Orders(limit, self._save, self.stopping, self.stalls, trial=True)
         limit = self.committed + RUN_AHEAD
         if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
             limit = min(limit, (self.saved // every + 3) * every - 1)

@@ -102,13 +102,14 @@ class Orders(Struct, frozen=True):
 
     No rank starts a step beyond `limit`. A rank asks to save while its last snapshot is of a step
     before `save`, and asks to save and stop while `stop` is set. Each time that `stalls` grows,
-    the host reports its ranks' `Stacks`.
+    the host reports its ranks' `Stacks`. In a `trial` nothing is committed, so no save falls due.
     """
 
     limit: int
     save: int = 0
     stop: bool = False
     stalls: int = 0
+    trial: bool = False
 
 
 HALT = (0, Orders(0))  # the generation and orders of a ping between generations

@@ -118,7 +118,10 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
         verb = "are" if state.step - kept > 1 else "is"
         text += f" {step_range(kept + 1, state.step).capitalize()} {verb} voided."
     gone = tuple((c.step, c.generation) for c in state.checkpoints if c.step > kept)
-    chosen = {(c.step, c.generation) for c in kept_for_good(state)}
+    spared = kept_for_good(state)
+    if not finding.hosts and finding.step > state.step:  # No step of theirs is known to differ.
+        spared = set(state.checkpoints)
+    chosen = {(c.step, c.generation) for c in spared}
     if aside := tuple(each for each in gone if each in chosen):
         text += f" The files of {count(len(aside), 'kept checkpoint')} are set aside."
     found = finding.generation, finding.step, finding.hosts, text
