@@ -1,5 +1,8 @@
 """`status`, `log --follow`, `diff`, `rows` and `verify` give one account of a run's history."""
 
+import time
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -188,3 +191,19 @@ def test_a_fork_never_turns_a_square_weight(tmp_path):
     samebits.train_reference(job(nn.RowLinear), tmp_path / "run", until=2)
     with pytest.raises(samebits.Refused, match=r"down\.weight is split by its inputs"):
         samebits.fork(tmp_path / "run", job(nn.ColumnLinear), tmp_path / "fork")
+
+
+def test_a_superseded_job_is_not_finished_while_it_still_trains(line, tmp_path, monkeypatch):
+    run, config = line
+    log = RunLog.open(run)
+    log.append(Generation(2, "ada", (Host("ada", 1),), log.checkpoint(12), {}, ""))
+    log.append(Steps(2, (replace(log.steps()[-1], step=13),)))
+    samebits.fork(run, config, tmp_path / "fork", supersede=True)
+    later = time.time() + 3600
+    monkeypatch.setattr("samebits.audit.activity._SILENT_SECONDS", 1800)
+    assert samebits.status(run).condition == "training"
+    with monkeypatch.context() as patch, pytest.raises(Waits):
+        patch.setattr(history.time, "sleep", Mock(side_effect=Waits))
+        list(history.follow(RunLog.open(run)))
+    monkeypatch.setattr(time, "time", lambda: later)  # It was killed.
+    assert condition(run, monkeypatch) == "finished"

@@ -30,11 +30,22 @@ def has_finished(state: RunState, first: int) -> bool:
 def condition_of(
     log: RunLog, lease: Lease, step_seconds: float, now: float
 ) -> tuple[Condition, str]:
-    """The condition and its cause. Of the lease and the job's last entry, the later one counts."""
+    """The condition and its cause."""
+    state, ending = log.state, log.state.ending
+    condition, cause = _of_the_job(log, lease, step_seconds, now)
+    # A job that was shortened or superseded commits steps until it has seen that.
+    goes_on = state.live and state.unfollowed and condition in get_args(Activity)
+    if has_finished(state, log.spec_after(()).train.steps) and not goes_on:
+        return "finished", ending.cause if ending and ending.outcome == "finished" else ""
+    return condition, cause
+
+
+def _of_the_job(
+    log: RunLog, lease: Lease, step_seconds: float, now: float
+) -> tuple[Condition, str]:
+    """Of the lease and the job's last entry, the later one counts."""
     state, said = log.state, said_by(lease, now)
     ending = state.ending
-    if has_finished(state, log.spec_after(()).train.steps):
-        return "finished", ending.cause if ending and ending.outcome == "finished" else ""
     if not state.under_way:
         resumed = lease.time > next(log.newest_first()).time
         if said and resumed and (said == "waiting" or not lease.released):

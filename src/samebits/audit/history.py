@@ -3,12 +3,13 @@
 import time
 from collections.abc import Iterator
 
-from samebits.audit.activity import has_finished
+from samebits.audit.activity import condition_of, has_finished
 from samebits.audit.status import Run
 from samebits.audit.stretches import stretches_of
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import Amended, Rewound, RunLog, Steps
+from samebits.store.lease import read_lease
 from samebits.store.log import committed
 
 _POLL_SECONDS = 0.5
@@ -51,7 +52,7 @@ def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
     """What is committed, voided and amended after what `log` has seen, until the run finishes."""
     shown = log.state.step
     first = log.spec_after(()).train.steps
-    while not has_finished(log.state, first):
+    while not (has_finished(log.state, first) and _is_over(log)):
         time.sleep(_POLL_SECONDS)
         for entry in log.refresh():
             if isinstance(entry, Steps):
@@ -62,3 +63,7 @@ def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
                 yield entry
             elif isinstance(entry, Amended):
                 yield entry
+
+
+def _is_over(log: RunLog) -> bool:
+    return condition_of(log, read_lease(log.store), 0.0, time.time())[0] == "finished"
