@@ -6,7 +6,9 @@
 
 **Cause:** [The watch](../watching-forward.md) took every third library for the user's code.
 
-**Fix:** An installed package's globals and generators count only if one of the model's parts comes from it.
+**Fix:** An installed package's globals and generators count only if one of the model's parts comes from it, or a call
+into it returns something. Without that second rule a helper's counter was frozen, as a model tester found
+(`models/installed_helper_with_a_counter_is_frozen`).
 
 **Test:** `test_an_installed_packages_own_counter_and_generator_are_not_the_models` in `tests/nn/test_state.py`.
 

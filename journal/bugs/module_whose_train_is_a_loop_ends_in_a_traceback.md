@@ -7,8 +7,9 @@ gave a `RuntimeError`.
 
 **Cause:** The check had begun to call `eval()`, whatever those methods take.
 
-**Fix:** If a part's methods don't have PyTorch's form, it sets the flags itself. A module made under `inference_mode`
-is refused.
+**Fix:** If a part's methods take anything but flags, it sets the modes itself. At first it wanted exactly one argument,
+which a model tester found too strict (`models/train_with_another_signature_hides_eval_mode`). A module made under
+`inference_mode` is refused.
 
 **Test:** `test_a_train_method_that_is_a_loop_is_not_called` in `tests/models/pytorch/test_unseen.py`.
 

@@ -7,8 +7,12 @@ this.
 
 **Cause:** The old release's trace was repeated on the same object, whose cache held a tensor of the first trace.
 
-**Fix:** A trace first takes back each attribute that an earlier one put tensors in.
+**Fix:** A trace that leaves tensors in its model undoes its changes at once. Undoing them at the next trace was tried
+first. A model tester found that this also undid the user's edits in between
+(`models/second_job_undoes_an_edit_beside_a_cache`), and missed a cached length
+(`models/cache_with_frozen_lora_is_refused`).
 
 **Test:** `test_a_model_that_caches_tensors_can_be_traced_again` in `tests/nn/test_state.py`.
 
-**Cost:** none.
+**Cost:** A cache outside the model, such as `lru_cache`, can't be undone. A frozen model with one is refused for a new
+LoRA run, and an old run that traces otherwise now needs `stored_job`.

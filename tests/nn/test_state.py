@@ -240,18 +240,21 @@ def test_so_is_a_scheduler_of_pytorch():
 
 def test_a_model_that_caches_tensors_can_be_traced_again():
     class Caching(nn.Linear):
-        table = None
+        length = 0
 
         def forward(self, batch):
-            if self.table is None:
-                self.table = nn.constant([1.0, 2, 3]).exp()
-            if not self.tables:
+            if not self.length:
+                self.length, self.table = 3, nn.constant([1.0, 2, 3]).exp()
+            if "sine" not in self.tables:
                 self.tables["sine"] = (self.table.sin(),)
             return (super().forward(batch["x"]) * self.table * self.tables["sine"][0]).mean()
 
     model = Caching(3, 3)
     model.tables = {}
     assert len({repr(harness.trace(model, BATCH)) for _ in range(3)}) == 1
+    model.tables["scale"] = 10
+    harness.trace(model, BATCH)
+    assert model.tables == {"scale": 10}
 
 
 def test_an_installed_packages_own_counter_and_generator_are_not_the_models(monkeypatch):
@@ -261,3 +264,6 @@ def test_an_installed_packages_own_counter_and_generator_are_not_the_models(monk
     source = "import random\nlines = 0\ndef show():\n global lines\n lines += 1\n random.Random()"
     exec(source, vars(package))
     harness.trace(Model(lambda model: package.show() or 0), BATCH)
+    exec("def count():\n show()\n return lines", vars(package))
+    with pytest.raises(Refused, match="lines changes each time"):
+        harness.trace(Model(lambda model: package.count()), BATCH)

@@ -133,7 +133,7 @@ class Job:
         self._sealed = False
         self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
-            self._adapt(model, config.convert(lora, models.LoRA, "lora"))
+            flaw = self._adapt(model, config.convert(lora, models.LoRA, "lora")) or flaw
             if self._spec.lora and not self._spec.lora.layers:
                 flaw = flaw or unclear_teacher(graph, self.graph)
         if "model" in self.sources:
@@ -156,7 +156,8 @@ class Job:
                 stacklevel=2,
             )
 
-    def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
+    def _adapt(self, model: nn.Module, lora: models.LoRA) -> str | None:
+        """Gives a flaw if the model can't be traced for its adapters."""
         names = {name: part.tensor for name, part in source_places(model).items()}
         weights, plain = self.weights, self.graph
         absent = chosen(plain, lora, names, lambda n: weights is not None and n not in weights)
@@ -167,14 +168,20 @@ class Job:
         )
         # A trace leaves out what only a gradient needs, such as a no_grad, where nothing learns.
         frozen = {info.name for info in plain.parameters if not info.trainable}
+        flaw = None
         if mended() and (thawed := frozen.intersection(chain(*layers))):
             fields, train = self.data.fields, self._spec.train
-            plain = trace_with_flaw(model, fields, train, thawed).graph
-            self.other_batches = OtherBatches(model, fields, train, plain, thawed)
+            try:
+                plain = trace_with_flaw(model, fields, train, thawed).graph
+                self.other_batches = OtherBatches(model, fields, train, plain, thawed)
+            except Refused as error:
+                flaw = f"A frozen model is traced again for its adapters, and then: {error}"
+                flaw += " If a cache is the cause, leave the freezing to LoRA."
         if layers != absent:
             self._frozen_graph = with_adapters(plain, lora, *absent)
         graph = with_adapters(plain, lora, *layers)
         self._spec = msgspec.structs.replace(self._spec, graph=graph, lora=lora)
+        return flaw
 
     @classmethod
     def stored(

@@ -73,6 +73,7 @@ class Watch:
     def __init__(self, parts: list[tuple[str, object]], any_growth: bool) -> None:
         self._parts, self._any_growth = parts, any_growth
         self._packages = _LIBRARIES | {_package(type(part).__module__) for _, part in parts}
+        self._called: FrameType | None = None  # the outermost call into another package
         self._code: dict[CodeType, dict[str, Any]] = {}  # the user's, with its globals
         self._unseeded: set[object] = set()  # generators that the system has seeded
 
@@ -94,7 +95,13 @@ class Watch:
                 sys.setprofile(None)
 
     def _notice(self, frame: FrameType, event: str, called: object) -> None:
-        if event == "call":
+        if event == "return" and frame is self._called:
+            self._called = None
+            if called is not None:  # The model may use the result, so that package is part of it.
+                self._packages |= {_package(frame.f_globals.get("__name__"))}
+        elif event == "call":
+            if self._called is None and self._is_others(frame.f_globals):
+                self._called = frame
             self._note(frame.f_code, frame.f_globals)
             if (
                 frame.f_globals is vars(random)

@@ -21,7 +21,6 @@ class Tape:
         self.types: list[Type] = []
         self.parameters: dict[str, ParameterInfo] = {}
         self.constants: dict[Constant, int] = {}
-        self.attributes: dict[int, dict[str, object]] = {}  # of each module before it was traced
         self.layer = ""
         self.unrounded = False  # whether the products that are recorded now stay in float32
         self.output: int | None = None

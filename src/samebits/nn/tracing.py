@@ -1,11 +1,10 @@
 """Runs a model's forward method on tensors without values, and keeps the tape."""
 
-import copy
 import math
 from collections import Counter
 from collections.abc import Container, Iterator, Mapping
-from contextlib import suppress
-from typing import NamedTuple, NoReturn
+from contextlib import contextmanager, suppress
+from typing import Any, NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
@@ -73,11 +72,20 @@ def trace_with_flaw(
             "they are moved or copied, so put new layers under an attribute of their own.",
         )
     modules = [model, *(part for _, part in model.named_parts() if isinstance(part, Module))]
-    attributes = {id(module): _without_caches(module) for module in modules}
+    with _leaving_no_tensors(modules):
+        return _watched(model, modules, fields, train, thawed)
+
+
+def _watched(
+    model: Module,
+    modules: list[Module],
+    fields: Mapping[str, Field],
+    train: Train,
+    thawed: Container[str],
+) -> Trace:
     watch = Watch([(type(module).__name__, module) for module in modules], any_growth=False)
     with watch.first_pass():
         tape, loss, mask = _forward(model, fields, train.batch, thawed)
-    tape.attributes = attributes
     graph = _graph_of(tape, loss, mask, fields, train)
     if tape.flaw or not watch.ran_users_code:
         return Trace(graph, tape.flaw)
@@ -92,27 +100,28 @@ def trace_with_flaw(
     return Trace(graph, flaw or (None if again == graph else _UNSTEADY))
 
 
-def _without_caches(module: Module) -> dict[str, object]:
-    """Takes back each attribute that an earlier trace put its tensors in. Gives a copy of all."""
-    attributes = vars(module)
-    for name, value in list(attributes.items()):
-        before = next((x._owner.attributes.get(id(module)) for x in _tensors_in(value)), None)
-        if before is not None:
-            del attributes[name]
-            attributes.update({name: _copied(before[name])} if name in before else {})
-    return {name: _copied(value) for name, value in attributes.items()}
+@contextmanager
+def _leaving_no_tensors(modules: list[Module]) -> Iterator[None]:
+    """If forward has cached tensors, which no later trace can use, its changes are undone."""
+    roots = [vars(module) for module in modules]
+    before = [(each, each.copy()) for each in _contents(roots) if isinstance(each, dict | list)]
+    try:
+        yield
+    finally:
+        if any(type(each) is Tensor for each in _contents(roots)):
+            for container, items in before:
+                container.clear()
+                (container.update if isinstance(container, dict) else container.extend)(items)
 
 
-def _copied(value: object) -> object:
-    return copy.copy(value) if isinstance(value, dict | list) else value
-
-
-def _tensors_in(value: object) -> Iterator[Tensor]:
-    if type(value) is Tensor:
-        yield value
-    elif isinstance(value, dict | list | tuple):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from _tensors_in(item)
+def _contents(root: object) -> Iterator[Any]:
+    """`root`, and all that is in its nested dicts, lists and tuples."""
+    waiting, seen = [root], set()
+    while waiting:
+        yield (value := waiting.pop())
+        if isinstance(value, dict | list | tuple) and id(value) not in seen:
+            seen.add(id(value))
+            waiting.extend(value.values() if isinstance(value, dict) else value)
 
 
 def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], train: Train) -> Graph:

@@ -93,7 +93,7 @@ class Margin(Net):
     def __init__(self, between):
         super().__init__(between, setup=lambda m: setattr(m, "bound", 9.0))
 
-    def train(self, mode=True):
+    def train(self, mode=True, freeze=False):
         self.bound = 9.0 if mode else 8.0
         return super().train(mode)
 

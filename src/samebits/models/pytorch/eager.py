@@ -3,6 +3,7 @@
 import copy
 import inspect
 import os
+import re
 import tempfile
 import warnings
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
@@ -149,12 +150,14 @@ def _switches_modes(part: Any) -> bool:
     """False if its `train` or `eval` is something else, such as a loop over a loader."""
     if not _has_own_modes(part):
         return True
-    train, evaluate = (
-        [x for x in inspect.signature(method).parameters.values() if x.kind is not x.VAR_KEYWORD]
-        for method in (part.train, part.eval)
-    )
-    flags = [x.name in ("mode", "args") or isinstance(x.default, bool) for x in train]
-    return flags == [True] and all(x.kind is x.VAR_POSITIONAL for x in evaluate)
+    train, evaluate = (inspect.signature(x).parameters.values() for x in (part.train, part.eval))
+    return bool(train) and all(map(_is_flag, (*train, *evaluate)))
+
+
+def _is_flag(parameter: inspect.Parameter) -> bool:
+    rest = parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD)
+    named = re.fullmatch(r"mode|flag|(is_)?train(ing)?", parameter.name)
+    return bool(rest or named or isinstance(parameter.default, bool))
 
 
 def _set_attributes(part: Any, attributes: dict[str, Any]) -> None:
