@@ -19,6 +19,16 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 | clerk, books, post, roster | store client, commit tracker, control channel, membership |
 | calm | fault-free |
 
+## Bugs
+
+[bugs/](bugs) has a file for each bug since release 0.3.0: who found it, how it showed, its cause, its fix and its test. An open one says so.
+
+- [What may be deleted](what-may-be-deleted.md)
+- [Finding a run's inputs](finding-inputs.md)
+- [Telling an edit from an upgrade](edit-or-upgrade.md)
+- [Watching what `forward` changes](watching-forward.md)
+- [Leads that nobody has followed](leads.md)
+
 ## Arithmetic and kernels
 
 - [The tree, or order-free fixed-point sums](tree-or-fixed-point.md)

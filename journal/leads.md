@@ -1,0 +1,41 @@
+# Leads that nobody has followed
+
+Model testers saw each of these once, or only read it in the code, while they tried the fixes after release 0.3.0. None has a script.
+
+**Stores**
+
+- Two seconds of a bare 412 on every request gave code 3, "shard is missing". One round on MinIO waited a minute in vain for a save.
+- With the log's disk full and `checkpoints/` linked elsewhere, `prune` deleted the folder and then gave 75.
+- Copying a backup that was itself trained over the run splices the log. `train` exited with 0, and `log` called it damaged.
+- An older log might take up a checkpoint that a wrong result had voided.
+- A `prune` that is killed after its entry refuses a rerun. A killed borrower's lease may show a dead job as training for a minute.
+- Errors of single keys in a bucket's delete may be ignored, and a failed STS call may put its token in the log.
+
+**Spot checks**
+
+- A second bad host that errs only where no check looks can still have a run voided backwards.
+- A restarted host escapes quarantine if its machine has other hosts in the job, or after a change of leader.
+- Nobody but their author has planted a fault in the adding of integer sums, let a rank's checks lapse, or altered frames.
+
+**Amendments and audits**
+
+- `replay --sample` passes a script that none of the drawn stretches had. `diff` exits with 0 for runs with no step in common.
+- `amend --set cluster.watchdog=0.001` is accepted, and ends the job. An amendment of weights alone skips the search for targets.
+- A live job can still skip a step that was just taken off `train.skip`.
+- `stored_job` ignores a given mixture's weights. `eval --step` gives no advice for a moved held-out file.
+- `log --parents` advises an option that it doesn't have.
+
+**Data**
+
+- A fork may hold out the `.gz` of a text that it trained on. An empty bare token shard is taken in silence.
+- A single message, or `{"messages": ...}`, in JSON text is trained on raw. A named held-out set's own tokenizer isn't pinned.
+- Equal start and end tokens may cut documents wrongly. Masked arrays lose their mask. `score` drops a line with an empty answer.
+- A dataset that reads with obstore in `__setstate__` panics in the ranks.
+
+**Models**
+
+- Counters in `threading.local`, `UserDict` or the environment are frozen, and so is a threshold on the clock.
+- A module that was built under `torch.inference_mode()` ends in a traceback.
+- `gpt_neox`, `phi` and `stablelm` generated rightly past their training rows in 0.3.0, and are now limited to them.
+- AdamW with `lr * weight_decay = 1` turns a weight of minus infinity into NaN.
+- A tokenizer that was only saved again counts as changed.
