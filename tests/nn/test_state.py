@@ -9,6 +9,7 @@ import threading
 import time
 import types
 import warnings
+from collections import OrderedDict
 
 import numpy as np
 import pytest
@@ -267,3 +268,13 @@ def test_an_installed_packages_own_counter_and_generator_are_not_the_models(monk
     exec("def count():\n show()\n return lines", vars(package))
     with pytest.raises(Refused, match="lines changes each time"):
         harness.trace(Model(lambda model: package.count()), BATCH)
+
+
+def test_a_model_may_hold_any_subclass_of_dict():
+    class Settings(OrderedDict):
+        def __init__(self, scale):
+            super().__init__(scale=scale)
+
+    model = Model(lambda model: model.notes["scale"])
+    model.notes = Settings(2)
+    harness.trace(model, BATCH)

@@ -1,7 +1,7 @@
 """Runs a model's forward method on tensors without values, and keeps the tape."""
 
 import math
-from collections import Counter
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple, NoReturn
@@ -25,6 +25,7 @@ from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor, where
 
 _WEIGHTS = "loss_weight"  # the metric that a weighted loss is divided by
+_CONTAINERS = (dict, list, OrderedDict, defaultdict)  # A subclass may take no copy or change.
 _UNSTEADY = (
     "forward records other operations or constants each time that it runs, as when it reads a "
     "clock or a counter. Every step would get those of the first time. Put what changes in the "
@@ -104,7 +105,7 @@ def _watched(
 def _leaving_no_tensors(modules: list[Module]) -> Iterator[None]:
     """If forward has cached tensors, which no later trace can use, its changes are undone."""
     roots = [vars(module) for module in modules]
-    before = [(each, each.copy()) for each in _contents(roots) if isinstance(each, dict | list)]
+    before = [(each, each.copy()) for each in _contents(roots) if type(each) in _CONTAINERS]
     try:
         yield
     finally:
