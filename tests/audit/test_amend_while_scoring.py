@@ -1,0 +1,44 @@
+"""An amendment of a step that the ranks haven't begun should cost no step."""
+
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+import samebits
+from tests.processes import wait_for
+from tests.training.test_inherited import Line, Rows
+
+
+class Waiting(Rows):
+    """A rank's read of the rows that no check samples lasts until the run has been amended."""
+
+    def __init__(self, folder):
+        self.folder = folder
+
+    def read(self, index):
+        if index == 1:
+            Path(self.folder, "scoring").touch()
+            wait_for(Path(self.folder, "amended").exists, "the amendment")
+        return super().read(index)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Ranks read their orders before they score a step."
+)
+def test_an_amendment_during_a_held_out_pass_loses_no_step(tmp_path):
+    run = tmp_path / "run"
+
+    def amend():
+        wait_for((tmp_path / "scoring").exists, "the held-out pass")
+        samebits.amend(run, ["optimizer.lr=0.01"], step=5)
+        time.sleep(2)  # for the leader to see it
+        (tmp_path / "amended").touch()
+
+    job = samebits.Job(Line(), Rows(), samebits.Train(6, 4), held_out=Waiting(tmp_path))
+    (thread := threading.Thread(target=amend)).start()
+    settings = {"eval.every": 4, "checkpoint.seconds": 3600}
+    samebits.train(job, run, ranks=1, overrides=settings)
+    thread.join()
+    assert [period.step for period in samebits.status(run).generations] == [0, 4]
