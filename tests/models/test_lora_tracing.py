@@ -172,7 +172,7 @@ def test_a_frozen_network_that_a_gradient_reaches_must_be_detached_or_named():
 
     with pytest.raises(samebits.Refused, match="If it is a teacher"):
         gradient_norm(job(lambda y: y))
-    assert gradient_norm(job(lambda y: y, layers=("0",)))
+    assert gradient_norm(job(lambda y: y, layers=("net.0",)))
     assert trained(job(nn.Tensor.detach)) == ["net.0.lora_A.weight", "net.0.lora_B.weight"]
 
 
@@ -196,3 +196,21 @@ def test_an_adapted_layers_result_has_a_gradient_though_it_was_frozen(between):
         return gradient_norm(job_of(*samebits.from_torch(module)))
 
     assert norm(trains=False) == pytest.approx(norm(trains=True), rel=1e-6)
+
+
+def test_transformers_names_reach_a_policy_that_comes_after_its_reference():
+    class Pair(nn.Module):
+        def __init__(self, after):
+            self.reference = Llama(LlamaConfig(8, 1, 2, 8, 11)).requires_grad_(False)
+            self.policy, self.after = Llama(LlamaConfig(8, 1, 2, 8, 11)), after
+
+        def forward(self, batch):
+            wanted = self.after(self.reference.logits(batch["inputs"]))
+            return nn.mse_loss(self.policy.logits(batch["inputs"]), wanted)
+
+    def job(after):
+        return Job(Pair(after), Zipf(seq=5, vocab=11), Train(1, 2), lora=LoRA(layers=("q_proj",)))
+
+    assert {name.split(".")[0] for name in trained(job(nn.Tensor.detach))} == {"policy"}
+    with pytest.raises(samebits.Refused, match="If it is a teacher"):
+        gradient_norm(job(lambda logits: logits))

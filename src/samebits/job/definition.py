@@ -33,10 +33,11 @@ from samebits.job.batches import OtherBatches
 from samebits.job.comparison import ROWS_SEARCHED, most_rows, rows_with_a_target
 from samebits.job.earlier import Earlier
 from samebits.job.starting import as_weights, flaw_of, moved_branch, parts_and_ties
+from samebits.models.architecture import built_in_parts
 from samebits.models.arrays import FromArrays, kept_in_the_run
 from samebits.models.lora import chosen, unclear_teacher, with_adapters
 from samebits.models.peft import FromAdapter
-from samebits.models.places import source_places
+from samebits.models.places import published_places, source_places
 from samebits.models.pytorch.model import Imported
 from samebits.models.several import led_by_the_trained
 from samebits.nn.mending import mended
@@ -134,8 +135,7 @@ class Job:
         self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
             flaw = self._adapt(model, config.convert(lora, models.LoRA, "lora")) or flaw
-            if self._spec.lora and not self._spec.lora.layers:
-                flaw = flaw or unclear_teacher(graph, self.graph)
+            flaw = flaw or unclear_teacher(graph, self.graph)
         if "model" in self.sources:
             self.sources["model"] = led_by_the_trained(self.sources["model"], model, self.graph)
         if isinstance(self.weights, FromAdapter):
@@ -159,6 +159,8 @@ class Job:
     def _adapt(self, model: nn.Module, lora: models.LoRA) -> str | None:
         """Gives a flaw if the model can't be traced for its adapters."""
         names = {name: part.tensor for name, part in source_places(model).items()}
+        for each in built_in_parts(model) if mended() else ():  # A pattern is for all of them.
+            names |= {name: part.tensor for name, part in published_places(*each).items()}
         weights, plain = self.weights, self.graph
         absent = chosen(plain, lora, names, lambda n: weights is not None and n not in weights)
         # A layer that lora.layers names learns its new values through its adapter.

@@ -80,9 +80,8 @@ def unclear_teacher(plain: Graph, adapted_graph: Graph) -> str | None:
     if not frozen or frozen == weights:
         return None
     return (
-        f"{layer_of(min(frozen))} is in a frozen network beside one that trains, and by default "
-        "LoRA adapts both. If it is a teacher, detach its output. Or name the layers to adapt in "
-        "lora.layers."
+        f"{layer_of(min(frozen))} is in a frozen network beside one that trains, and LoRA would "
+        "adapt both. If it is a teacher, detach its output. If it is to adapt, don't freeze it."
     )
 
 
