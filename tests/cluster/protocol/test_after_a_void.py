@@ -147,6 +147,27 @@ def test_a_checkpoint_is_not_deleted_for_a_difference_in_the_step_after_it():
     assert any(name.startswith(folder) for name in world.disk.files)
 
 
+@pytest.mark.parametrize("spot_checks", [0.01, 0])
+def test_a_fault_that_began_just_after_a_checkpoint_does_not_strand_the_run(spot_checks):
+    world = checked(3, steps=90, seconds=0, checkpoint=EVERY_STEP)
+    run_to(world, 78)
+    kill_all(world)
+    assert RunLog(world.store).append(Rewound(58, settles=True))
+    bad, *sound = (host.address for host in world.hosts)
+    world.wrong[bad] = 0
+    for address in (bad, *sound):
+        Host(world, address=address, joining=True)
+    world.run(4 * TIMEOUT, lambda: world.promises.faults)
+    kill_all(world)
+    assert world.promises.faults[0].kept == 58
+    world.settings = World(checkpoint=EVERY_STEP, cluster=Cluster(spot_checks=spot_checks)).settings
+    world.sweep = 5 * SWEEP if spot_checks else 0
+    hosts = [Host(world, address=address, joining=True) for address in sound]
+    world.finish(10 * TIMEOUT)
+    assert {host.result for host in hosts} == {m.Outcome(90, 90, "finished")}
+    assert not world.promises.wrong_steps
+
+
 def test_a_second_try_writes_no_checkpoints_that_nothing_would_commit():
     def note_the_folders():
         folders.update(name.split("/")[1] for name in world.disk.files if "-gen-000003/" in name)

@@ -34,11 +34,14 @@ def checks_second_try(state: RunState) -> bool:
     return bool(depth(state) and state.checks.machines)
 
 
-def lacks_room(state: RunState, start: int, reached: int) -> bool:
-    """Whether an amendment ended a second try from `start` before the sweeps could clear it.
+def goes_back_unchecked(state: RunState, start: int, differing: int, reached: int) -> bool:
+    """Whether the search goes on, though no sweeps have cleared the second try from `start`.
 
-    The search then goes back all the same. That makes room, so it can't go far unchecked.
+    If a voided step stood in, the log has no step that a person could replay instead. If an
+    amendment ended the try, going back makes room for the sweeps, so it can't go far unchecked.
     """
+    if differing > state.step:
+        return True
     return checks_second_try(state) and reached == state.boundary(start)
 
 

@@ -359,8 +359,8 @@ class Leader:
         return bool(self._log.state.checks.against(host.name, host.hostname, confirmed=True))
 
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
-        cramped = backtracking.lacks_room(self._log.state, tracker.plan.step, tracker.whole_step)
-        if tracker.second_try_cleared or cramped:
+        steps = tracker.plan.step, finding.step, tracker.whole_step
+        if tracker.second_try_cleared or backtracking.goes_back_unchecked(self._log.state, *steps):
             self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
             return
         untils = (member.pong.until for member in self.membership.members.values())
