@@ -250,3 +250,18 @@ def test_the_config_of_a_stored_run_is_spared_the_checks_of_new_data(tmp_path):
     assert samebits.train_reference(path, tmp_path / "run").step == 2
     with pytest.raises(Refused, match="has no bytes"):
         samebits.train_reference(path, tmp_path / "new")
+
+
+def test_masks_in_several_folders_go_to_their_own_shards(tmp_path):
+    names = [f"{language}/part-{number}" for language in ("de", "en") for number in (1, 2, 10)]
+    for place, name in enumerate(names, 1):
+        files = {
+            f"tokens/{name}.npy": np.full(9, place),
+            f"masks/{name}_mask.npy": np.arange(9) == place,
+        }
+        for path, values in files.items():
+            (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+            np.save(tmp_path / path, values[None])
+    data = from_table({"files": "tokens/*/*", "mask": "masks/*/*", "seq": 8}, tmp_path, 9)[0]
+    rows = data.read(np.arange(6))
+    assert (rows["mask"].argmax(1) + 1).tolist() == rows["inputs"][:, 0].tolist()

@@ -351,3 +351,27 @@ def test_a_dict_is_converted_in_the_standard_mode():
     wanted = np.float32(0.7)
     LIBM.fesetround(UPWARD)
     assert as_dataset({"x": np.full((2, 4), 0.7)}).read(np.arange(1))["x"][0, 0] == wanted
+
+
+BLAS = """
+import ctypes, numpy as np
+from pathlib import Path
+from samebits.data import as_dataset
+blas = ctypes.CDLL(next(Path(np.__file__).parents[1].glob("numpy.libs/*openblas*")))
+blas.scipy_openblas_set_num_threads64_(2)
+
+class Threads:
+    def __len__(self):
+        return 1
+
+    def __getitem__(self, index):
+        return {"x": np.full(1, blas.scipy_openblas_get_num_threads64_())}
+
+print(as_dataset(Threads()).read(np.arange(1))["x"].item())
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only PyTorch's threads are limited.")
+def test_a_dataset_has_one_thread_of_blas_wherever_it_is_read():
+    done = subprocess.run([sys.executable, "-c", BLAS], capture_output=True, text=True, check=True)
+    assert done.stdout == "1\n"

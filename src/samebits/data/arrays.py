@@ -138,7 +138,8 @@ class _MapStyle(Dataset):
                 f"The dataset {self._name} has other rows or another fingerprint in a rank than in "
                 "your script. Ranks import its module afresh, without what the script set on a "
                 "class or a module. Keep such settings in the object, as arguments of __init__. "
-                "A row must depend on nothing else but its index."
+                "A row must depend on nothing else but its index. Ranks have one thread, so if it "
+                "multiplies matrices, run the script with OPENBLAS_NUM_THREADS=1."
             )
         self._when_pickled = None
         rows = [self._checked_row(index) for index in indices.tolist()]

@@ -1,7 +1,9 @@
 """Which mask file belongs to which token file."""
 
+import os
 import re
 from collections.abc import Iterable, Sequence
+from itertools import product
 from pathlib import Path
 
 from samebits.data.bucket import File
@@ -27,10 +29,11 @@ def _by_name(masks: Sequence[File], tokens: Sequence[File]) -> list[File] | None
     beside = [mask_beside(path) for path in tokens]
     if len(masks) == len(tokens) and set(beside) == set(masks):
         return beside
-    for key in (_stem, _unmarked, _numbers):
-        by_key = {key(mask): mask for mask in masks}
-        if len(by_key) == len(masks) == len(tokens) and by_key.keys() == set(map(key, tokens)):
-            return [by_key[key(path)] for path in tokens]
+    for names_of, key in product((_stems, _places), (str, _unmarked, _numbers)):
+        by_key = dict(zip(map(key, names_of(masks)), masks, strict=True))
+        wanted = list(map(key, names_of(tokens)))
+        if len(by_key) == len(masks) == len(tokens) and by_key.keys() == set(wanted):
+            return [by_key[each] for each in wanted]
     return None
 
 
@@ -58,9 +61,22 @@ def _stem(mask: File) -> str:
     return mask.name.removesuffix(_SUFFIX) if mask.name.endswith(_SUFFIX) else mask.stem
 
 
-def _unmarked(path: File) -> str:
-    return re.sub(r"(?i)masks?|[\W_]", "", path.stem)
+def _stems(files: Sequence[File]) -> list[str]:
+    return list(map(_stem, files))
 
 
-def _numbers(path: File) -> str:
-    return " ".join(number.lstrip("0") for number in re.findall(r"\d+", path.stem))
+def _places(files: Sequence[File]) -> list[str]:
+    """Their stems, after the folders that tell them apart."""
+    folders = [os.path.dirname(f"/{file}") for file in files]
+    shared = os.path.commonpath(folders) if files else ""
+    below = (os.path.relpath(folder, shared) for folder in folders)
+    return [f"{folder}/{_stem(file)}" for folder, file in zip(below, files, strict=True)]
+
+
+def _unmarked(name: str) -> str:
+    return re.sub(r"(?i)masks?|[^\w/]|_", "", name)
+
+
+def _numbers(name: str) -> str:
+    folders, _, stem = name.rpartition("/")
+    return " ".join([folders, *(number.lstrip("0") for number in re.findall(r"\d+", stem))])
