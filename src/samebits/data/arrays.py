@@ -15,7 +15,7 @@ from samebits.arithmetic.float_mode import OwnMode
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
-from samebits.data.own_items import Indexable, OwnItems, one_thread
+from samebits.data.own_items import Indexable, OwnItems
 from samebits.errors import Refused
 from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
@@ -131,7 +131,6 @@ class _MapStyle(Dataset):
     def __len__(self) -> int:
         return self._rows
 
-    @one_thread()
     def read(self, indices: Indices) -> Batch:
         if self._when_pickled and self._sample() != self._when_pickled:
             raise Refused(
@@ -139,13 +138,13 @@ class _MapStyle(Dataset):
                 "your script. Ranks import its module afresh, without what the script set on a "
                 "class or a module. Keep such settings in the object, as arguments of __init__. "
                 "A row must depend on nothing else but its index. Ranks have one thread, so if it "
-                "multiplies matrices, run the script with OPENBLAS_NUM_THREADS=1."
+                "computes with PyTorch or NumPy, run the script with OMP_NUM_THREADS=1 and "
+                "OPENBLAS_NUM_THREADS=1."
             )
         self._when_pickled = None
         rows = [self._checked_row(index) for index in indices.tolist()]
         return {name: np.stack([row[name] for row in rows]) for name in self.fields}
 
-    @one_thread()
     def seal(self, memo: Memo | None = None) -> str:
         stated = self._items.fingerprint()
         if not isinstance(stated, str):
@@ -155,7 +154,6 @@ class _MapStyle(Dataset):
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
         return fingerprint_of("items", self._rows, _describe(self.fields), stated)
 
-    @one_thread()
     def _sample(self) -> str:
         """A fingerprint of the stated one, and of rows from the first to the last."""
         spread = {(self._rows - 1) * place // (_SAMPLED - 1) for place in range(_SAMPLED)}

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import product
 from pathlib import Path
 
@@ -29,7 +29,8 @@ def _by_name(masks: Sequence[File], tokens: Sequence[File]) -> list[File] | None
     beside = [mask_beside(path) for path in tokens]
     if len(masks) == len(tokens) and set(beside) == set(masks):
         return beside
-    for names_of, key in product((_stems, _places), (str, _unmarked, _numbers)):
+    keys: list[Callable[[str], str]] = [str, _unmarked, _numbers]
+    for names_of, key in product((_stems, _places), keys):
         by_key = dict(zip(map(key, names_of(masks)), masks, strict=True))
         wanted = list(map(key, names_of(tokens)))
         if len(by_key) == len(masks) == len(tokens) and by_key.keys() == set(wanted):

@@ -5,8 +5,6 @@ import io
 import os
 import pickle
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 from types import FunctionType, ModuleType
 from typing import Any, Protocol
 
@@ -27,20 +25,6 @@ class Indexable(Protocol):
     def __len__(self) -> int: ...
 
     def __getitem__(self, index: int, /) -> Any: ...
-
-
-@contextmanager
-def one_thread() -> Iterator[None]:
-    """As in a rank. PyTorch's sums, and so a dataset's rows, depend on how many threads it has."""
-    torch = sys.modules.get("torch")
-    if torch is None or (threads := torch.get_num_threads()) == 1:
-        yield
-        return
-    torch.set_num_threads(1)
-    try:
-        yield
-    finally:
-        torch.set_num_threads(threads)
 
 
 class OwnItems:
