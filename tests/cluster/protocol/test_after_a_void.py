@@ -168,6 +168,14 @@ def test_a_fault_that_began_just_after_a_checkpoint_does_not_strand_the_run(spot
     assert not world.promises.wrong_steps
 
 
+def test_a_bad_replacement_does_not_end_the_search():
+    world, kept = waiting_for_a_host_after_an_old_fault()
+    assert caught(world, Host(world, joining=True)).kept == kept
+    Host(world, joining=True)
+    world.run(10 * TIMEOUT)
+    assert not world.promises.wrong_steps
+
+
 def test_a_second_try_writes_no_checkpoints_that_nothing_would_commit():
     def note_the_folders():
         folders.update(name.split("/")[1] for name in world.disk.files if "-gen-000003/" in name)

@@ -6,7 +6,7 @@ have cleared the second try does the run go further back. It ends when a redo ag
 """
 
 from collections.abc import Iterable, Iterator
-from itertools import dropwhile
+from itertools import dropwhile, takewhile
 
 from samebits.results.record import StepRecord
 from samebits.store.entries import Amended, Checkpoint, Rewound, RunState, Steps
@@ -49,7 +49,8 @@ def compares_voided_step(state: RunState, start: int) -> bool:
     """For a generation from `start`. If it has no step to redo, the first voided one stands in."""
     if not depth(state) or start != state.step or start == state.first_step:
         return False
-    return state.checks.faults[-1].last > start
+    here = takewhile(lambda fault: fault.kept == start, reversed(state.checks.faults))
+    return any(fault.last > start for fault in here)
 
 
 def first_try_after(
@@ -80,25 +81,25 @@ def _voided_since(
     def is_later(record: Record) -> bool:
         return not (isinstance(record.entry, Rewound) and record.entry.fault == fault)
 
+    is_disowned = False
     for record in dropwhile(is_later, newest_first):
         entry, then = record.entry, record.state
-        if then and isinstance(entry, Rewound) and _disowns_try(entry, then, checkpoint.step):
-            return
-        yield record
+        if then and isinstance(entry, Rewound):
+            if entry.fault is None and entry.step <= checkpoint.step:
+                return  # A user gave up the tries before it.
+            is_disowned = _began_at(checkpoint.step, entry.fault, then)
+        if not is_disowned:
+            yield record
         if then and then.live:
             reached = then.generation, then.position
             if reached <= (checkpoint.generation, checkpoint.step):
                 return
 
 
-def _disowns_try(rewound: Rewound, then: RunState, step: int) -> bool:
-    """Whether the try after `step` that it dropped says nothing of the steps up to that one.
-
-    That is so if a user gave the try up, or if the host at fault began only there.
-    """
-    if rewound.fault is None:
-        return rewound.step <= step
-    return any(then.checks.since.get(host.hostname) == step for host in rewound.fault.hosts)
+def _began_at(step: int, fault: Fault | None, then: RunState) -> bool:
+    """Whether the host at fault began only there. Its try says nothing of the steps before."""
+    hosts = fault.hosts if fault else ()
+    return any(then.checks.since.get(host.hostname) == step for host in hosts)
 
 
 def next_kept(state: RunState, start: int) -> int:
