@@ -10,7 +10,8 @@ this.
 **Fix:** A trace that leaves tensors in its model undoes its changes at once. Undoing them at the next trace was tried
 first. A model tester found that this also undid the user's edits in between
 (`models/second_job_undoes_an_edit_beside_a_cache`), and missed a cached length
-(`models/cache_with_frozen_lora_is_refused`).
+(`models/cache_with_frozen_lora_is_refused`, `models/old_run_with_a_cached_length_cannot_resume`), so that an optional table
+was left out of training (`models/optional_cached_table_is_dropped`).
 
 **Test:** `test_a_model_that_caches_tensors_can_be_traced_again` in `tests/nn/test_state.py`.
 
