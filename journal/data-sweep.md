@@ -52,8 +52,6 @@ gained nothing that the noise let through. A cache of transformers' answers woul
 ## What remains
 
 - 725 chats are refused because the template itself fails on them or drops a part. Those of vision models want content as a list, and refuse nearly all.
-- 41 are refused though the template writes every part: two answers in a row with no end token between them (23), and Gemma 4's text
-  beside a tool call, which it writes after the tool's result (18).
-- 26 masks are wider than TRL's tags: by the answer's own reasoning (12), or by the line feed after an end token (14).
-  gpt-oss forgets the text beside an earlier tool call, as it does in transformers.
+- 41 were refused though the template writes every part, and 26 masks were wider than TRL's tags. [Both are fixed](bugs/chat_masks_are_wider_than_their_tags.md).
+- gpt-oss forgets the text beside an earlier tool call, as it does in transformers.
 - Imported models, such as Phi-3, can't take packed rows. An adapter that unties a tied output layer is refused.

@@ -8,7 +8,6 @@
 | Three stalls of about a minute | [promise-check](../promise-check.md) |
 | A leader's loop stood still for 56 s on a crowded machine | [starvation](../starvation.md) |
 | A host took 1.7 GiB more than `plan`'s first figure, and kills by a cgroup were never tried | [cost-model](../cost-model.md) |
-| 26 chat masks are wider than their templates' tags, and 41 valid chats are refused | [data-sweep](../data-sweep.md) |
 | An auditor's core that repeats its error can accuse a sound run | [voiding-steps](../voiding-steps.md) |
 | `status` can show an entry that MinIO then forgets, and a save's durability on several drives is unproven | [formats](../../docs/reference/formats.md) |
 

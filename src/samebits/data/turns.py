@@ -7,7 +7,8 @@ through its end token, and never reaches a mark of another message.
 
 import re
 from collections.abc import Callable, Mapping
-from typing import Any
+from itertools import takewhile, zip_longest
+from typing import Any, NamedTuple
 
 from samebits.data.messages import REASONING, Messages, is_trained
 from samebits.errors import Refused
@@ -36,25 +37,21 @@ def answers(
     Only `training` needs an end token. To be scored, an answer may end with its line.
     """
     marked, layout = _laid_out(messages, render)
-    text = layout.text
+    text, parts = layout.text, _parts(messages, marked, layout, render, ending)
     spans, done = [], 0
-    for index, message in enumerate(messages):
-        if message["role"] != "assistant":
-            continue
-        prompt = _prompt(marked[:index], render)
-        start = layout.start(index, prompt, ending)
-        if prompt is None:  # Its mark is inside any tags that it opens with.
-            tags = _core(message["content"] or "")[0].lstrip()
-            start = len(text[:start].removesuffix(tags))
-        _, after = layout.neighbours(index, start)
-        if start < done or any(not start <= at <= after for at in layout.places(index)):
+    for part, following in zip_longest(parts, parts[1:]):
+        index, owner, start, said = part
+        _, after = layout.neighbours(owner, start)
+        if start < done or any(not start <= at <= after for at in layout.places(owner)):
             raise Refused(f"The chat template mixes message {index + 1} with the others.")
-        said = max(layout.places(index), default=start)
-        said = max(said, _last_call(messages, index, render))
+        is_last = index == len(messages) - 1
         end = ending.search(text, said, after)
-        if end is None and index == len(messages) - 1:
+        if end is None and is_last:
             text += _next_marker(messages, render, ending)
             end = ending.search(text, said)
+        if following and _goes_on(messages, part, following, end):
+            tags = _core(messages[index]["content"])[2].rstrip()
+            end = re.compile(f"{re.escape(tags)}|").match(text, said)
         if end is None and not training:
             end = _REST_OF_LINE.match(text, said, after)
         if end is None:
@@ -63,19 +60,61 @@ def answers(
                 "would not learn to stop. Have it write one, or name its own as an eos_token_id."
             )
         done = end.start()
-        if is_trained(message):
+        if is_trained(messages[index]):
             stop = end.end()
-            while index == len(messages) - 1 and (more := ending.match(text, stop)):
+            while is_last and (more := ending.match(text, stop)):
                 stop = more.end()  # the chat's own end token
-            spans += layout.tagged(index, (start, stop), end.end()) or [(start, stop)]
+            spans += layout.tagged(owner, (start, stop), end) or [(start, stop)]
     return text, spans
+
+
+class _Part(NamedTuple):
+    """A stretch of a `message`, whose marks are those of `owner`. It can't end before `said`."""
+
+    message: int
+    owner: float
+    start: int
+    said: int
+
+
+def _parts(
+    messages: Messages, marked: Messages, layout: "_Layout", render: Render, ending: re.Pattern[str]
+) -> list[_Part]:
+    """One for each answer, or two if its text follows the results of its calls, as in Gemma 4."""
+    starts = {}
+    for index, message in enumerate(messages):
+        if message["role"] != "assistant":
+            continue
+        prompt = _prompt(marked[:index], render, layout)
+        starts[index] = layout.start(index, prompt, ending)
+        if prompt is None:
+            starts[index] = layout.before_tags(starts[index], message)
+    parts = []
+    for index, start in starts.items():
+        call, late = _last_call(messages, index, render), []
+        results = list(takewhile(lambda m: m["role"] == "tool", messages[index + 1 :]))
+        last = index + len(results)
+        if call and results and (owner := layout.move_text(index, behind=last)):
+            first, said = layout.places(owner)
+            late = [_Part(index, owner, layout.before_tags(first, messages[index]), said)]
+        parts += [_Part(index, index, start, max(start, call, *layout.places(index))), *late]
+    return parts
+
+
+def _goes_on(messages: Messages, part: _Part, following: _Part, end: re.Match[str] | None) -> bool:
+    """Whether the template writes the next answer after this text with no end token between."""
+    if following.owner != int(part.owner) + 1:
+        return False
+    if "tool_calls" in messages[part.message] and part.owner == part.message:
+        return False  # No mark shows where a call ends.
+    return end is None or part.said <= following.start < following.said <= end.start()
 
 
 class _Layout:
     """A marked rendering, taken apart into its text, its marks and its generation tags."""
 
     def __init__(self, rendered: str) -> None:
-        self.marks: dict[tuple[int, str], int] = {}  # by message and name, in the text's order
+        self.marks: dict[tuple[float, str], int] = {}  # by message and name, in the text's order
         tags, parts, size, taken = [], [], 0, 0
         for found in _MARK.finditer(rendered):
             parts.append(rendered[taken : found.start()])
@@ -88,8 +127,22 @@ class _Layout:
         self.text = "".join(parts) + rendered[taken:]
         self._tags = list(zip(tags[::2], tags[1::2], strict=False))
 
-    def places(self, index: int) -> list[int]:
+    def places(self, index: float) -> list[int]:
         return [at for (owner, _), at in self.marks.items() if owner == index]
+
+    def before_tags(self, at: int, message: Mapping[str, Any]) -> int:
+        """A text's first mark is inside any tags that it opens with."""
+        tags = _core(message["content"] or "")[0].lstrip()
+        return len(self.text[:at].removesuffix(tags))
+
+    def move_text(self, index: int, behind: int) -> float | None:
+        """If a message's text stands behind a later message, it gets an owner that sorts there."""
+        names, others = ("text", "textend"), self.places(behind)
+        if not others or any(self.marks.get((index, name), -1) < max(others) for name in names):
+            return None
+        for name in names:
+            self.marks[behind + 0.5, name] = self.marks.pop((index, name))
+        return behind + 0.5
 
     def start(self, index: int, prompt: "_Layout | None", ending: re.Pattern[str]) -> int:
         """Steps from the mark before an answer over what its prompt has there too."""
@@ -112,7 +165,7 @@ class _Layout:
             theirs = symbol.end()
         return at
 
-    def neighbours(self, index: int, start: int) -> Span:
+    def neighbours(self, index: float, start: int) -> Span:
         """Where the text of other messages ends before an answer, and begins after it."""
         earlier = [at for (owner, _), at in self.marks.items() if owner < index and at <= start]
         others = [
@@ -122,21 +175,34 @@ class _Layout:
         ]
         return max(earlier, default=0), min(others, default=len(self.text))
 
-    def tagged(self, index: int, answer: Span, end: int) -> list[Span]:
-        """The template's own choice, on through the end token, if it has just that answer."""
+    def tagged(self, index: float, answer: Span, end: re.Match[str]) -> list[Span]:
+        """The template's own choice, on through the end token, if it has just that answer.
+
+        It may leave out the reasoning, as templates do whose prompts turn thinking off.
+        """
         spans = [tag for tag in self._tags if tag[0] < answer[1] and tag[1] > answer[0]]
         before, after = self.neighbours(index, answer[0])
         if not spans or spans[0][0] < before or spans[-1][1] > after:
             return []
-        if not all(any(first <= at <= last for first, last in spans) for at in self.places(index)):
-            return []
-        return [*spans[:-1], (spans[-1][0], max(spans[-1][1], end))]
+        has_thought = self.text[: spans[0][0]].rstrip().endswith("</think>")
+        for name in ("textend",) if has_thought else ("text", "textend"):
+            at = self.marks.get((index, name))
+            if at is not None and not any(first <= at <= last for first, last in spans):
+                return []
+        if spans[-1][1] >= end.start() + len(end[0].rstrip("\n")):
+            return spans
+        return [*spans[:-1], (spans[-1][0], end.end())]
 
 
-def _prompt(messages: Messages, render: Render) -> _Layout | None:
+def _prompt(messages: Messages, render: Render, layout: _Layout) -> _Layout | None:
     """None for an answer that opens the chat, if the template can't ask for one."""
     try:
-        return _Layout(render(messages, True))
+        prompt = _Layout(render(messages, True))
+        if messages or not layout.places(0):
+            return prompt
+        # For no messages, templates leave out their own system text, or the answer's header.
+        asks = prompt.text != render(messages, False)
+        return prompt if asks and layout.text.startswith(prompt.text) else None
     except Refused:
         if any(message["role"] != "system" for message in messages):
             raise
