@@ -504,8 +504,12 @@ def bound(y):
 
 
 def first_quanta(quanta):
-    first_leaf = {name: [leaves[0] for leaves in uses[name]] for name in uses}
-    for name, size in sizes(first_leaf).items():
+    measured = [
+        sizes({name: [leaves[leaf] for leaves in uses[name]] for name in uses})
+        for leaf in range(min(L, 3))
+    ]
+    for name in uses:
+        size = sorted(each[name] for each in measured)[(len(measured) - 1) // 2]
         quanta[name][:] = bound(size * 2**-13)
 
 
@@ -516,8 +520,7 @@ def next_quanta(quanta, gradient, step):
         rows = abs(gradient[name]).reshape(len(last), -1)
         wanted = rowsum(rows)[:, 0] * f32(0.25 / rows.shape[1] / math.sqrt(L * len(uses[name])))
         wanted = np.maximum(wanted, last * f32(0.25))
-        if step > 1:
-            wanted = np.minimum(wanted, last * 2)
+        wanted = np.minimum(wanted, last * (2 if step > 1 else 32))
         last[:] = np.clip(wanted, bound(size * 8 / cap(name)), f32(2**100))
 
 

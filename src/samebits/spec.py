@@ -78,6 +78,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     lora: LoRA | None = None  # what added the adapters that the graph has
     amends: str = ""  # the hash of the run's first spec, if this one took its place
     use_offsets: bool = False  # whether integer sums round a parameter's uses each in its own way
+    median_quanta: bool = False  # whether their first quanta withstand an outlier in step 1
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":

@@ -1,3 +1,5 @@
+"""An outlier in step 1 is capped as a later one is, and leaves the next steps their gradients."""
+
 import numpy as np
 import pytest
 
@@ -6,13 +8,19 @@ from samebits.reference.trainer import Reference
 from tests.training.test_shared_parameters import Looped
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="quanta fall only to a quarter a step"
-)
-def test_an_outlier_in_step_1_leaves_the_next_steps_their_gradients():
+def job(batch, leaf, gradients, target=1e9):
+    """The rate is so low that the step with the outlier leaves the weights where they were."""
     x = np.random.default_rng(0).normal(size=(640, 16))
-    data, train = {"x": x, "y": np.sin(x[:, :1])}, samebits.Train(9, 8, gradients="integer")
+    data, train = {"x": x, "y": np.sin(x[:, :1])}, samebits.Train(9, batch, gradients=gradients)
     sound = samebits.Job(Looped(1), data, train)
-    data["y"][sound.spec.order(sound.data, sound.spec.rows(1))[0]] = 1e9
-    reference = Reference(samebits.Job(Looped(1), data, train))
-    assert all(reference.step().grad_norm for _ in range(5))
+    data["y"][sound.spec.order(sound.data, sound.spec.rows(1))[leaf]] = target
+    return samebits.Job(Looped(1), data, train, samebits.Optimizer(lr=1e-9))
+
+
+@pytest.mark.parametrize("target", [1e4, 1e9])
+@pytest.mark.parametrize(("batch", "leaf"), [(2, 0), (2, 1), (8, 0), (8, 2), (8, 7), (64, 0)])
+def test_an_outlier_in_step_1_leaves_the_next_steps_their_gradients(batch, leaf, target):
+    rounded, exact = (Reference(job(batch, leaf, kind, target)) for kind in ("integer", "fp32"))
+    norms = [(rounded.step().grad_norm, exact.step().grad_norm) for _ in range(6)]
+    for found, wanted in norms[1:]:  # They are about 5, but one is 0.07.
+        assert found == pytest.approx(wanted, rel=0.07, abs=0.02)

@@ -124,7 +124,7 @@ class Dissection:
         leaves = self.rows // self.graph.leaf_rows
         if self.step == 1:
             by_leaf = (self.leaf(number).backward() for number in range(leaves))
-            for name, quantum in first_quanta(self.graph, by_leaf).items():
+            for name, quantum in first_quanta(self.job.spec, by_leaf).items():
                 self._quanta[name].fill(quantum)
         integers = IntegerSums(self.job.spec, self._quanta, leaves)
 

@@ -142,7 +142,11 @@ class Job:
             self.sources["adapter_base"] = self.weights.base
             self.weights = self.weights.placed(self.graph, self._spec.lora)
         self._check(model)
-        self._spec = msgspec.structs.replace(self._spec, use_offsets=self._spec.shares_integer_sums)
+        self._spec = msgspec.structs.replace(
+            self._spec,
+            use_offsets=self._spec.shares_integer_sums,
+            median_quanta=self.graph.integer_sums,
+        )
         self.hold_out(held_out_sets or {})
         self.outdated = flaw or unread_boundaries(self.data, self._held_out().values())
         self.outdated = self.outdated or mispaired_masks([self.data, *self._held_out().values()])
@@ -217,7 +221,11 @@ class Job:
             raise Refused(self._moved)
         job = own or self
         spec = msgspec.structs.replace(
-            job.seal(), start=stored.start, amends=stored.amends, use_offsets=stored.use_offsets
+            job.seal(),
+            start=stored.start,
+            amends=stored.amends,
+            use_offsets=stored.use_offsets,
+            median_quanta=stored.median_quanta,
         )
         job = job.with_spec(spec)
         if own:
@@ -268,7 +276,7 @@ class Job:
     def forking(self, parent: Spec, sources: Mapping[str, Any]) -> "Job":
         """This job, or as the parent's release traced it, so that equal steps have equal bits.
 
-        It keeps the parent's way to round shared parameters too.
+        It keeps the parent's rules for integer sums too.
         """
         old = parent.graph
         fitting = (x for x in self._tracings(sources) if recapture.same_layout(old, x.graph))
@@ -280,7 +288,9 @@ class Job:
         if _MENDED not in job.sources and job.graph != self.graph and self._earlier:
             warnings.warn(_FORKED_UNMENDED, stacklevel=3)
         if parent.shares_integer_sums and not parent.use_offsets:
-            return job.with_spec(msgspec.structs.replace(job.seal(), use_offsets=False))
+            job = job.with_spec(msgspec.structs.replace(job.seal(), use_offsets=False))
+        if parent.graph.integer_sums and not parent.median_quanta:
+            job = job.with_spec(msgspec.structs.replace(job.seal(), median_quanta=False))
         return job
 
     def hold_out(self, sets: Mapping[str, Any]) -> None:

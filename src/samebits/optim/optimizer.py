@@ -173,7 +173,7 @@ def update(
         coming[:, 0] = coming[:, -1]
         if floor := decision.floors.get(info.name):
             terms = spec.leaves(step) * decision.uses[info.name]
-            coming[:, -1] = quanta.following(coming[:, -1], gradient, floor, terms, step)
+            coming[:, -1] = quanta.following(spec, coming[:, -1], gradient, floor, terms, step)
 
 
 def _single(value: float) -> float:

@@ -9,6 +9,8 @@ row's last gradient, and is never so fine that a leaf near the parameter's peak 
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from itertools import islice
+from statistics import median_low
 
 import numpy as np
 
@@ -21,10 +23,12 @@ SATURATED, NOT_FINITE = 1, 2  # the flags of `kernels.add_rounded`
 
 _FRACTION = 0.25  # of a term's usual value. The sum then errs by 7% of its size.
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
+_FIRST_RISE = F32(32)  # in step 1, whose quanta are finer than most rows need
 _MOST_FALL = F32(0.25)  # or a sum that happens to cancel would leave the next no room
 _HEADROOM = 8  # a leaf may be this many times the peak of the whole last gradient
 _WAKING = 2.0**-6  # a parameter whose gradient is zero expects this part of the model's peak
-_FIRST = 2.0**-13  # of the first leaf's peak, before any row's size is known
+_FIRST = 2.0**-13  # of a leaf's peak, before any row's size is known
+_MEASURED = 3  # leaves, of which one may be an outlier
 _GOLDEN = 0.618033988749895
 _LEAST, _MOST = 2.0**-100, 2.0**100
 _MOST_TERMS = 2**14  # The floor alone then makes a sum err by up to 0.5% of the parameter's peak.
@@ -88,11 +92,13 @@ def peak(gradient: Array) -> float:
     return found if math.isfinite(found) else math.inf
 
 
-def first(graph: Graph, by_leaf: Iterable[Peaks]) -> dict[str, float]:
-    """Each parameter's quantum for all its rows, from step 1's first leaf that has a gradient."""
-    sizes = (_expected(graph, peaks) for peaks in by_leaf)
-    expected = next(filter(None, sizes), dict.fromkeys(caps(graph), 1.0))
-    return {name: _bounded(size * _FIRST) for name, size in expected.items()}
+def first(spec: Spec, by_leaf: Iterable[Peaks]) -> dict[str, float]:
+    """Each parameter's quantum for all its rows, from step 1's first leaves with a gradient."""
+    names = caps(spec.graph)
+    sizes = filter(None, (_expected(spec.graph, peaks) for peaks in by_leaf))
+    measured = list(islice(sizes, _MEASURED if spec.median_quanta else 1))
+    measured = measured or [dict.fromkeys(names, 1.0)]
+    return {name: _bounded(median_low(each[name] for each in measured) * _FIRST) for name in names}
 
 
 def floors(graph: Graph, peaks: Peaks) -> dict[str, float]:
@@ -101,7 +107,9 @@ def floors(graph: Graph, peaks: Peaks) -> dict[str, float]:
     return {x: _bounded(sizes.get(x, 0) * _HEADROOM / cap) for x, cap in caps(graph).items()}
 
 
-def following(last: Array, gradient: Array, floor: float, terms: int, step: int) -> Array:
+def following(
+    spec: Spec, last: Array, gradient: Array, floor: float, terms: int, step: int
+) -> Array:
     """The quanta that come after the `last` ones, for these rows of a step's gradient."""
     rows = np.abs(gradient).reshape(len(gradient), -1)
     wanted = np.empty(len(rows), F32)
@@ -110,6 +118,8 @@ def following(last: Array, gradient: Array, floor: float, terms: int, step: int)
     wanted = np.maximum(wanted, last * _MOST_FALL)
     if step > 1:
         wanted = np.minimum(wanted, last * _MOST_RISE)
+    elif spec.median_quanta:
+        wanted = np.minimum(wanted, last * _FIRST_RISE)
     return np.clip(wanted, F32(floor), F32(_MOST))
 
 

@@ -5,22 +5,21 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 
 from samebits.arithmetic import kernels
-from samebits.graph.graph import Graph
 from samebits.optim import quanta
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 
 
-def first_quanta(graph: Graph, by_leaf: Iterable[Iterable[Floats]]) -> dict[str, float]:
+def first_quanta(spec: Spec, by_leaf: Iterable[Iterable[Floats]]) -> dict[str, float]:
     """Each parameter's, from the gradients of as few of step 1's leaves as it takes."""
 
     def peaks_of(by_use: Iterable[Floats]) -> dict[str, float]:
         peaks: dict[str, float] = {}
-        for use, gradient in zip(graph.uses, by_use, strict=True):
+        for use, gradient in zip(spec.graph.uses, by_use, strict=True):
             peaks[use.parameter] = max(peaks.get(use.parameter, 0.0), quanta.peak(gradient))
         return peaks
 
-    return quanta.first(graph, map(peaks_of, by_leaf))
+    return quanta.first(spec, map(peaks_of, by_leaf))
 
 
 class IntegerSums:

@@ -180,7 +180,7 @@ class Reference:
         leaves = self.spec.leaves(step)
         if step == 1:
             by_leaf = (self._pass(1, Span(leaf, leaf + 1))[2] for leaf in range(leaves))
-            for name, quantum in first_quanta(self.graph, by_leaf).items():
+            for name, quantum in first_quanta(self.spec, by_leaf).items():
                 self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
         sums, losses, targets = IntegerSums(self.spec, sizes, leaves), {}, 0

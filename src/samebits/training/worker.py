@@ -226,13 +226,13 @@ class Worker:
             self._allowed = step
 
     def _set_first_quanta(self, compute: ClaimedCompute) -> None:
-        """No gradient has been seen yet, so every replica measures the first leaf's."""
+        """No gradient has been seen yet, so every replica measures the first leaves'."""
 
         def peaks_of(leaf: int) -> quanta.Peaks:
             peaks = compute.between_passes(partial(compute.first_peaks, leaf))
             return self._totals.all_reduce(Totals(f"leaf {leaf}", self.rank, peaks=peaks)).peaks
 
-        first = quanta.first(self._spec.graph, map(peaks_of, range(self._spec.leaves(1))))
+        first = quanta.first(self._spec, map(peaks_of, range(self._spec.leaves(1))))
         self._detach_snapshot()
         self.optimizer.set_quanta(first)
         for later in range(1 + self._delay):
