@@ -38,7 +38,8 @@ def answers(
     """
     marked, layout = _laid_out(messages, render)
     text, parts = layout.text, _parts(messages, marked, layout, render, ending)
-    spans, done = [], 0
+    spans: list[Span] = []
+    done = 0
     for part, following in zip_longest(parts, parts[1:]):
         index, owner, start, said = part
         _, after = layout.neighbours(owner, start)
