@@ -2,12 +2,12 @@
 
 import math
 import operator
+import os
 import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from os import PathLike
-from os.path import islink
 from typing import cast
 
 from msgspec.structs import replace
@@ -48,8 +48,10 @@ from samebits.store.checkpoints import manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
+from samebits.store.folders import list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
 from samebits.store.reading import open_named, read_whole, when_kept
+from samebits.store.retention import is_garbage
 from samebits.store.starting import keep_weights
 from samebits.text import printable
 
@@ -94,8 +96,7 @@ def prune(run: Run, steps: Iterable[int]) -> int:
     if not wanted:
         raise Refused("Name the steps whose checkpoints are to be deleted.")
 
-    def delete(checkpoints: Iterable[Checkpoint]) -> None:
-        folders = {checkpoint.folder for checkpoint in checkpoints}
+    def delete(folders: set[str]) -> None:
         shared = folders & claim_checkpoints(store)
         for folder in sorted(shared):
             warnings.warn(
@@ -104,15 +105,33 @@ def prune(run: Run, steps: Iterable[int]) -> int:
             )
         store.each(store.delete, sorted(folders - shared))
 
+    if left := _left_by_a_prune(RunLog.open(run), wanted):
+        delete(left)
+        return len(left)
     try:
         gone = interject(store, entry)[1].checkpoints
     except Full:  # Only deleting can make room for the entry that should come first.
-        if islink(store.path("checkpoints")):  # That would free another disk.
+        if not _is_on_one_disk(store):
             raise
-        delete(entry(RunLog(store)).checkpoints)
+        delete({checkpoint.folder for checkpoint in entry(RunLog(store)).checkpoints})
         gone = interject(store, entry)[1].checkpoints
-    delete(gone)
+    delete({checkpoint.folder for checkpoint in gone})
     return len(gone)
+
+
+def _left_by_a_prune(run_log: RunLog, steps: set[int]) -> set[str]:
+    """The folders that a prune of these steps had yet to delete, if it was cut off."""
+    store, state = run_log.store, run_log.state
+    if any(checkpoint.step in steps for checkpoint in state.checkpoints):
+        return set()
+    unkept = (f for f in list_folders(store) if f.step in steps and is_garbage(state, *f))
+    return {f.name for f in unkept if store.files(f.name) and was_retired_here(store, state, f)}
+
+
+def _is_on_one_disk(store: Store) -> bool:
+    """`checkpoints` may be a link or a mount."""
+    folders = store.path("checkpoints"), store.path("log")
+    return len({os.stat(folder).st_dev for folder in folders if os.path.isdir(folder)}) < 2
 
 
 def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:

@@ -1,11 +1,13 @@
 """Appends an entry to the log of a run that may be training."""
 
 import os
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
 from msgspec.structs import replace
 
+from samebits.audit.activity import said_by
 from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT
 from samebits.config import Cluster
 from samebits.errors import Unavailable
@@ -59,7 +61,15 @@ def _borrow_lease(store: Store, holder: str) -> Lease | None:
             break
         if lease.borrowed and lease.holder != holder:  # The leader is holding off already.
             break
-        last, lease = lease, write_lease(store, Lease(lease.number + 1, holder, protocol=PROTOCOL))
+        last, lease = lease, write_lease(store, _borrowed(lease, holder))
         if lease.holder == holder:
             return None if last.holder == holder else last
     return None
+
+
+def _borrowed(lease: Lease, holder: str) -> Lease:
+    """It tells onlookers what the job's own did, and lapses as soon, in case both are killed."""
+    now = time.time()
+    if lease.released or not said_by(lease, now):
+        return Lease(lease.number + 1, holder, protocol=PROTOCOL)
+    return replace(lease, number=lease.number + 1, holder=holder, address="", time=now)

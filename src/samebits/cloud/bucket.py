@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from samebits.cloud.versions import Versions
 
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
+_EXISTS = "<Code>(PreconditionFailed|ConditionNotMet|BlobAlreadyExists)<"
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
 _LONGEST_UPLOAD = 1200.0  # seconds, while the store answers other requests
 _AT_ONCE: "BackoffConfig" = {
@@ -185,9 +186,12 @@ class Bucket:
             try:
                 obstore.put(client, name, data, mode="create", use_multipart=False)
             except exceptions.AlreadyExistsError as error:
-                # Only 412, or this code of Azure's, says that the object exists.
-                if "409 Conflict" in str(error) and "BlobAlreadyExists" not in str(error):
+                if re.search(_EXISTS, str(error)):
+                    return False
+                if "409 Conflict" in str(error):
                     raise OSError("Another request for the same object was under way") from None
+                if not self._head(name):  # A 412 without the store's code may be a gateway's.
+                    raise OSError("It is said to exist, but is not there") from None
                 return False
         return True
 

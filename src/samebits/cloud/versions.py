@@ -4,6 +4,7 @@ obstore can't name a version in a delete, so botocore does.
 """
 
 import os
+import re
 import ssl
 import tempfile
 from pathlib import Path
@@ -13,6 +14,7 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from botocore.session import Session
 
+_PASSING = "InternalError|SlowDown|ServiceUnavailable|RequestTimeout|OperationAborted"
 _SYSTEM_BUNDLES = (
     "/etc/ssl/certs/ca-certificates.crt",
     "/etc/pki/tls/certs/ca-bundle.crt",
@@ -58,13 +60,20 @@ class Versions:
                     if each["Key"] == key or each["Key"].startswith(f"{key}/")
                 ]
                 if doomed:
-                    self._client.delete_objects(Bucket=self._bucket, Delete={"Objects": doomed})
+                    self._delete(doomed)
         except ClientError as error:
             status = error.response["ResponseMetadata"]["HTTPStatusCode"]
             if status >= 500 and status != 501:  # Any other answer is the bucket's last word.
                 raise OSError(str(error)) from None
         except BotoCoreError as error:
             raise OSError(str(error)) from None
+
+    def _delete(self, versions: list[dict[str, str]]) -> None:
+        """A reply of 200 lists the keys that failed."""
+        reply = self._client.delete_objects(Bucket=self._bucket, Delete={"Objects": versions})
+        for error in reply.get("Errors", []):
+            if re.match(_PASSING, error.get("Code", "")):
+                raise OSError(f"{error['Code']} for {error.get('Key')}")
 
 
 def _authorities() -> bytes:

@@ -14,6 +14,8 @@ from samebits.store.shards import Shard, read_shard
 MANIFEST = "manifest.json"
 # Beside a manifest until the log has committed it. Only this shows a whole save to have failed.
 PENDING = "pending"
+# Beside a manifest that a rewind voids, for a log that is restored to before the rewind.
+VOIDED = "voided"
 
 
 class Manifest(Struct, frozen=True, omit_defaults=True):

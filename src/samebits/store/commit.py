@@ -30,7 +30,14 @@ from samebits.store.entries import (
     checkpoint_folder,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
-from samebits.store.folders import Folder, has_all_files, is_pending, list_folders, was_saved
+from samebits.store.folders import (
+    Folder,
+    entry_that_saved,
+    has_all_files,
+    is_pending,
+    list_folders,
+    was_retired_here,
+)
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
@@ -134,10 +141,11 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
         failed = in_part or (PENDING in files and is_pending(store, folder.name))
         if retired is not None:
-            return failed and not was_saved(store, state, folder)
-        if not was_saved(store, state, folder):
+            return failed and not entry_that_saved(store, state, folder)
+        if in_part or not entry_that_saved(store, state, folder):
             return failed
-        return in_part or (folder.step <= state.saved and has_newest())
+        replaced = folder.step <= state.saved and has_newest()
+        return replaced and was_retired_here(store, state, folder)
 
     def delete(folder: Folder) -> None:
         if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.

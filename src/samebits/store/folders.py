@@ -5,16 +5,23 @@ restore may bring back an older log.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
 from samebits.errors import Damaged
-from samebits.store.checkpoints import MANIFEST, PENDING, Manifest, read_manifest
+from samebits.store.checkpoints import (
+    MANIFEST,
+    PENDING,
+    VOIDED,
+    Manifest,
+    manifest_name,
+    read_manifest,
+)
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
-from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record
+from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record, scan
 from samebits.store.shards import check_header
 
 
@@ -40,6 +47,16 @@ def last_generation(store: Store) -> int:
 def is_pending(store: Store, folder: str) -> bool:
     """Whether it is marked as never committed. A store that can't delete empties the mark."""
     return bool(store.size(f"{folder}/{PENDING}"))
+
+
+def is_voided(store: Store, folder: str) -> bool:
+    return store.size(f"{folder}/{VOIDED}") is not None
+
+
+def mark_voided(store: Store, checkpoints: Iterable[Checkpoint]) -> None:
+    for checkpoint in checkpoints:
+        if store.size(manifest_name(checkpoint)) is not None:
+            store.create(f"{checkpoint.folder}/{VOIDED}", [b"\n"])
 
 
 def checkpoint_in(store: Store, folder: str) -> tuple[Checkpoint, Manifest]:
@@ -74,8 +91,23 @@ def unkept_checkpoints(store: Store, state: RunState) -> Iterator[Checkpoint]:
                 yield checkpoint
 
 
-def was_saved(store: Store, state: RunState, folder: Folder) -> bool:
-    """Whether an intact entry of this log committed the folder. It reads about a hundred."""
+def was_retired_here(store: Store, state: RunState, folder: Folder) -> bool:
+    """Whether the history that ends in `state`, which doesn't keep it, committed what it holds.
+
+    Two copies of a run that were both trained use the same names for entries and for folders.
+    """
+    saved = entry_that_saved(store, state, folder)
+    if saved is None:
+        return False
+    with suppress(Damaged):  # A deletion begins with the manifest.
+        if Saved(checkpoint_in(store, folder.name)[0]) != saved.entry:
+            return False
+    since = scan(store, state.entries, first=saved.index, packed=True)
+    return next(since) == saved and all(isinstance(record, Record) for record in since)
+
+
+def entry_that_saved(store: Store, state: RunState, folder: Folder) -> Record | None:
+    """The intact entry that committed a folder of this name. It reads about a hundred."""
 
     def is_past(index: int) -> bool:
         try:
@@ -89,11 +121,8 @@ def was_saved(store: Store, state: RunState, folder: Folder) -> bool:
 
     slots = range(STATE_EVERY, state.entries, STATE_EVERY)
     first = STATE_EVERY * bisect_left(slots, True, key=is_past)
-    return any(
-        isinstance(record, Record)
-        and isinstance(record.entry, Saved)
-        and record.entry.checkpoint.folder == folder.name
-        for _, record in read_ahead(
-            store, range(first, min(first + STATE_EVERY + 1, state.entries))
-        )
-    )
+    for _, record in read_ahead(store, range(first, min(first + STATE_EVERY + 1, state.entries))):
+        match record:
+            case Record(entry=Saved(checkpoint=saved)) if saved.folder == folder.name:
+                return record
+    return None

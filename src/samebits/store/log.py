@@ -33,7 +33,7 @@ from samebits.store.entries import (
     logged_steps,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
-from samebits.store.folders import has_all_files, is_pending, list_folders
+from samebits.store.folders import has_all_files, is_pending, list_folders, mark_voided
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries, take_back
 from samebits.store.links import claim_checkpoints
@@ -102,6 +102,8 @@ class RunLog:
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
+        if isinstance(entry, Rewound):
+            mark_voided(self.store, (c for c in self.state.checkpoints if c.step > entry.step))
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is None:
             return False

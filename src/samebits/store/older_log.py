@@ -15,8 +15,9 @@ from samebits.store.checkpoints import Manifest, amendments_hash
 from samebits.store.contents import CheckpointReader
 from samebits.store.entries import Checkpoint, Retired, Rewound, RunState, Steps
 from samebits.store.files import Store
-from samebits.store.folders import checkpoint_in, has_all_files, is_pending, list_folders
+from samebits.store.folders import checkpoint_in, has_all_files, is_pending, is_voided, list_folders
 from samebits.store.log import RunLog
+from samebits.store.splices import require_one_history
 
 
 def catch_up(store: Store, spec: Spec) -> str | None:
@@ -27,6 +28,7 @@ def catch_up(store: Store, spec: Spec) -> str | None:
     except Damaged:  # The job's start reports that.
         return None
     state = log.state
+    require_one_history(store, state)
     if not later or RunLog(store).head != log.head:  # A live job saves past any log just read.
         return None
     needed = not (state.latest and has_all_files(store, state.latest))
@@ -104,7 +106,9 @@ def _past_the_end(log: RunLog, spec: Spec) -> Iterator[tuple[Checkpoint, Manifes
     for folder in sorted(later, key=lambda each: (each.generation, each.step), reverse=True):
         # A later generation saves an earlier step only if the run went back.
         given_up = any(f.generation > folder.generation and f.step <= folder.step for f in folders)
-        if folder.generation >= since and not given_up and not is_pending(store, folder.name):
+        if given_up or folder.generation < since:
+            continue
+        if not is_pending(store, folder.name) and not is_voided(store, folder.name):
             with suppress(Damaged):
                 checkpoint, manifest = checkpoint_in(store, folder.name)
                 if manifest.spec == spec.hash:

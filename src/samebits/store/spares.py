@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.folders import unkept_checkpoints
+from samebits.store.folders import is_voided, unkept_checkpoints
 from samebits.store.log import RunLog
 
 
@@ -29,8 +29,8 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     within = [c for c in found if state.first_step < c.step <= min(state.step, before - 1)]
     logged = log.steps_after(within[0].step - 1) if within else {}
     proven = (c for c in within if c.step in logged and logged[c.step].digest == c.digest)
-    later = [log.store.path(c.folder) for c in found if c.step > state.step]
-    return Spares(tuple(proven), later[-1] if later else "")
+    later = [c for c in found if c.step > state.step and not is_voided(log.store, c.folder)]
+    return Spares(tuple(proven), log.store.path(later[-1].folder) if later else "")
 
 
 def has_lost_all(state: RunState) -> bool:

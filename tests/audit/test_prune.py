@@ -1,0 +1,88 @@
+"""`prune` when it is cut off, and when a disk is full."""
+
+import errno
+import os
+import time
+from types import SimpleNamespace
+
+import pytest
+
+import samebits
+from samebits.audit.activity import condition_of
+from samebits.audit.interject import _borrow_lease
+from samebits.cluster.protocol.terms import PROTOCOL
+from samebits.errors import Full, Refused
+from samebits.store import Retired, RunLog, open_store
+from samebits.store.directory import Directory
+from samebits.store.lease import Lease, read_lease, write_lease
+from tests.store.test_sweep import steps_in
+from tests.store.writer import Writer
+
+
+@pytest.mark.parametrize("deleted", ["nothing", "a manifest", "one of two"])
+def test_it_can_be_run_again_after_its_entry(tmp_path, deleted):
+    store = open_store(tmp_path)
+    log = Writer(store, keep=9).save(1, 2, 3).log
+    first, second, _ = log.state.checkpoints
+    assert log.append(Retired((first, second)))
+    if deleted != "nothing":
+        store.delete(first.folder + "/manifest.json" * (deleted == "a manifest"))
+    assert samebits.prune(tmp_path, [1, 2]) == (1 if deleted == "one of two" else 2)
+    assert steps_in(store) == [3]
+
+
+def test_it_deletes_no_checkpoint_that_was_voided_or_that_the_log_lacks(tmp_path):
+    store = open_store(tmp_path)
+    writer = Writer(store, keep=9).save(1, 2).train(3)
+    writer.manifest(3, writer.shards(3))
+    samebits.rewind(tmp_path, 1)
+    Writer(store)
+    for step in 2, 3:
+        with pytest.raises(Refused, match="no checkpoint of step"):
+            samebits.prune(tmp_path, [step])
+    assert 2 in steps_in(store)
+
+
+@pytest.mark.parametrize("place", ["a link on its disk", "a mount"])
+def test_it_deletes_first_only_if_that_makes_room_for_its_entry(tmp_path, monkeypatch, place):
+    (run := tmp_path / "run").mkdir()
+    if place != "a mount":
+        (tmp_path / "large").mkdir()
+        (run / "checkpoints").symlink_to(tmp_path / "large")
+    store = open_store(run, patience=0)
+    Writer(store, keep=9).save(1, 2, 3)
+    create, stat = Directory.create, os.stat
+
+    def create_if_there_is_room(*arguments):
+        if place == "a mount" or 1 in steps_in(store):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return create(*arguments)
+
+    def on_another_disk(path, **options):
+        found = stat(path, **options)
+        if str(path).endswith("checkpoints"):
+            return SimpleNamespace(st_dev=found.st_dev + 1, st_mode=found.st_mode)
+        return found
+
+    monkeypatch.setattr(Directory, "create", create_if_there_is_room)
+    monkeypatch.setattr("samebits.audit.branch.open_store", lambda _: store)
+    if place == "a mount":
+        monkeypatch.setattr(os, "stat", on_another_disk)
+        with pytest.raises(Full):
+            samebits.prune(run, [1])
+    else:
+        samebits.prune(run, [1])
+    kept = [each.step for each in RunLog(store).state.checkpoints]
+    assert steps_in(store) == kept == ([1, 2, 3] if place == "a mount" else [2, 3])
+
+
+def test_a_job_that_dies_with_the_borrower_of_its_lease_is_down_after_a_time_out(run):
+    log = Writer(store := open_store(run)).train(13).log
+    lease = Lease(1, "a", "127.0.0.1:1", False, PROTOCOL, "training", "", 20.0, time.time())
+    write_lease(store, lease)
+    for _ in range(2):
+        _borrow_lease(store, "command")
+    assert (lease := read_lease(store)).borrowed
+    now = time.time()
+    assert condition_of(log, lease, 0.5, now)[0] == "training"
+    assert condition_of(log, lease, 0.5, now + 21)[0] == "down"

@@ -1,0 +1,95 @@
+"""Answers that look like a success, or like the store's own word, and are not."""
+
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from samebits.errors import Unavailable
+from samebits.store import open_store
+from tests import needs
+from tests.store.servers import environment_for
+from tests.store.test_rejections import server  # noqa: F401
+
+KEY = "<Key>a/folder/file</Key>"
+WHEN = "<LastModified>2026-01-01T00:00:00.000Z</LastModified>"
+
+
+@pytest.mark.parametrize(
+    "errors", [[(412, "")] * 10, [(412, ""), (404, "NoSuchKey"), (404, "NoSuchKey")]]
+)
+def test_a_gateways_412_does_not_say_that_an_object_exists(server, errors):  # noqa: F811
+    server.errors = list(errors)
+    assert open_store("s3://runs/a").create("shard", [b"1"])
+    assert (server.errors, server.taken) == ([], 1)
+
+
+def test_a_bare_412_is_believed_if_the_object_is_there(server):  # noqa: F811
+    server.errors = [(412, "")]
+    assert not open_store("s3://runs/a").create("shard", [b"1"])
+
+
+class Deleter(BaseHTTPRequestHandler):
+    """Holds one object, and answers its deletion with 200 and the scripted error for that key."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        if "?" not in self.path:
+            return self.reply("")
+        version = f"<Version>{KEY}<VersionId>1</VersionId></Version>" * self.server.there
+        found = f"<Contents>{KEY}{WHEN}<Size>1</Size></Contents>" * self.server.there
+        self.reply(f"<List>{version if '?versions' in self.path else found}</List>")
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        if KEY not in body or self.server.versioned != ("VersionId" in body):
+            return self.reply(f"<DeleteResult><Deleted>{KEY}</Deleted></DeleteResult>")
+        if self.server.codes:
+            error = f"{KEY}<Code>{self.server.codes.pop()}</Code><Message>No.</Message>"
+            return self.reply(f"<DeleteResult><Error>{error}</Error></DeleteResult>")
+        self.server.there = False
+        self.reply(f"<DeleteResult><Deleted>{KEY}</Deleted></DeleteResult>")
+
+    do_HEAD = do_GET
+
+    def reply(self, text):
+        self.send_response(200)
+        self.send_header("ETag", '"1"')
+        self.send_header("Content-Length", str(len(text)))
+        if self.server.versioned:
+            self.send_header("x-amz-version-id", "1")
+        self.end_headers()
+        self.wfile.write(text.encode())
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def deleter(monkeypatch):
+    needs.module("obstore")
+    needs.module("botocore")
+    with ThreadingHTTPServer(("127.0.0.1", 0), Deleter) as deleter:
+        for name, value in environment_for(deleter.server_port).items():
+            monkeypatch.setenv(name, value)
+        deleter.there = True
+        threading.Thread(target=deleter.serve_forever, args=(0.01,)).start()
+        yield deleter
+        deleter.shutdown()
+
+
+@pytest.mark.parametrize("versioned", [False, True])
+def test_a_key_that_a_delete_fails_for_is_tried_again(deleter, versioned):
+    deleter.versioned, deleter.codes = versioned, ["InternalError"] * 1000
+    with pytest.raises(Unavailable):
+        open_store("s3://runs/a", patience=0.05).delete("folder")
+    deleter.codes = ["InternalError", "SlowDown"]
+    open_store("s3://runs/a").delete("folder")
+    assert not deleter.there
+
+
+def test_a_version_that_may_not_be_deleted_stays(deleter):
+    deleter.versioned, deleter.codes = True, ["AccessDenied"] * 1000
+    open_store("s3://runs/a").delete("folder")
+    assert deleter.there

@@ -1,0 +1,96 @@
+"""A run's folder that holds parts of two histories, or a log from before a void."""
+
+import shutil
+
+import pytest
+
+import samebits
+from samebits.errors import Damaged
+from samebits.store import Rewound, RunLog, collect_garbage, open_store
+from samebits.store.faults import Fault
+from samebits.store.older_log import catch_up
+from tests.store.test_restores import (  # noqa: F401
+    files_of,
+    job,
+    prepare,
+    replace_folder,
+    run,
+    state_of,
+    train,
+    unchanged,
+)
+from tests.store.writer import Writer
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("until", [8, None])
+def test_a_trained_backup_that_was_copied_over_its_run_is_refused(
+    prepare, train, run, tmp_path, until
+):
+    prepare(run, 2)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, until)
+    prepare(backup, 3)
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    files, entries = files_of(run, range(13)), state_of(run).entries
+    with pytest.raises(Damaged, match=r"two histories.*--skip-damaged"):
+        train(run)
+    assert state_of(run).entries == entries
+    samebits.skip_damaged(run)
+    backups = files_of(run, [3])
+    assert unchanged(files) and train(run).reason == "finished"
+    assert unchanged(backups) and samebits.verify(run).ok
+
+
+def spliced(tmp_path, steps):
+    run, backup = tmp_path / "run", tmp_path / "backup"
+    Writer(open_store(run)).save(1)
+    shutil.copytree(run, backup)
+    writer = Writer(open_store(run)).train(steps, batch=1).save(steps, steps + 1)
+    Writer(open_store(backup)).save(2)
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    return writer
+
+
+def test_a_splice_far_from_the_end_is_found_by_its_checkpoints(tmp_path, job, monkeypatch):
+    monkeypatch.setattr("samebits.store.splices.RECENT_ENTRIES", 5)
+    with pytest.raises(Damaged, match="two histories"):
+        catch_up(spliced(tmp_path, 20).store, job.spec)
+
+
+def test_a_sweep_spares_what_the_other_history_of_a_spliced_log_saved(tmp_path, run):
+    writer, files = spliced(tmp_path, 20), files_of(run, [2])
+    collect_garbage(writer.store, writer.log.state)
+    assert unchanged(files)
+
+
+def test_a_sweep_spares_another_historys_checkpoint_under_a_retired_name(tmp_path, run):
+    Writer(open_store(run)).save(1)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    Writer(open_store(run), ranks=3).save(2)
+    files = files_of(run, [2])
+    Writer(open_store(backup)).save(2, 3, 4)
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    Writer(open_store(run))
+    assert unchanged(files)
+
+
+@pytest.mark.parametrize("by", ["a wrong result", "a user"])
+def test_an_older_log_takes_up_no_voided_checkpoint(prepare, train, run, tmp_path, by):
+    prepare(run, 2)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 5)
+    prepare(run, 8)
+    samebits.prune(run, [2])
+    if by == "a user":
+        samebits.rewind(run, 5)
+    else:
+        log = RunLog.open(run)
+        later = tuple((c.step, c.generation) for c in log.state.checkpoints if c.step > 5)
+        number = log.state.generation
+        fault = Fault(number, 6, (), "It was wrong.", 5, 8, later, number, set_aside=later)
+        assert log.append(Rewound(5, fault=fault, settles=True))
+    replace_folder(backup, run, "log")
+    train(run, 9)
+    assert state_of(run).current.checkpoint.step == 5
