@@ -29,6 +29,7 @@ from samebits.text import first_few
 from samebits.trained_model.model import Trained
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
+_IF_MOVED = "If it has moved, name the files to score: `samebits eval RUN FILE`."
 
 
 class Score(msgspec.Struct, frozen=True):
@@ -143,12 +144,18 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
     if table is None:
         raise Refused(f"{trained.name} names no data of its own. Give it some to evaluate on.")
     if held_out.table:
-        kept, name = held_out_files(held_out.table, trained.vocab), "held-out data"
+        try:
+            kept, name = held_out_files(held_out.table, trained.vocab), "held-out data"
+        except Refused as problem:
+            raise Refused(f"{problem} {_IF_MOVED}") from None
         found, recorded = kept.seal(), held_out.fingerprint
     elif seq is not None:
         raise Refused("--seq needs files: the run's own rows have the length that it trained on.")
     else:
-        train = datasets.from_record(table, trained.vocab, held_out=False)[0]
+        try:
+            train = datasets.from_record(table, trained.vocab, held_out=False)[0]
+        except Refused as problem:
+            raise Refused(f"{problem} {_IF_MOVED}") from None
         found, recorded = confirmed(train.seal, {trained.data}, trained.memo), trained.data
         rows = held_out_rows(train)
         kept, name = (train, "training data") if rows is None else (rows, "held-out data")
