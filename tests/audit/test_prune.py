@@ -82,7 +82,8 @@ def test_a_job_that_dies_with_the_borrower_of_its_lease_is_down_after_a_time_out
     write_lease(store, lease)
     for _ in range(2):
         _borrow_lease(store, "command")
-    assert (lease := read_lease(store)).borrowed
+    lease = read_lease(store)
+    assert lease.borrowed
     now = time.time()
     assert condition_of(log, lease, 0.5, now)[0] == "training"
     assert condition_of(log, lease, 0.5, now + 21)[0] == "down"

@@ -39,7 +39,7 @@ class Deleter(BaseHTTPRequestHandler):
             return self.reply("")
         version = f"<Version>{KEY}<VersionId>1</VersionId></Version>" * self.server.there
         found = f"<Contents>{KEY}{WHEN}<Size>1</Size></Contents>" * self.server.there
-        self.reply(f"<List>{version if '?versions' in self.path else found}</List>")
+        return self.reply(f"<List>{version if '?versions' in self.path else found}</List>")
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
@@ -49,7 +49,7 @@ class Deleter(BaseHTTPRequestHandler):
             error = f"{KEY}<Code>{self.server.codes.pop()}</Code><Message>No.</Message>"
             return self.reply(f"<DeleteResult><Error>{error}</Error></DeleteResult>")
         self.server.there = False
-        self.reply(f"<DeleteResult><Deleted>{KEY}</Deleted></DeleteResult>")
+        return self.reply(f"<DeleteResult><Deleted>{KEY}</Deleted></DeleteResult>")
 
     do_HEAD = do_GET
 
