@@ -1,17 +1,88 @@
-"""The right to read a run is no right to join its job."""
+"""The right to read a run is no right to join or steer its job."""
+
+import os
+import shutil
+from contextlib import closing
+from pathlib import Path
 
 import pytest
 
-from samebits.cluster.host.secret import agree_on_secret
+from samebits.cluster.host import writers
+from samebits.cluster.host.gate import send
+from samebits.cluster.host.secret import NAME
+from samebits.cluster.protocol import messages as m
 from samebits.store import open_store
-from tests.store.servers import minio, s3_url  # noqa: F401
+from samebits.system.loop import Loop
+from samebits.transport.addresses import Address
+from samebits.transport.frames import Credentials, derive_key
+from samebits.transport.key_pairs import KEY_BYTES, KeyPair
+from samebits.transport.link import Link
+from tests.cluster.real import agent_of, kill
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the default secret is an object of the run"
-)
-def test_no_object_of_a_run_holds_what_its_hosts_prove(s3_url):  # noqa: F811
-    store = open_store(s3_url)
-    secret = agree_on_secret(store, None)
-    objects = [store.read(f"cluster/{name}") for name in store.files("cluster")]
-    assert not any(secret in each for each in objects)
+class Caller:
+    """Calls the only host of a run, with the secret that is in its store."""
+
+    limit = 1 << 20
+
+    def __init__(self, run, pair):
+        self.host = run.goes_on().current.hosts[0]
+        self._ours = Credentials(derive_key(open_store(run.url).read(NAME), "agents"), pair)
+        self._heard = []
+
+    def says(self, body):
+        """In the leader's name. Gives the answer, or why the link closed."""
+        host = self.host
+        with closing(Loop()) as loop, closing(Link(loop, self)) as link:
+            link.dial(Address.parse(host.address), self._ours, 0, 1)
+            for each in (body, m.Hello()):
+                send(link, m.Envelope(host.name, host.address, host.name, each))
+            loop.run(lambda: self._heard)
+        return self._heard.pop(0)
+
+    def frame(self, link, header):
+        data = bytearray(header.size)
+        return [memoryview(data)], lambda: self._heard.append(data)
+
+    def closed(self, link, reason):
+        self._heard.append(reason.encode())
+
+
+DISMISS = m.Dismiss(failure=m.Failure("The caller said so.", 2))
+
+
+@pytest.fixture(params=["directory", "bucket"])
+def anywhere(run, request):
+    if request.param == "bucket":
+        run.url = request.getfixturevalue("s3_url")
+    return run
+
+
+def test_a_reader_cant_end_a_job_and_a_writer_can(anywhere):
+    run, launcher = anywhere, anywhere.join(1)
+    assert b"OtherStore" in Caller(run, KeyPair(os.urandom(KEY_BYTES))).says(DISMISS)
+    assert run.goes_on().generation == 1
+    Caller(run, writers.enrol(open_store(run.url))).says(DISMISS)
+    assert "The caller said so." in launcher.ends_with(2)
+
+
+def test_a_reader_cant_use_a_key_that_is_in_the_store(run):
+    run.join(1)
+    caller = Caller(run, pair := KeyPair(os.urandom(KEY_BYTES)))
+    (key,) = os.listdir(Path(run.url, writers.KEYS))
+    pair.public = bytes.fromhex(key)
+    assert b"did not accept" in caller.says(DISMISS)
+    assert run.goes_on().generation == 1
+    run.stop()
+
+
+def test_hosts_that_have_met_need_no_keys_in_the_store_and_others_can_still_join(run):
+    for _ in range(3):
+        run.join(1)
+    state = run.goes_on(3)
+    shutil.rmtree(Path(run.url, writers.KEYS))
+    kill(agent_of(state.current.leader))
+    run.goes_on(2, after=state.generation)
+    run.join(1)
+    run.goes_on(3)
+    run.check()

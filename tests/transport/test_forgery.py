@@ -23,7 +23,7 @@ def tapped(stack, change):
 
     def relay():
         with suppress(OSError), front.accept()[0] as near, socket.create_connection(real) as far:
-            for source, target, size in ((near, far, 56), (far, near, 48), (near, far, 32)):
+            for source, target, size in ((near, far, 88), (far, near, 80), (near, far, 32)):
                 target.sendall(source.recv(size, socket.MSG_WAITALL))
             far.sendall(b"".join(change([near.recv(SIZE, socket.MSG_WAITALL) for _ in range(2)])))
             far.recv(1)

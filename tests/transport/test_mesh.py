@@ -12,11 +12,17 @@ import pytest
 from samebits.system.loop import Loop
 from samebits.transport import frames, link, window
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
-from samebits.transport.mesh import Mesh, PeerLost
+from samebits.transport.mesh import Mesh, PeerLost, RankKeys
 from samebits.transport.window import LEAST_BYTES, LEAST_FRAMES
 from tests.processes import wait_for
 
 SECRET = b"sixteen bytes ok"
+
+
+def credentials(rank):
+    """What opens a connection to `rank`."""
+    key = frames.derive_key(SECRET, f"generation 0 rank {rank}")
+    return frames.Credentials(key, RankKeys.of_secret(SECRET, 0).pair)
 
 
 class Network:
@@ -54,13 +60,12 @@ class Network:
             if said is not None:
                 said.append(data)
 
-        key = frames.derive_key(SECRET, f"generation 0 rank {rank}")
-        for (view,) in self.greet(key, number, say):
+        for (view,) in self.greet(credentials(rank), number, rank, say):
             sock.recv_into(view, 0, socket.MSG_WAITALL)
         return sock
 
     def greet(self, *arguments):
-        self._signer = frames.Signer((yield from frames.greet(*arguments)).sending)
+        self._signer = frames.Signer((yield from frames.greet(*arguments)).keys.sending)
 
     def frame(self, payload, tag=None):
         """The next one for the socket that last passed the handshake."""
@@ -220,7 +225,7 @@ def test_another_secret_gets_nothing_through(network):
 
 @pytest.mark.parametrize(
     "noise",
-    [b"", b"GET / HTTP/1.1\r\n\r\n", b"\xff" * 56, bytes(1 << 16), os.urandom(1 << 16)],
+    [b"", b"GET / HTTP/1.1\r\n\r\n", b"\xff" * 88, bytes(1 << 16), os.urandom(1 << 16)],
     ids=len,
 )
 def test_garbage_gets_no_answer_and_disturbs_nothing(network, noise):
@@ -238,7 +243,7 @@ def test_a_recorded_handshake_cant_be_played_again(network):
     network.prove(1, 0, said)
     stranger = network.connect(1)
     stranger.sendall(b"".join(said) + network.frame(b"forged"))
-    assert len(heard(stranger)) <= 48
+    assert len(heard(stranger)) <= 80
     assert b.received_bytes == 0 and not network.failures
 
 
@@ -256,7 +261,7 @@ def test_idle_strangers_are_bounded_in_number_and_time(network, monkeypatch):
 def test_a_flood_of_strangers_doesnt_push_out_a_peer_in_mid_proof(network, monkeypatch):
     monkeypatch.setattr(link, "MAX_STRANGERS", 4)
     b, sock = network.start(1), network.connect(1)
-    for (view,) in network.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
+    for (view,) in network.greet(credentials(1), 0, 1, sock.sendall):
         sock.recv_into(view, 0, socket.MSG_WAITALL)
         strangers = [network.connect(1) for _ in range(10)]
         assert heard(strangers[0]) == b""
@@ -266,7 +271,7 @@ def test_a_flood_of_strangers_doesnt_push_out_a_peer_in_mid_proof(network, monke
 
 def test_a_peer_that_is_starved_in_mid_proof_keeps_its_link(network):
     b, sock = network.start(1, timeout=1), network.connect(1)
-    for (view,) in network.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall):
+    for (view,) in network.greet(credentials(1), 0, 1, sock.sendall):
         assert sock.recv_into(view, 0, socket.MSG_WAITALL)
         assert heard(network.connect(1)) == b""  # so a time-out has passed
     sock.sendall(network.frame(b"late", b._tag(0, "x")))
@@ -279,7 +284,7 @@ def test_a_peer_that_never_ends_its_proof_is_dropped_in_the_end(network):
     def answered():  # On a busy machine the first message can be too late for so short a time-out.
         sock = network.connect(1)
         with suppress(ConnectionError):
-            next(frames.greet(frames.derive_key(SECRET, "generation 0 rank 1"), 0, sock.sendall))
+            next(frames.greet(credentials(1), 0, 1, sock.sendall))
             return sock.recv(1024) and sock
 
     assert heard(wait_for(answered, "an answer", 30)) == b""

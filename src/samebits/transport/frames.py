@@ -1,15 +1,18 @@
-"""What goes on the wire: the proof of the secret, then authenticated frames. There is no I/O here.
+"""What goes on the wire: a proof of who speaks, then authenticated frames. There is no I/O here.
 
 A connection opens with three messages of fixed size. The side that listens says nothing until the
-first has proved the secret, and the third shows that the first was no recording:
+first has proved the secret. The other two prove that each end has the private half of its key:
 
-    dialer    its number, a nonce, MAC("dial", number, nonce)
-    listener  a nonce, MAC("answer", first message, nonce)
+    dialer    its number, its public key, a nonce, MAC("dial", those three)
+    listener  its public key, a nonce, MAC("answer", first message, those two)
     dialer    MAC("confirm", first message, second message)
 
-Those two messages also give a key for each direction. A frame's header has its payload's hash, and
-ends with a MAC of itself and of its place in the connection. So without the secret no frame can be
-changed, repeated, left out or taken from another connection.
+The first MAC is under the secret. All else is under a key made of the secret and of what the two
+key pairs share, so whoever has only the secret can't pass for either end.
+
+The first two messages also give a key for each direction. A frame's header has its payload's hash,
+and ends with a MAC of itself and of its place in the connection. So nobody else can change a
+frame, repeat it, leave it out or take it from another connection.
 """
 
 import hmac
@@ -21,6 +24,8 @@ from typing import NamedTuple, TypeVar
 
 from blake3 import blake3
 
+from samebits.transport.key_pairs import KEY_BYTES, KeyPair
+
 Result = TypeVar("Result")
 # Yields the buffers that the next bytes must fill, and is resumed once they are full.
 Reader = Generator[list[memoryview], None, Result]
@@ -31,6 +36,7 @@ _FIELDS = struct.Struct(f"<4Q{_DIGEST}s")
 _NUMBER = struct.Struct("<Q")
 _NONCE = 16
 _MAC = 32
+_CLAIM = struct.Struct(f"<Q{KEY_BYTES}s{_NONCE}s")
 HEADER_BYTES = _FIELDS.size + _DIGEST
 
 
@@ -55,6 +61,22 @@ class Keys(NamedTuple):
 
     sending: bytes = bytes(_MAC)
     receiving: bytes = bytes(_MAC)
+
+
+class Credentials(NamedTuple):
+    """What one end proves. It `accepts` the other end by its number and its public key."""
+
+    key: bytes  # from `derive_key`
+    pair: KeyPair
+    accepts: Callable[[int, bytes], bool] = lambda number, public: True
+
+
+class Proved(NamedTuple):
+    """The other end of a connection, and this end's keys."""
+
+    number: int
+    public: bytes
+    keys: Keys
 
 
 def checksum(parts: Sequence[memoryview]) -> bytes:
@@ -105,27 +127,42 @@ def derive_key(secret: bytes, purpose: str) -> bytes:
     return _mac(secret, VERSION, purpose.encode())
 
 
-def greet(key: bytes, number: int, write: Callable[[bytes], object]) -> Reader[Keys]:
-    """The dialer's side of the proof."""
-    claim = _NUMBER.pack(number) + os.urandom(_NONCE)
-    first = claim + _mac(key, b"dial", claim)
+def greet(
+    ours: Credentials, number: int, peer: int, write: Callable[[bytes], object]
+) -> Reader[Proved]:
+    """The proof of the dialer `number`, to the listener `peer`."""
+    claim = _CLAIM.pack(number, ours.pair.public, os.urandom(_NONCE))
+    first = claim + _mac(ours.key, b"dial", claim)
     write(first)
-    second = yield from read(_NONCE + _MAC)
-    _check(second[_NONCE:], _mac(key, b"answer", first, second[:_NONCE]))
+    second = yield from read(KEY_BYTES + _NONCE + _MAC)
+    public = second[:KEY_BYTES]
+    key = _key_with(ours, peer, public)
+    _check(second[-_MAC:], _mac(key, b"answer", first, second[:-_MAC]))
     write(_mac(key, b"confirm", first, second))
-    return _dialers_keys(key, first, second)
+    return Proved(peer, public, _dialers_keys(key, first, second))
 
 
-def answer(key: bytes, write: Callable[[bytes], object]) -> Reader[tuple[int, Keys]]:
-    """The listener's side of the proof. Gives the dialer's number."""
-    first = yield from read(_NUMBER.size + _NONCE + _MAC)
-    _check(first[-_MAC:], _mac(key, b"dial", first[:-_MAC]))
-    nonce = os.urandom(_NONCE)
-    second = nonce + _mac(key, b"answer", first, nonce)
+def answer(ours: Credentials, write: Callable[[bytes], object]) -> Reader[Proved]:
+    """The listener's side of the proof."""
+    first = yield from read(_CLAIM.size + _MAC)
+    _check(first[-_MAC:], _mac(ours.key, b"dial", first[:-_MAC]))
+    number, public, _ = _CLAIM.unpack_from(first)
+    key = _key_with(ours, number, public)
+    claim = ours.pair.public + os.urandom(_NONCE)
+    second = claim + _mac(key, b"answer", first, claim)
     write(second)
     _check((yield from read(_MAC)), _mac(key, b"confirm", first, second))
     theirs = _dialers_keys(key, first, second)
-    return int(_NUMBER.unpack_from(first)[0]), Keys(theirs.receiving, theirs.sending)
+    return Proved(number, public, Keys(theirs.receiving, theirs.sending))
+
+
+def _key_with(ours: Credentials, number: int, public: bytes) -> bytes:
+    if not ours.accepts(number, public):
+        raise BadFrame("it has another key than that host")
+    try:
+        return _mac(ours.key, b"pairs", ours.pair.shared_with(public))
+    except ValueError:
+        raise BadFrame("its public key is not valid") from None
 
 
 def _dialers_keys(key: bytes, first: bytes, second: bytes) -> Keys:

@@ -16,7 +16,7 @@ from typing import Protocol
 from samebits.system.loop import Callback, Loop
 from samebits.transport import frames
 from samebits.transport.addresses import Address
-from samebits.transport.frames import BadFrame, Header, Keys, Reader, Signer, Tag
+from samebits.transport.frames import BadFrame, Credentials, Header, Keys, Reader, Signer, Tag
 from samebits.transport.liveness import Liveness, tune
 
 MAX_STRANGERS = 512
@@ -76,6 +76,7 @@ class Link:
 
     def __init__(self, loop: Loop, receiver: Receiver, peer: int = 0) -> None:
         self.peer = peer
+        self.peer_key = b""  # its public key, once it has proved that
         self.receiver = receiver
         self.opened = self.has_spoken = False
         self.refused = False  # nothing listens at the address, or nothing that has the secret
@@ -98,21 +99,21 @@ class Link:
         """Use a private socket, whose other end needs no proof."""
         self._attach(sock, self._frames(Keys()))
 
-    def accept(self, sock: socket.socket, key: bytes, proved: Callback) -> None:
+    def accept(self, sock: socket.socket, ours: Credentials, proved: Callback) -> None:
         def conversation() -> Reader[None]:
-            self.peer, keys = yield from frames.answer(key, self._say)
+            self.peer, self.peer_key, keys = yield from frames.answer(ours, self._say)
             proved()
             yield from self._frames(keys)
 
         self._attach(sock, conversation())
 
-    def dial(self, address: Address, key: bytes, number: int, timeout: float) -> None:
+    def dial(self, address: Address, ours: Credentials, number: int, timeout: float) -> None:
         """Connect. A listener that hangs up may be a generation behind, so it is tried again."""
         deadline: float | None = None
         dials = itertools.count(1)
 
         def conversation() -> Reader[None]:
-            keys = yield from frames.greet(key, number, self._say)
+            _, self.peer_key, keys = yield from frames.greet(ours, number, self.peer, self._say)
             self._redial = None
             yield from self._frames(keys)
 
@@ -305,7 +306,7 @@ class Link:
 
 
 class Listener:
-    """Accepts connections, and hands over those that prove the secret.
+    """Accepts connections, and hands over those that pass the proof.
 
     The others cost a socket each, and the oldest makes room for the newest. Those that we have
     answered get far longer: a dialer that has its answer takes the link for open, however late it
@@ -318,11 +319,11 @@ class Listener:
         self,
         loop: Loop,
         sock: socket.socket,
-        key: bytes,
+        ours: Credentials,
         timeout: float,
         welcome: Callable[[Link], Receiver],
     ) -> None:
-        self._loop, self._sock, self._key = loop, sock, key
+        self._loop, self._sock, self._ours = loop, sock, ours
         self._timeout, self._welcome = timeout, welcome
         self._strangers: dict[Link, float] = {}
         self._sweeping = False
@@ -351,7 +352,7 @@ class Listener:
             link.receiver = self._welcome(link)
 
         self._strangers[link] = time.monotonic()
-        link.accept(sock, self._key, proved)
+        link.accept(sock, self._ours, proved)
         if not self._sweeping:
             self._sweep()
 

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from xxhash import xxh3_64_intdigest
 
@@ -16,7 +16,8 @@ from samebits.errors import Unavailable
 from samebits.system.loop import Callback, Loop
 from samebits.system.timeline import Timeline
 from samebits.transport.addresses import Address
-from samebits.transport.frames import BadFrame, Header, Tag, derive_key
+from samebits.transport.frames import BadFrame, Credentials, Header, Tag, derive_key
+from samebits.transport.key_pairs import KeyPair
 from samebits.transport.link import Link, Listener, views
 from samebits.transport.window import Window
 
@@ -24,6 +25,22 @@ Item = TypeVar("Item")
 Room = Callable[[int], tuple[Sequence[object], Callback]]
 # The lowest bit of a frame's operation asks for an ack, which is an empty frame of its own.
 _ASKS, _ACK = 1, 0
+
+
+class RankKeys(NamedTuple):
+    """This rank's key pair, and every rank's public key. The ranks of a host share its pair."""
+
+    pair: KeyPair
+    public: Sequence[bytes]
+
+    @staticmethod
+    def of_secret(secret: bytes, ranks: int) -> "RankKeys":
+        """For ranks whose secret is theirs alone."""
+        pair = KeyPair(derive_key(secret, "key pair"))
+        return RankKeys(pair, [pair.public] * ranks)
+
+    def is_of(self, rank: int, public: bytes) -> bool:
+        return rank < len(self.public) and self.public[rank] == public
 
 
 class PeerLost(Unavailable):
@@ -80,7 +97,8 @@ class Mesh:
     its receive is kept, at the cost of a copy, so that it never holds up the frames behind it.
     The first failure ends every transfer: the generation is over.
 
-    `loopback` says that no frame leaves this machine. All ranks must agree on it.
+    `loopback` says that no frame leaves this machine. All ranks must agree on it. Without
+    `keys`, whoever has the secret can pass for any rank.
     """
 
     limit = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
@@ -93,6 +111,7 @@ class Mesh:
         addresses: Sequence[Address],
         secret: bytes,
         *,
+        keys: RankKeys | None = None,
         generation: int = 0,
         timeout: float = 60.0,
         loopback: bool = False,
@@ -102,6 +121,7 @@ class Mesh:
         self.timeline = Timeline()
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret
+        self._keys = keys or RankKeys.of_secret(secret, len(addresses))
         self._generation, self._timeout, self._on_failure = generation, timeout, on_failure
         self._tag = lru_cache(64)(partial(_tag, generation))  # many peers in a row get the same
         self._lock = threading.Lock()
@@ -112,7 +132,7 @@ class Mesh:
         self._pending: set[Transfer] = set()
         self._window = Window[tuple[Link, Tag, list[memoryview], Callback]](loopback)
         self._failure: BaseException | None = None
-        Listener(loop, listener, self._key(rank), timeout, self._welcome)
+        Listener(loop, listener, self._credentials(rank), timeout, self._welcome)
 
     def send(
         self,
@@ -139,7 +159,7 @@ class Mesh:
             if (link := self._links.get(peer)) is None:
                 link = self._links[peer] = Link(self._loop, self, peer)
                 link.outlast_stalls(self._addresses[peer], self._timeout)
-                link.dial(self._addresses[peer], self._key(peer), self.rank, self._timeout)
+                link.dial(self._addresses[peer], self._credentials(peer), self.rank, self._timeout)
             if bulk:
                 self._window.add(peer, size, (link, tag, parts, sent))
         if bulk:
@@ -238,8 +258,9 @@ class Mesh:
         for (link, tag, parts, sent), asks in frames:
             link.send(Tag(*tag[:2], tag.operation | _ASKS) if asks else tag, parts, sent)
 
-    def _key(self, listener: int) -> bytes:
-        return derive_key(self._secret, f"generation {self._generation} rank {listener}")
+    def _credentials(self, listener: int) -> Credentials:
+        key = derive_key(self._secret, f"generation {self._generation} rank {listener}")
+        return Credentials(key, self._keys.pair, self._keys.is_of)
 
     def _welcome(self, link: Link) -> "Mesh":
         link.outlast_stalls(self._addresses[link.peer], self._timeout)

@@ -6,15 +6,20 @@ from collections.abc import Callable
 
 import msgspec
 
+from samebits.cluster.host.gate import Gate, send
 from samebits.cluster.protocol.messages import Envelope, Gone, Notice
 from samebits.system.loop import Callback, Loop
 from samebits.transport.addresses import Address
-from samebits.transport.frames import BadFrame, Header, Tag, derive_key
+from samebits.transport.frames import BadFrame, Credentials, Header, derive_key
+from samebits.transport.key_pairs import KeyPair
 from samebits.transport.link import Link, Listener, views
 
 
 class ControlChannel:
-    """Delivers in order or not at all. `Gone` means that the address refused us, and only that."""
+    """Delivers in order or not at all. `Gone` means that the address refused us, and only that.
+
+    Envelopes are delivered by the `gate`, if their sender can write to the run.
+    """
 
     limit = 64 << 20
 
@@ -23,28 +28,30 @@ class ControlChannel:
         loop: Loop,
         listener: socket.socket,
         secret: bytes,
+        pair: KeyPair,
+        gate: Gate,
         timeout: float,
-        deliver: Callable[[Envelope | Gone], None],
+        gone: Callable[[Gone], None],
         warn: Callable[[Notice], None],
     ) -> None:
-        self._loop, self._timeout, self._deliver = loop, timeout, deliver
-        self._warn = warn
+        self._loop, self._timeout, self._gate = loop, timeout, gate
+        self._gone, self._warn = gone, warn
         self._tried_since: dict[str, float] = {}
-        self._key = derive_key(secret, "agents")
+        self._ours = Credentials(derive_key(secret, "agents"), pair)
         self._links: dict[str, Link] = {}
         self._addresses: dict[Link, str] = {}
         self._decoder = msgspec.msgpack.Decoder(Envelope)
-        Listener(loop, listener, self._key, timeout, lambda _: self)
+        Listener(loop, listener, self._ours, timeout, self._welcome)
 
     def send(self, address: str, envelope: Envelope) -> None:
-        link = self._links.get(address) or self._dial(address)
-        link.send(Tag(), views([msgspec.msgpack.encode(envelope)]))
+        send(self._links.get(address) or self._dial(address), envelope)
 
     @property
     def idle(self) -> bool:
         return all(link.idle for link in self._links.values())
 
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
+        self._gate.require_room(link, header.size)
         data = bytearray(header.size)
 
         def arrived() -> None:
@@ -52,16 +59,17 @@ class ControlChannel:
                 envelope = self._decoder.decode(data)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 raise BadFrame(str(error)) from None
-            self._deliver(envelope)
+            self._gate.on_envelope(link, envelope)
 
         return views([data]), arrived
 
     def closed(self, link: Link, reason: str) -> None:
+        self._gate.on_closed(link)
         if (address := self._addresses.pop(link, None)) is None:
             return
         del self._links[address]
         if link.refused:
-            self._deliver(Gone(address))
+            self._gone(Gone(address))
         if link.opened:
             # A death and a cut that has healed both close a link. A new one tells them apart.
             del self._tried_since[address]
@@ -75,9 +83,13 @@ class ControlChannel:
                 )
             )
 
+    def _welcome(self, link: Link) -> "ControlChannel":
+        self._gate.on_accepted(link)
+        return self
+
     def _dial(self, address: str) -> Link:
         link = self._links[address] = Link(self._loop, self)
         self._addresses[link] = address
         self._tried_since.setdefault(address, time.monotonic())
-        link.dial(Address.parse(address), self._key, 0, self._timeout)
+        link.dial(Address.parse(address), self._ours, 0, self._timeout)
         return link

@@ -46,6 +46,7 @@ from samebits.system.stacks import SILENT
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.spawn import Stack
+from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
 
 Report = Ready | Stepped | Stopping | Written
@@ -58,6 +59,7 @@ class Start(Struct, frozen=True):
     change: Change
     cluster: Cluster
     secret: bytes
+    pair: KeyPair
 
 
 class Wake(Struct, frozen=True):
@@ -149,6 +151,7 @@ class ForkServer:
             self._store,
             self._cluster,
             message.secret,
+            message.pair,
             plan,
             layout,
             start.host,

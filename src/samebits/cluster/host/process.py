@@ -18,9 +18,10 @@ import numpy as np
 
 import samebits
 from samebits.arithmetic.machine import ORACLE, instruction_sets
-from samebits.cluster.host import forkserver
+from samebits.cluster.host import forkserver, writers
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
+from samebits.cluster.host.gate import Gate
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
 from samebits.cluster.host.store_client import StoreClient
@@ -39,6 +40,7 @@ from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
 from samebits.transport.addresses import Address, address_of, listen
+from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
 
 STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
@@ -89,7 +91,6 @@ class Host:
         self._events: list[Any] = []
         self._agent: Agent | None = None
         self._result: m.Outcome | m.Failure | None = None
-        self._secret = b""
         self._plan: m.GenerationPlan | None = None
         self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
@@ -126,17 +127,15 @@ class Host:
                 self._end_server()
         return self._result
 
-    def _open_store(self) -> bytes:
+    def _open_store(self) -> tuple[bytes, KeyPair]:
+        store = self._launch.store
         if self._index == 0:  # no generation starts without this host
-            probe(self._launch.store)
-        return agree_on_secret(self._launch.store, self._launch.secret)
+            probe(store)
+        return agree_on_secret(store, self._launch.secret), writers.enrol(store)
 
-    def _begin(self, secret: bytes) -> None:
+    def _begin(self, proofs: tuple[bytes, KeyPair]) -> None:
         launch, job = self._launch, self._launch.job
-        self._secret = secret
-        self._channel = ControlChannel(
-            self._loop, self._listener, secret, 2 * self._timeout, self._events.append, self._tell
-        )
+        self._secret, self._pair = proofs
         alone = len(launch.ranks_per_host) == 1
         me = m.Peer(
             name=f"{socket.gethostname()}-{os.getpid()}-{os.urandom(2).hex()}",
@@ -148,6 +147,7 @@ class Host:
             computer=machine.identity(),
             diskless=not local_disk.exists(),
             hostname=machine.name() if alone else f"{machine.name()}/{self._index}",
+            key=self._pair.public,
         )
         setup = Setup(
             me=me,
@@ -174,8 +174,26 @@ class Host:
         self._store_client = StoreClient(
             store, setup.spec, job.sources, blocks, held_out_record(job)
         )
+        self._open_channel(me, store)
         self._agent = Agent(setup)
         self._tick()
+
+    def _open_channel(self, me: m.Peer, store: Store) -> None:
+        def look_up(keys: Sequence[bytes], then: Callable[[dict[bytes, bool]], None]) -> None:
+            self._in_background(partial(writers.look_up, store, me.key, keys), then)
+
+        self._withdraw = partial(writers.withdraw, store.with_patience(0), me.key)
+        self._gate = Gate(me, store.url, look_up, self._events.append)
+        self._channel = ControlChannel(
+            self._loop,
+            self._listener,
+            self._secret,
+            self._pair,
+            self._gate,
+            2 * self._timeout,
+            self._events.append,
+            self._tell,
+        )
 
     def _place(
         self, hosts: Sequence[m.Peer], resizing: bool
@@ -218,6 +236,8 @@ class Host:
             case m.Orders():
                 self._pipe.send(action)
             case m.Show(news):
+                if isinstance(news, m.GenerationPlan):
+                    self._gate.trust(host.key for host in news.hosts)
                 self._tell(news)
             case m.Exit(result):
                 self._result = result
@@ -247,7 +267,7 @@ class Host:
             return
         cluster = (self._agent or self._launch).settings.cluster
         start = msgspec.structs.replace(start, plan=self._with_usable_isa(plan))
-        self._pipe.send(forkserver.Start(start, change, cluster, self._secret))
+        self._pipe.send(forkserver.Start(start, change, cluster, self._secret, self._pair))
 
     def _with_usable_isa(self, plan: m.GenerationPlan) -> m.GenerationPlan:
         """An amendment may name kernels that this host lacks. Its own give the same bits."""
@@ -324,3 +344,4 @@ class Host:
         if self._agent:
             deadline = time.monotonic() + FAREWELL_SECONDS
             self._loop.run(lambda: self._channel.idle or time.monotonic() > deadline)
+            processes.in_background(self._withdraw, self._loop.throw).join(FAREWELL_SECONDS)

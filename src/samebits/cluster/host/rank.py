@@ -40,7 +40,8 @@ from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.worker import Worker, WrongDigest
 from samebits.transport.addresses import Address
-from samebits.transport.mesh import Mesh, PeerLost
+from samebits.transport.key_pairs import KeyPair
+from samebits.transport.mesh import Mesh, PeerLost, RankKeys
 
 SAVE, STOP, TRIAL = 1, 2, 4  # the flags that are all-reduced with a step's totals
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
@@ -84,6 +85,7 @@ class RankContext(msgspec.Struct, frozen=True):
     store: Store
     cluster: Cluster
     secret: bytes
+    pair: KeyPair
     plan: GenerationPlan
     layout: Layout
     host: int
@@ -109,17 +111,19 @@ class Rank:
     def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
         context, plan = self._context, self._context.plan
         self._fail = on_failure
-        addresses = [
-            Address(Address.parse(peer.address).ip, port)
+        ranks = [
+            (peer, port)
             for peer, used in zip(plan.hosts, plan.ranks, strict=True)
             for port in peer.ports[:used]
         ]
+        addresses = [Address(Address.parse(peer.address).ip, port) for peer, port in ranks]
         return Mesh(
             loop,
             self._rank,
             socket.socket(fileno=self._listener),
             addresses,
             context.secret,
+            keys=RankKeys(context.pair, [peer.key for peer, _ in ranks]),
             generation=plan.generation,
             timeout=context.cluster.timeout + 1,
             loopback=len({address.ip for address in addresses}) == 1,

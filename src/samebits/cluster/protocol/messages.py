@@ -23,7 +23,7 @@ class Peer(Struct, frozen=True):
     """A host. `name` is new at every start, and `ports` has one entry for each rank it offers.
 
     Hosts with the same `computer` share their cores and memory. `hostname` names the machine, and
-    outlasts a restart.
+    outlasts a restart. `key` is the public half of the pair that it and its ranks prove.
     """
 
     name: str
@@ -35,6 +35,7 @@ class Peer(Struct, frozen=True):
     computer: str = ""
     hostname: str = ""
     diskless: bool = False
+    key: bytes = b""
 
 
 class Failure(Struct, frozen=True):

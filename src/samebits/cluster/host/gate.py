@@ -1,0 +1,91 @@
+"""Keeps from the protocol whatever comes from a host that can't write to the run."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+import msgspec
+
+from samebits.cluster.protocol.messages import Envelope, Hello, OtherStore, Peer
+from samebits.transport.frames import BadFrame, Tag
+from samebits.transport.link import MAX_STRANGERS, Link, views
+
+LookUp = Callable[[Sequence[bytes], Callable[[dict[bytes, bool]], None]], None]
+
+MAX_STRANGERS_BYTES = 1 << 20  # A spec or a plan is sent only to a host that has answered.
+
+
+def send(link: Link, envelope: Envelope) -> None:
+    link.send(Tag(), views([msgspec.msgpack.encode(envelope)]))
+
+
+class Gate:
+    """Delivers an envelope once the key that its link proved is known to be a writer's.
+
+    `look_up(keys, then)` asks the store at `url`, without blocking. A writer's key is trusted for
+    good, so hosts that have met need no store to go on. Until then only the last envelope of a
+    link waits: the first messages between two hosts are repeated until they are answered.
+    """
+
+    def __init__(
+        self, me: Peer, url: str, look_up: LookUp, deliver: Callable[[Envelope], None]
+    ) -> None:
+        self._me, self._url, self._look_up, self._deliver = me, url, look_up, deliver
+        self._trusted: set[bytes] = set()
+        self._strangers: list[Link] = []  # that we accepted, the oldest first
+        self._waiting: dict[Link, Envelope] = {}
+        self._looking = False
+
+    def trust(self, keys: Iterable[bytes]) -> None:
+        """The store has these `keys`, or a host that is trusted has vouched for them."""
+        self._trusted.update(keys)
+        self._strangers = [link for link in self._strangers if link.peer_key not in self._trusted]
+        for link in [link for link in self._waiting if link.peer_key in self._trusted]:
+            self._deliver(self._waiting.pop(link))
+
+    def on_accepted(self, link: Link) -> None:
+        if link.peer_key in self._trusted:
+            return
+        self._strangers.append(link)
+        if len(self._strangers) > MAX_STRANGERS:
+            oldest = self._strangers[0]
+            oldest.close()
+            self.on_closed(oldest)
+
+    def on_closed(self, link: Link) -> None:
+        self._waiting.pop(link, None)
+        if link in self._strangers:
+            self._strangers.remove(link)
+
+    def require_room(self, link: Link, size: int) -> None:
+        if size > MAX_STRANGERS_BYTES and link.peer_key not in self._trusted:
+            raise BadFrame(f"a frame of {size} bytes came from a host that is not known yet")
+
+    def on_envelope(self, link: Link, envelope: Envelope) -> None:
+        if link.peer_key in self._trusted:
+            self._deliver(envelope)
+        else:
+            self._waiting[link] = envelope
+            self._check()
+
+    def _check(self) -> None:
+        """Look for all the keys that wait, in one request."""
+        if self._looking or not self._waiting:
+            return
+        asked = [*self._waiting]
+
+        def checked(answers: dict[bytes, bool]) -> None:
+            self._looking = False
+            self.trust(key for key, is_writer in answers.items() if is_writer)
+            for link in asked:
+                envelope = self._waiting.pop(link, None)
+                if envelope and link.peer_key in answers:
+                    self._turn_away(link, envelope)
+            self._check()
+
+        self._looking = True
+        self._look_up([*{link.peer_key for link in asked}], checked)
+
+    def _turn_away(self, link: Link, envelope: Envelope) -> None:
+        """Its key may be in a copy of the run. The address that it gave is not to be dialed."""
+        if isinstance(envelope.body, Hello) and link.idle:
+            me = self._me
+            send(link, Envelope(me.name, me.address, envelope.sender, OtherStore(self._url)))

@@ -1,0 +1,54 @@
+"""Who can write to the run: a host shows that it can by leaving its public key in the store.
+
+Whoever can read the run has its secret, but can neither add a key nor use one that is there.
+"""
+
+import os
+from collections.abc import Sequence
+from contextlib import suppress
+
+from samebits.errors import SamebitsError
+from samebits.store import Store
+from samebits.transport.key_pairs import KEY_BYTES, KeyPair
+
+KEYS = "cluster/keys"
+LOOKS = 3  # One miss could be a passing fault of the store.
+
+
+def enrol(store: Store) -> KeyPair:
+    """A new key pair, which the run's other hosts will accept."""
+    pair = KeyPair(os.urandom(KEY_BYTES))
+    _write(store, pair.public)
+    return pair
+
+
+def withdraw(store: Store, key: bytes) -> None:
+    """A key that is left behind does no harm: its private half ends with its host."""
+    with suppress(SamebitsError):
+        store.delete(_name(key))
+
+
+def look_up(store: Store, own: bytes, keys: Sequence[bytes]) -> dict[bytes, bool]:
+    """Whether each of `keys` is a writer's. While the store fails there are no answers.
+
+    Their hosts will look for our `own` key in turn, so it is put back if it has been deleted.
+    """
+
+    def is_there(key: bytes) -> bool:
+        return any(store.appeared(_name(key)) is not None for _ in range(LOOKS))
+
+    try:
+        own_is_there, *found = store.each(is_there, [own, *keys])
+        if not own_is_there:
+            _write(store, own)
+    except SamebitsError:
+        return {}
+    return dict(zip(keys, found, strict=True))
+
+
+def _write(store: Store, key: bytes) -> None:
+    store.claim(_name(key), b"\n")
+
+
+def _name(key: bytes) -> str:
+    return f"{KEYS}/{key.hex()}"
