@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -25,19 +25,23 @@ class Caller:
 
     limit = 1 << 20
 
-    def __init__(self, run, pair):
-        self.host = run.goes_on().current.hosts[0]
-        self._ours = Credentials(derive_key(open_store(run.url).read(NAME), "agents"), pair)
+    def __init__(self, stack, run, pair):
+        self._host = run.state.current.hosts[0]
         self._heard = []
+        self._loop = stack.enter_context(closing(Loop()))
+        self._link = stack.enter_context(closing(Link(self._loop, self)))
+        ours = Credentials(derive_key(open_store(run.url).read(NAME), "agents"), pair)
+        self._link.dial(Address.parse(self._host.address), ours, 0, 1)
 
-    def says(self, body):
-        """In the leader's name. Gives the answer, or why the link closed."""
-        host = self.host
-        with closing(Loop()) as loop, closing(Link(loop, self)) as link:
-            link.dial(Address.parse(host.address), self._ours, 0, 1)
-            for each in (body, m.Hello()):
-                send(link, m.Envelope(host.name, host.address, host.name, each))
-            loop.run(lambda: self._heard)
+    def say(self, body):
+        """In the leader's name."""
+        host = self._host
+        send(self._link, m.Envelope(host.name, host.address, host.name, body))
+        self._loop.run(lambda: self._link.idle)
+
+    def hear(self):
+        """The answer, or why the link closed."""
+        self._loop.run(lambda: self._heard)
         return self._heard.pop(0)
 
     def frame(self, link, header):
@@ -60,18 +64,28 @@ def anywhere(run, request):
 
 def test_a_reader_cant_end_a_job_and_a_writer_can(anywhere):
     run, launcher = anywhere, anywhere.join(1)
-    assert b"OtherStore" in Caller(run, KeyPair(os.urandom(KEY_BYTES))).says(DISMISS)
-    assert run.goes_on().generation == 1
-    Caller(run, writers.enrol(open_store(run.url))).says(DISMISS)
-    assert "The caller said so." in launcher.ends_with(2)
+    run.goes_on()
+    with ExitStack() as stack:
+        reader = Caller(stack, run, KeyPair(os.urandom(KEY_BYTES)))
+        reader.say(m.Hello())
+        assert b"OtherStore" in reader.hear()
+        reader.say(DISMISS)
+        run.goes_on()
+        assert run.goes_on().generation == 1
+        Caller(stack, run, writers.enrol(open_store(run.url))).say(DISMISS)
+        assert "The caller said so." in launcher.ends_with(2)
 
 
 def test_a_reader_cant_use_a_key_that_is_in_the_store(run):
     run.join(1)
-    caller = Caller(run, pair := KeyPair(os.urandom(KEY_BYTES)))
+    run.goes_on()
+    pair = KeyPair(os.urandom(KEY_BYTES))
     (key,) = os.listdir(Path(run.url, writers.KEYS))
     pair.public = bytes.fromhex(key)
-    assert b"did not accept" in caller.says(DISMISS)
+    with ExitStack() as stack:
+        reader = Caller(stack, run, pair)
+        reader.say(DISMISS)
+        assert b"did not accept" in reader.hear()
     assert run.goes_on().generation == 1
     run.stop()
 
