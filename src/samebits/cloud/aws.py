@@ -81,6 +81,20 @@ def profile_settings(wait: float) -> dict[str, Any]:
     return {key: value for key, value in settings.items() if value}
 
 
+def without_token(text: str) -> str:
+    """A web identity's token is a key, and a proxy's page may quote the request, escaped or not."""
+    return re.sub(r"WebIdentityToken(=|%)[^&\s)]+", "WebIdentityToken=...", text)
+
+
+def text_of(error: Exception) -> str:
+    """For an error of botocore's. It quotes a reply that it can't parse, with any keys in it."""
+    from botocore.parsers import ResponseParserError
+
+    if isinstance(error, ResponseParserError):
+        return "A reply was cut short, or is not XML"
+    return without_token(str(error)).strip().rstrip(".")
+
+
 def _given(*variables: str) -> bool:
     return any(map(os.environ.get, variables))
 
@@ -101,8 +115,7 @@ def _explained(name: str) -> Iterator[None]:
         RuntimeError,
     ) as error:
         kind = OSError if _may_pass(error) else Rejected
-        problem = str(error).strip().rstrip(".")
-        raise kind(f"The AWS profile {name!r} can't be used: {problem}") from None
+        raise kind(f"The AWS profile {name!r} can't be used: {text_of(error)}") from None
 
 
 def _may_pass(error: Exception) -> bool:

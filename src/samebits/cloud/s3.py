@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 from obstore import exceptions
 from obstore.store import S3Store
 
-from samebits.cloud.aws import ENDPOINTS, REGIONS, profile_settings
+from samebits.cloud.aws import ENDPOINTS, REGIONS, profile_settings, without_token
 from samebits.errors import NoBucket, Refused, Rejected
 
 if TYPE_CHECKING:
@@ -94,8 +94,7 @@ def translated(url: str) -> Iterator[None]:
     try:
         yield
     except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
-        text = str(error).partition("\n\nDebug source")[0]
-        text = re.sub(r"WebIdentityToken=[^&\s)]+", "WebIdentityToken=...", text)  # It is a key.
+        text = without_token(str(error).partition("\n\nDebug source")[0])
         reason = re.search(r"<Message>(.*?)</Message>", text)
         problem = (reason[1] if reason else text).rstrip(". ")
         if "NoSuchBucket" in text:

@@ -12,7 +12,10 @@ from typing import Any
 
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from botocore.parsers import ResponseParserError
 from botocore.session import Session
+
+from samebits.cloud.aws import text_of
 
 _PASSING = "InternalError|SlowDown|ServiceUnavailable|RequestTimeout|OperationAborted"
 _SYSTEM_BUNDLES = (
@@ -64,9 +67,9 @@ class Versions:
         except ClientError as error:
             status = error.response["ResponseMetadata"]["HTTPStatusCode"]
             if status >= 500 and status != 501:  # Any other answer is the bucket's last word.
-                raise OSError(str(error)) from None
-        except BotoCoreError as error:
-            raise OSError(str(error)) from None
+                raise OSError(text_of(error)) from None
+        except (BotoCoreError, ResponseParserError) as error:
+            raise OSError(text_of(error)) from None
 
     def _delete(self, versions: list[dict[str, str]]) -> None:
         """A reply of 200 lists the keys that failed."""
