@@ -21,8 +21,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 **Amendments and audits**
 
 - `replay --sample` passes a script that none of the drawn stretches had. `diff` exits with 0 for runs with no step in common.
-- `amend --set cluster.watchdog=0.001` is accepted, and ends the job. An amendment of weights alone skips the search for targets.
-- A live job can still skip a step that was just taken off `train.skip`.
 - `stored_job` ignores a given mixture's weights. `eval --step` gives no advice for a moved held-out file.
 - `log --parents` advises an option that it doesn't have.
 

@@ -13,6 +13,7 @@ from samebits.audit.amended_data import with_data
 from samebits.audit.branch import misfits, rate_jumps
 from samebits.audit.interject import interject
 from samebits.audit.status import Run
+from samebits.audit.watchdog import require_room
 from samebits.cluster.protocol.terms import TIMEOUT, flatten, with_given
 from samebits.config import Settings, Table
 from samebits.errors import Refused
@@ -66,7 +67,7 @@ def amend(
             drafts[basis] = _draft(stage, after, copy.deepcopy(tables), reshuffle)
         draft = replace(drafts[basis], kept=len(kept), reason=printable(reason))
         if draft.by is not None and draft.by < after:  # The job went on while this was checked.
-            raise _too_late_to_skip(draft.by + 1, after, state)
+            raise _too_late(draft.by + 1, "skipped, or taken off train.skip,", after, state)
         # A generation that follows a withdrawn amendment may not commit another step.
         if step is None and state.live and len(kept) >= state.followed:
             return replace(draft, after=None)
@@ -144,8 +145,8 @@ def _is_news(key: str, settings: Table, was: Table) -> bool:
 
 
 def _by(old: Spec, new: Spec, after: int) -> int | None:
-    """The last step that a live job may commit without the change, if it skips a later one."""
-    named = [step for step in set(new.train.skip) - set(old.train.skip) if step > after]
+    """The last step that a live job may commit without the change, if that names a later one."""
+    named = [step for step in set(new.train.skip) ^ set(old.train.skip) if step > after]
     return min(named) - 1 if named else None
 
 
@@ -172,6 +173,8 @@ def _with_settings(stage: Stage, was: Table, tables: Table) -> Table:
             "trace.last": None,
         } | given
     settings = with_given(last, was | given)
+    if "cluster.watchdog" in given:
+        require_room(settings.cluster.watchdog, stage.log)
     layout = settings.layout
     if layout.tp and "layout.tp" in given:
         stage.spec.graph.check_degree(layout.tp)
@@ -207,7 +210,10 @@ def _with_recipe(stage: Stage, recipe: Table, after: int) -> Spec:
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The run's state doesn't fit the new spec: {misfit}.")
     if late := [step for step in train.skip if step <= after and step not in old.train.skip]:
-        raise _too_late_to_skip(min(late), after, stage.log.state)
+        raise _too_late(min(late), "skipped", after, stage.log.state)
+    # A list of later steps needn't repeat those that are past.
+    if (taken_off := set(old.train.skip) - set(train.skip)) and _by(old, new, after) is None:
+        raise _too_late(min(taken_off), "taken off train.skip", after, stage.log.state)
     check_recipe(new)
     graph = graph_for(train, old, stage.sources)
     if train.batch > old.train.batch and (flaw := too_many_terms(graph)):
@@ -225,10 +231,10 @@ def _require_steps(old: Spec, new: Spec, after: int, state: RunState) -> None:
         )
 
 
-def _too_late_to_skip(step: int, after: int, state: RunState) -> Refused:
+def _too_late(step: int, what: str, after: int, state: RunState) -> Refused:
     way = f"Rewind the run to step {step - 1} first"
     if step > state.step:
         way = f"Give --step {step}, or an earlier one"
     return Refused(
-        f"Step {step} can't be skipped by an amendment that begins at step {after + 1}. {way}."
+        f"Step {step} can't be {what} by an amendment that begins at step {after + 1}. {way}."
     )

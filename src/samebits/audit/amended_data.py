@@ -19,7 +19,7 @@ from samebits.data.table import files_of
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
-from samebits.job.finding import Stage, memo_of
+from samebits.job.finding import DataFinder, Stage, memo_of
 from samebits.spec import Spec
 from samebits.store.held_out import HeldOut, held_out_for
 
@@ -32,7 +32,9 @@ def with_data(
     """`new` with the data that `keys` of `[data]` give the steps `after` one, and its sources."""
     old, sources, store = stage.spec, stage.sources, stage.log.store
     if keys.keys() <= {f"sources.{share.name}.weight" for share in new.mixture}:
-        return _with_weights(new, sources, keys)
+        new, sources = _with_weights(new, sources, keys)
+        _require_targets(stage, new.after(old, after), after)
+        return new, sources
     if "data" not in sources:
         raise Refused(
             "The run's data came from a script, so only the weights of a mixture's sources can be "
@@ -61,7 +63,7 @@ def with_data(
 
 
 def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
-    """They are in the spec, so no file need be read."""
+    """They are in the spec, so the data keeps its fingerprint."""
     weights = {addressed(key)[0]: value for key, value in keys.items()}
     mixture = tuple(
         replace(share, weights=checked_weights(share.name, weights[share.name]))
@@ -73,6 +75,16 @@ def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
     if "data" in sources:
         sources = sources | {"data": config.override(copy.deepcopy(sources["data"]), keys)}
     return replace(new, mixture=mixture), sources
+
+
+def _require_targets(stage: Stage, spec: Spec, after: int) -> None:
+    """Weights can also be amended for a script's data, or far from the files, with no search."""
+    finder = DataFinder(None, {}, memo_of(stage.log, read_only=True))
+    try:
+        data = finder.dataset(stage._replace(spec=spec))
+    except Refused:
+        return
+    Job.stored(spec, data).require_targets(after)
 
 
 def _table(sources: Table, measured: HeldOut, keys: Table) -> Table:
