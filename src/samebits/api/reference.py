@@ -196,6 +196,7 @@ class _Generation:
             settings=not_default(self._settings),
             skipped=self._number - state.generation - 1,
             revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
+            marks=state.checks.marks_before(state.step),
         )
         self._append(with_held_out(self._log.store, entry, held_out_record(self.reference.job)))
         if damaged := tuple(c for c in self._damaged if c in state.checkpoints):

@@ -107,7 +107,8 @@ class Generation(Struct, frozen=True, tag="generation"):
     After a restore, folders may have numbers that the log doesn't know, which are `skipped`. If no
     kept checkpoint is whole, the log keeps a `revived` one again, which has its step's digest.
 
-    The `thinned` machines had several hosts in the last generation, and have fewer now.
+    The `thinned` machines had several hosts in the last generation, and have fewer now. A
+    generation with no spot checks hands on the `marks` of the machines that came before it.
     """
 
     number: Number
@@ -125,6 +126,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     revived: bool = False
     thinned: tuple[str, ...] = ()
     held_out: Hash | None = None  # of a file, if its hosts brought other than the run's first
+    marks: dict[str, Number] = {}
 
     @property
     def hostnames(self) -> dict[str, None]:
@@ -411,7 +413,8 @@ def _begin(state: RunState, entry: Generation) -> RunState:
     )
     position = entry.checkpoint.step if entry.checkpoint else 0
     checks = state.checks.after_thinning(entry.thinned, state.step)
-    state = replace(state, checks=checks.after_start(entry.hostnames, position, state.step))
+    checks = checks.after_start(entry.hostnames, position, state.step)
+    state = replace(state, checks=replace(checks, earlier=checks.earlier | entry.marks))
     state = replace(state, followed=len(state.amendments_through(position)))
     return replace(
         state, generation=entry.number, current=entry, live=True, ended=None, position=position
@@ -430,7 +433,8 @@ def _advance(state: RunState, entry: Steps) -> RunState:
     if (passed := entry.passed) and state.current:
         _require((passed.cleared or 0) < position, f"step {passed.cleared} can't be cleared yet")
         state = replace(state, checks=state.checks.after_pass(passed, state.current.hostnames))
-    return replace(state, position=position, step=max(state.step, position))
+    checks = state.checks.after_step(position)
+    return replace(state, position=position, step=max(state.step, position), checks=checks)
 
 
 def _save(state: RunState, checkpoint: Checkpoint) -> RunState:

@@ -107,6 +107,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     `machines` has, for each hostname, the step after which its work is not cleared, and `since` the
     step after which each present one has worked without a break. `turns` outlast a generation.
     `suspects` are left out if confirmed, and otherwise may train only where a third host can judge.
+    `earlier` has the marks from before a generation with no spot checks, which ends all the rest.
     """
 
     passed: Count = 0
@@ -117,6 +118,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     since: dict[str, Count] = {}
     gaps: tuple[Gap, ...] = ()
     turns: Turns = {}
+    earlier: dict[str, Count] = {}
 
     def unchecked(self, after: int, last: int) -> tuple[Span, ...]:
         """The steps from `after` + 1 to `last` that are not cleared on all of their hosts."""
@@ -135,7 +137,11 @@ class Checks(Struct, frozen=True, omit_defaults=True):
                 marks[name] = mark
             elif name in self.since:
                 marks[name] = max(mark, self.since[name])
-        return marks
+        return marks | self.earlier
+
+    def marks_before(self, last: int) -> dict[str, int]:
+        """Those of the machines that answer for any of the steps up to `last`."""
+        return {name: mark for name, mark in self.marks().items() if mark < last}
 
     def awaiting_sweep(self, after: int, last: int) -> tuple[Span, ...]:
         """Those of the `unchecked` steps that a known machine still answers for."""
@@ -194,6 +200,13 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         """Those of a generation's machines that took part in all the sweeps since step `mark`."""
         return {name for name in hostnames if self.since.get(name, 0) <= mark}
 
+    def after_step(self, step: int) -> "Checks":
+        """No sweep may ever come, so it is the steps that let an `earlier` mark lapse."""
+        oldest = step - STEPS_REMEMBERED
+        return replace(
+            self, earlier={n: mark for n, mark in self.earlier.items() if mark >= oldest}
+        )
+
     def after_pass(self, passed: Passed, hostnames: Collection[str]) -> "Checks":
         checks = replace(self, passed=self.passed + passed.pieces, turns=self.turns | passed.turns)
         if passed.lapsed:
@@ -215,7 +228,9 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             for gap in checks.gaps
         )
         suspects = tuple(s for s in self.suspects if s.confirmed or s.hostname not in swept)
-        return replace(checks, cleared=cleared, machines=machines, gaps=gaps, suspects=suspects)
+        earlier = {name: step for name, step in self.earlier.items() if name not in swept}
+        checks = replace(checks, machines=machines, earlier=earlier)
+        return replace(checks, cleared=cleared, gaps=gaps, suspects=suspects)
 
     def after_rewind(self, step: int, fault: Fault | None) -> "Checks":
         known = self.after_difference(fault.step) if fault and not fault.hosts else self
@@ -224,6 +239,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             cleared=min(self.cleared, step),
             machines={name: min(step, last) for name, last in self.machines.items()},
             gaps=_joined(replace(gap, last=min(gap.last, step)) for gap in known.gaps),
+            earlier={name: mark for name, mark in self.earlier.items() if mark < step},
         )
         if fault is None:
             return checks

@@ -101,15 +101,19 @@ def fallbacks(state: RunState) -> set[Checkpoint]:
     A machine that has been away answers for earlier steps. The earliest such marks keep their own
     checkpoints, which serve the later ones too.
     """
-    cleared = state.checks.cleared
-    if cleared <= state.first_step:
-        return set()
+    checks = state.checks
     by_step = sorted(state.checkpoints, key=lambda checkpoint: checkpoint.step)
     steps = [checkpoint.step for checkpoint in by_step]
-    place = bisect_right(steps, cleared)
-    places = {bisect_right(steps, mark) for mark in state.checks.marks().values()}
-    earlier = sorted(each for each in places if 0 < each < place)[:MOST_FOR_ABSENT]
-    return {*by_step[max(place - 1, 0) : place + 1], *(by_step[each - 1] for each in earlier)}
+
+    def for_absent(marks: dict[str, int], before: int) -> set[Checkpoint]:
+        places = {bisect_right(steps, mark) for mark in marks.values()}
+        earliest = sorted(each for each in places if 0 < each < before)[:MOST_FOR_ABSENT]
+        return {by_step[each - 1] for each in earliest}
+
+    if checks.cleared <= state.first_step:
+        return for_absent(checks.earlier, len(steps))
+    place = bisect_right(steps, checks.cleared)
+    return {*by_step[max(place - 1, 0) : place + 1], *for_absent(checks.marks(), place)}
 
 
 def to_retire(state: RunState, finished: bool = False) -> tuple[Checkpoint, ...]:

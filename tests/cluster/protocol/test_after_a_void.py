@@ -215,24 +215,36 @@ def test_a_sweep_lifts_a_doubt_whether_a_machine_is_one_host_or_several(doubted,
     assert goes_on_undisturbed(world, TIMEOUT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It erases every machine's mark.")
-def test_a_host_answers_for_its_last_steps_after_a_generation_with_no_spot_checks():
-    def restart(addresses, spot_checks):
-        for host in world.hosts:
-            host.terminate()
-        world.finish(2 * TIMEOUT)
-        world.settings = World(cluster=Cluster(spot_checks=spot_checks)).settings
-        world.sweep = SWEEP if spot_checks else 0
-        return [Host(world, address=address, joining=True) for address in addresses]
+def restart(world, addresses, spot_checks):
+    for host in world.hosts:
+        host.terminate()
+    world.finish(2 * TIMEOUT)
+    cluster = Cluster(spot_checks=spot_checks)
+    world.settings = World(checkpoint=world.settings.checkpoint, cluster=cluster).settings
+    world.sweep = SWEEP if spot_checks else 0
+    return [Host(world, address=address, joining=True) for address in addresses]
 
-    world = checked()
+
+@pytest.mark.parametrize("unchecked", [1, 2])
+def test_a_host_answers_for_its_last_steps_after_a_generation_with_no_spot_checks(unchecked):
+    world = checked(seconds=30, checkpoint=Checkpoints(every=5, keep=2, keep_every=0))
     bad, *sound = (host.address for host in members(world))
     world.run(TIMEOUT, lambda: world.promises.step % SWEEP == 2)
     world.wrong |= {"nowhere": 0, bad: 0}
-    restart(sound, 0)
-    world.run(2 * TIMEOUT)
-    restart([*sound, bad], 0.01)
+    for _ in range(unchecked):
+        restart(world, sound, 0)
+        world.run(2 * TIMEOUT)
+    restart(world, [*sound, bad], 0.01)
     world.run(10 * TIMEOUT)
-    if world.promises.barred != {bad}:
-        pytest.fail("The bad host was not caught.")
-    assert not world.promises.wrong_steps
+    assert world.promises.barred == {bad} and not world.promises.wrong_steps
+    assert world.promises.generations[-1].checkpoint.step > 4 * SWEEP
+    assert not RunLog(world.store).state.checks.earlier
+
+
+def test_its_checkpoint_is_let_go_though_no_sweep_comes():
+    world = checked(seconds=30, checkpoint=Checkpoints(every=20, keep=2, keep_every=0))
+    restart(world, [members(world)[0].address], 0)
+    run_to(world, 500)
+    assert sum(checkpoint.step < 70 for checkpoint in world.promises.kept) == 1
+    run_to(world, 1200)
+    assert not any(checkpoint.step < 70 for checkpoint in world.promises.kept)

@@ -83,6 +83,7 @@ def next_generation(
         skipped,
         revived=checkpoint is not None and checkpoint not in state.checkpoints,
         thinned=_thinned(state.current.hosts if state.current else (), named),
+        marks={} if checked else state.checks.marks_before(state.step),
     )
 
 
