@@ -34,6 +34,22 @@ def test_slow_ranks_stop_before_a_step_that_is_amended_while_they_are_two_short_
     assert not world.promises.redone
 
 
+@pytest.mark.parametrize("committed", [0, 20], ids=["first", "after quick ones"])
+def test_an_amendment_is_seen_during_a_step_that_nothing_showed_to_be_slow(committed):
+    def slow_down(ranks, step):
+        world.step_seconds = 20 if step == committed + 1 else 0.4
+        return False
+
+    world = World(steps=10**6)
+    world.sabotage = slow_down
+    hosts = world.launch(2)
+    world.run(100, lambda: world.promises.generations and world.promises.step == committed)
+    world.run(3)
+    amend(world, ahead=1)
+    world.run(3)
+    assert world.promises.step == committed and all(host.ranks.orders.stop for host in hosts)
+
+
 def test_looking_for_amendments_does_not_hold_off_the_watchdog():
     world = World(steps=10**6)
     world.step_seconds = 10

@@ -337,7 +337,7 @@ class Leader:
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
         self._yielded, self._has_begun, self._has_loaded = False, True, False
-        self._log_at = 0.0
+        self._log_at, self._look_at = 0.0, now + 2 * self._context.beat
         self._waiting_for = ""
         self.membership.absent.clear()
         for host in plan.hosts:
@@ -482,7 +482,7 @@ class Leader:
             entry, self._log_at = tracker.take_steps(), now + self._context.beat / 2
             self._log.append(entry, lambda: self._on_steps(tracker, entry))
             self._look_at = now + interval
-        elif monitor.running and tracker.longest_step > interval and now >= self._look_at:
+        elif monitor.running and now >= self._look_at:
             # By the next commit, ranks would have begun the step after it.
             self._look_at = now + interval
             self._log.look_ahead()
