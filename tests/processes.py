@@ -31,6 +31,12 @@ def alive(pid):
     return stat is not None and stat[1] not in "ZX"
 
 
+def is_still(pid):
+    """Whether no thread runs. One in a call to a slow disk ends that call before it stops."""
+    threads = (_stat(f"{pid}/task/{task.name}") for task in Path(f"/proc/{pid}/task").glob("*"))
+    return all(stat is None or stat[1] in "TZX" for stat in threads)
+
+
 def descendants(root):
     """The names of the living processes below `root`, by their ids."""
     stats = {int(pid): _stat(pid) for pid in os.listdir("/proc") if pid.isdigit()}

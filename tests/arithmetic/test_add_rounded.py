@@ -6,9 +6,10 @@ import pytest
 from samebits.arithmetic import kernels, oracle
 from samebits.arithmetic.machine import ORACLE
 from tests.arithmetic.cases import AWKWARD, F32, NON_FINITE, Draw
+from tests.arithmetic.machine import INSTRUCTION_SETS
 
 SATURATED, NOT_FINITE = 1, 2
-EVERYWHERE = (*kernels.instruction_sets(), ORACLE)
+EVERYWHERE = (*INSTRUCTION_SETS, ORACLE)
 
 
 def seeded(module, seed, largest=70):
@@ -29,7 +30,7 @@ def seeded(module, seed, largest=70):
     return sums.tobytes() + flags.tobytes()
 
 
-@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 def test_equals_the_oracle(isa):
     kernels.configure(isa)
     for seed in range(200):

@@ -8,6 +8,7 @@ import pytest
 from samebits.arithmetic import floats, kernels, oracle
 from samebits.arithmetic.precision import Format
 from tests.arithmetic.cases import CASES, F32, Draw, bits, run
+from tests.arithmetic.machine import INSTRUCTION_SETS
 
 
 def check(name, seed, threads=(1,), **options):
@@ -77,7 +78,7 @@ def test_large_products_equal_the_oracle_at_sampled_outputs(m, n, k, operands):
         assert np.isfinite(out).all()
 
 
-@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 def test_every_bfloat16_boundary_rounds_like_the_oracle(isa):
     kernels.configure(isa)
     high = np.arange(1 << 16, dtype=np.uint32)[:, None] << 16
@@ -87,7 +88,7 @@ def test_every_bfloat16_boundary_rounds_like_the_oracle(isa):
         assert (np.isnan(kernels.widened(kernels.to_bf16(x))) == np.isnan(x)).all()
 
 
-@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 @pytest.mark.parametrize("operands", Format)
 def test_decoding_with_a_cache_equals_training(isa, operands):
     kernels.configure(isa)
@@ -104,7 +105,7 @@ def test_decoding_with_a_cache_equals_training(isa, operands):
         assert step.tobytes() == whole[[0, 1], offsets].tobytes()
 
 
-@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 @pytest.mark.parametrize("value", [np.nan, np.inf])
 @pytest.mark.parametrize("which", range(3))
 def test_attention_passes_on_non_finite_values(isa, value, which):

@@ -10,6 +10,7 @@ from samebits.calls.group import Alone
 from samebits.runtime.decoding import Decoder
 from tests.arithmetic import cases
 from tests.arithmetic.cases import CASES, F32, NON_FINITE, bits
+from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.arithmetic.test_attention_masks import both_passes, inputs
 from tests.arithmetic.test_kernels import check
 from tests.nn import harness
@@ -52,7 +53,7 @@ def test_a_norm_reads_nothing_past_the_end_of_a_row(width):
     check("norm_backward", 0, case=case)
 
 
-@pytest.mark.parametrize("isa", [*kernels.instruction_sets(), "numpy"])
+@pytest.mark.parametrize("isa", [*INSTRUCTION_SETS, "numpy"])
 @pytest.mark.parametrize("causal", [True, False])
 @pytest.mark.parametrize("operands", [Format.FP32, Format.BF16])
 def test_a_document_is_untouched_by_what_its_neighbours_hold(operands, causal, isa):
@@ -104,7 +105,7 @@ class Padded(nn.Module):
         return nn.mse_loss(self.head(mixed), batch["y"], mask=real.unsqueeze(-1))
 
 
-@pytest.mark.parametrize("isa", [*kernels.instruction_sets(), "numpy"])
+@pytest.mark.parametrize("isa", [*INSTRUCTION_SETS, "numpy"])
 def test_masked_padding_of_nan_trains_as_zeros_do(isa):
     kernels.configure(isa)
     x, y = np.split(np.random.default_rng(0).standard_normal((4, 64, 17), F32), [16], 2)
@@ -120,7 +121,7 @@ def test_masked_padding_of_nan_trains_as_zeros_do(isa):
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 def test_a_slot_is_untouched_by_the_nan_that_it_held_before(isa):
     kernels.configure(isa)
     graph = harness.trace(MODELS["gpt2"](), harness.token_batch(2, 90, 37))

@@ -7,9 +7,10 @@ from samebits.arithmetic import kernels, selftest
 from samebits.arithmetic.precision import Format
 from samebits.errors import Diverged
 from tests import needs
+from tests.arithmetic.machine import INSTRUCTION_SETS
 
 
-@pytest.mark.parametrize("isa", [*kernels.instruction_sets(), "numpy"])
+@pytest.mark.parametrize("isa", [*INSTRUCTION_SETS, "numpy"])
 def test_the_oracle_and_every_instruction_set_give_the_known_answers(isa):
     kernels.configure(isa)
     assert selftest.answers() == selftest.KNOWN

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from samebits.store import Saved
+from samebits.store import Saved, Steps
 from tests.cluster.real import agent_of, kill, ranks_of, session
 from tests.processes import descendants, wait_for
 
@@ -107,8 +107,14 @@ def test_ctrl_c_gives_up_on_a_step_that_hangs(run):
     run.goes_on()
     run.arm("batch")
     run.caught("batch")
+    pressed = time.monotonic()
     launcher.send_signal(signal.SIGINT)
+    run.wait(lambda: "The step didn't end" in launcher.output, "the launcher to give up")
+    waited = time.monotonic() - pressed
     wait_for(lambda: not session(launcher.pid), "every process to end", 5)
+    # A step that waited for a slow disk lengthens the guide's wait. The last may be reported late.
+    seconds = [record.seconds for entry in run.entries(Steps) for record in entry.records]
+    assert 4 <= waited < max(4, 10 * max(seconds[-2:]), 3 * max(seconds)) + 1
     assert f"Step {run.state.latest.step} is saved" in launcher.ends_with(75)
 
 

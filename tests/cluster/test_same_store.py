@@ -12,12 +12,14 @@ import samebits
 from samebits.errors import Unavailable
 from samebits.store import Manifest, open_store, to_retire, write_manifest, write_shards
 from tests.cluster.real import Run, kill, session
+from tests.processes import is_still, wait_for
 
 
 def copy_while_live(run, launcher, target):
     """A snapshot of the folder, as a file system would take it."""
     pids = session(launcher.pid)
     kill(*pids, number=signal.SIGSTOP)
+    wait_for(lambda: all(map(is_still, pids)), "every thread to stop")
     shutil.copytree(run.url, target, ignore=shutil.ignore_patterns(".*"))
     kill(*pids, number=signal.SIGCONT)
     return target

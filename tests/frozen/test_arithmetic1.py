@@ -17,6 +17,7 @@ from samebits.graph.ops import OPS
 from samebits.job import Job
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
+from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.frozen.jobs import JOBS, STEPS
 
 HERE = Path(__file__).parent
@@ -43,7 +44,7 @@ def scalars(record):
     return " ".join(f"{name}={value}" for name, value in sorted((found | record.metrics).items()))
 
 
-@pytest.fixture(params=kernels.instruction_sets())
+@pytest.fixture(params=INSTRUCTION_SETS)
 def each_instruction_set(request):
     kernels.configure(request.param)
     yield

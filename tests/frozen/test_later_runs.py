@@ -10,8 +10,8 @@ import msgspec
 import pytest
 
 import samebits
-from samebits.arithmetic import kernels
 from samebits.store import Generation, Retired, Rewound, RunLog, Steps, open_store
+from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.frozen.later_runs import CONFIGS, INPUTS, STORED, exports_of, images, steps_of
 
 # The steps that each run has of its own, and its checkpoints.
@@ -86,7 +86,7 @@ def test_it_opens_whole(name):
 
 
 @pytest.mark.parametrize("name", RUNS)
-@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 def test_it_replays_on_each_instruction_set(name, isa):
     replayed = replay(name, ranks=2, threads=1, isa=isa)
     assert (replayed.ok, replayed.equal) == (True, RUNS[name][0])

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import samebits
-from samebits.arithmetic import kernels
+from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.frozen.later_runs import steps_of
 from tests.frozen.test_later_runs import assert_opens_whole
 from tests.frozen.third_release import STORED, replay, resume
@@ -21,7 +21,7 @@ def test_it_opens_whole(name):
 
 
 @pytest.mark.parametrize("name", STEPS)
-@pytest.mark.parametrize("isa", kernels.instruction_sets())
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 def test_it_replays_on_each_instruction_set(name, isa):
     replayed = replay(STORED / name, name, isa, ranks=2, threads=1)
     assert (replayed.ok, replayed.equal) == (True, STEPS[name])

@@ -12,6 +12,7 @@ from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
 from samebits.runtime.passes import ALL, divide, pack_once, pipeline
 from tests.arithmetic.cases import Draw
+from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.nn import harness
 
 # Neither the 231 tokens nor the 200 features are whole rows of panels.
@@ -19,7 +20,7 @@ MODEL = Llama(LlamaConfig(200, 1, 6, 420, 101, kv_heads=2, head_dim=36))
 TOKENS = harness.token_batch(3, 77, 101)
 
 
-@pytest.fixture(params=kernels.instruction_sets())
+@pytest.fixture(params=INSTRUCTION_SETS)
 def isa(request):
     kernels.configure(request.param)
     yield request.param
@@ -64,7 +65,7 @@ def test_panels_that_are_too_small_are_not_touched():
 
 
 @pytest.mark.parametrize("precision", ["bf16", "int8"])
-@pytest.mark.parametrize("isa", kernels.instruction_sets()[:-1:3], indirect=True)
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS[:-1:3], indirect=True)
 def test_ranks_that_divide_the_packing_change_no_bit(precision, isa, monkeypatch):
     monkeypatch.setattr(pack_once, "_LEAST_VALUES", 0)
     monkeypatch.setattr(pack_once, "_BLOCK_LINES", 32)

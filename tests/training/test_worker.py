@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from samebits.arithmetic import kernels, oracle
+from samebits.arithmetic import oracle
 from samebits.config import Optimizer
 from samebits.data import as_dataset
 from samebits.errors import Refused, SamebitsError
@@ -20,6 +20,7 @@ from samebits.training.local import run_steps
 from samebits.training.worker import Worker
 from samebits.zero.tree import reduce_scatter
 from samebits.zero.tree.reduce_scatter import ReduceScatter
+from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.training.harness import (
     gather,
     job_of,
@@ -61,7 +62,7 @@ def test_300_steps_equal_the_reference(precision, layout):
     assert sharded(job, layout, range(1, STEPS + 1)) == expected
 
 
-@pytest.mark.parametrize("isa", kernels.instruction_sets()[1:])
+@pytest.mark.parametrize("isa", INSTRUCTION_SETS[1:])
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_300_steps_are_equal_on_every_instruction_set(precision, isa):
     job, expected = long_run(precision)

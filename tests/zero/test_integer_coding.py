@@ -6,9 +6,10 @@ import pytest
 from samebits.arithmetic import kernels
 from samebits.arithmetic._native import add_integers, encode_integers
 from samebits.zero.integer.coding import Encoder, add
+from tests.arithmetic.machine import INSTRUCTION_SETS
 
 
-@pytest.fixture(autouse=True, params=kernels.instruction_sets())
+@pytest.fixture(autouse=True, params=INSTRUCTION_SETS)
 def writer(request):
     """Each instruction set writes in turn, and the fastest reads, as unlike hosts would."""
     kernels.configure(request.param)
