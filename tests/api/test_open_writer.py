@@ -2,17 +2,27 @@
 
 import pytest
 
+import samebits
 from samebits import TensorBoard
-from tests.api.test_tracking import curves, record
+from tests.api.test_tracking import curves
+from tests.jobs import small_job
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken for a paused host's.")
-def test_it_goes_on_after_another_has_redone_its_last_step(tmp_path):
-    with TensorBoard(tmp_path) as board:
-        for step in (1, 2):
-            board(record(step, 1.0))
+@pytest.mark.parametrize("hosts", [False, True])
+def test_it_goes_on_after_another_has_redone_its_last_step(tmp_path, hosts):
+    job, run, folder = small_job(), tmp_path / "run", tmp_path / "board"
+
+    def train(board, until):
+        options = {"until": until, "on_step": lambda record: board(record)}
+        if hosts:
+            samebits.train(job, run, ranks=1, **options)
+        else:
+            samebits.train_reference(job, run, **options)
         board.close()
-        with TensorBoard(tmp_path) as other:
-            other(record(2, 2.0))
-        board(record(3, 3.0))
-    assert len(curves(tmp_path)["train/loss"]) == 3
+
+    notebooks = TensorBoard(folder)
+    train(notebooks, 2)
+    samebits.rewind(run, 0)
+    train(TensorBoard(folder), 2)
+    train(notebooks, 4)
+    assert [step for step, _ in curves(folder)["train/loss"]] == [1, 2, 3, 4]

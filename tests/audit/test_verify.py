@@ -1,4 +1,5 @@
 import json
+import shutil
 
 import msgspec
 import pytest
@@ -50,6 +51,7 @@ def test_a_sound_run_passes_and_is_not_touched(run):
 
 
 def test_damage_to_any_file_is_named(run):
+    shutil.rmtree(run / "cluster")  # No part of the run.
     for path, data in contents(run).items():
         for harmed in data[:-1], data[:90] + bytes([data[90] ^ 4]) + data[91:]:
             path.write_bytes(harmed)

@@ -167,7 +167,16 @@ def test_a_replays_difference_counts_only_once_its_hosts_are_cleared(
 
 @pytest.mark.parametrize("cleared", [10, None], ids=["the host left", "the stretch ended"])
 @pytest.mark.parametrize(
-    ("tries", "result"), [("1-", "equal"), ("11", "differs"), ("122", "differs"), ("123", None)]
+    ("tries", "result"),
+    [
+        ("1-", "equal"),
+        ("11-", "equal"),
+        ("111", "differs"),
+        ("122", "differs"),
+        ("1211", "differs"),
+        ("11212", None),
+        ("12345", None),
+    ],
 )
 def test_a_replay_accuses_the_run_only_if_two_tries_agree(
     log, job, monkeypatch, cleared, tries, result

@@ -22,6 +22,7 @@ from samebits.store import (
 )
 from samebits.store.description import write_by_hash
 from samebits.store.directory import Directory
+from samebits.store.links import UNLINKED
 from samebits.store.log import survey
 from samebits.store.records import Flaw, entry_name
 from samebits.store.starting import keep_weights
@@ -173,6 +174,7 @@ def test_a_linked_folder_knows_its_run_from_a_copy_at_its_name(tmp_path, copied_
 
 def test_prune_deletes_nothing_that_may_be_another_runs(tmp_path):
     Writer(open_store(run := tmp_path / "run")).save(1, 2)
+    shutil.rmtree(run / UNLINKED)  # as in a run of an earlier release
     (run / "checkpoints").symlink_to((run / "checkpoints").rename(tmp_path / "large"))
     with pytest.warns(UserWarning, match="another run's"):
         samebits.prune(run, [1])
@@ -243,8 +245,13 @@ def test_a_piece_of_starting_weights_that_is_there_already_is_compared(local):
     keep_weights(local, weights).check()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may be another run's too.")
-def test_checkpoints_from_before_a_link_go_when_they_are_retired(tmp_path):
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may be another run's.")
+
+
+@pytest.mark.parametrize("earlier_release", [False, pytest.param(True, marks=UNKNOWN)])
+def test_checkpoints_from_before_a_link_go_when_they_are_retired(tmp_path, earlier_release):
     Writer(open_store(run := tmp_path / "run")).save(1, 2)
+    if earlier_release:
+        shutil.rmtree(run / UNLINKED)
     (run / "checkpoints").symlink_to((run / "checkpoints").rename(tmp_path / "large"))
     assert steps_in(Writer(open_store(run)).save(3, 4).store) == [3, 4]

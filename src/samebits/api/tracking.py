@@ -13,6 +13,7 @@ import warnings
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from contextvars import ContextVar
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
@@ -30,6 +31,9 @@ _CHECKSUM = struct.Struct("<I")
 
 Scalars = dict[str, float]
 
+# Stands for the call of `train` or `join` whose step a callback is being given.
+CALL: ContextVar[object] = ContextVar("call", default=None)
+
 
 class TensorBoard:
     """A callback for `on_step`. Close it, or use it in a `with` block.
@@ -44,7 +48,9 @@ class TensorBoard:
     ) -> None:
         self._folder, self._warn = destination(folder).absolute(), warn
         self._files = _EventFiles(self._folder)
-        self._pending: deque[StepRecord | int] = deque(maxlen=_MOST_PENDING)
+        # Steps, voids by their last step, and None where a call of `train` begins.
+        self._pending: deque[StepRecord | int | None] = deque(maxlen=_MOST_PENDING)
+        self._call: object = None
         self._tried = -math.inf
         self._failing = False
         try:
@@ -53,6 +59,9 @@ class TensorBoard:
             raise Refused(f"Can't write scalars to {folder}: {error.strerror}.") from None
 
     def __call__(self, record: StepRecord) -> None:
+        if (call := CALL.get()) is not self._call:
+            self._call = call
+            self._pending.append(None)
         self._pending.append(record)
         if time.monotonic() >= self._tried + _WRITE_SECONDS:
             self._try_to_write()
@@ -95,7 +104,9 @@ class TensorBoard:
                 except BlockingIOError:
                     return
             while self._pending:
-                if isinstance(first := self._pending[0], int):
+                if (first := self._pending[0]) is None:
+                    self._files.is_new_call = True
+                elif isinstance(first, int):
                     self._files.add(first + 1, {})
                 else:
                     self._files.add(first.step, first.scalars())
@@ -122,6 +133,7 @@ class _EventFiles:
         self._last, self._read = "", 0  # the last file, and how many of its bytes are whole events
         self._dropped: set[int] = set()  # hashes of the steps that were shown, and are no longer
         self._own: tuple[int, bytes] | None = None  # this writer's last step, and its summary
+        self.is_new_call = False  # That has read the log anew, so its first step isn't late.
         self._lifted: dict[int, bytes] = {}  # later steps, taken away while a gap is filled
 
     def add(self, step: int, scalars: Scalars) -> None:
@@ -136,6 +148,7 @@ class _EventFiles:
                 self._lifted = {}
             self._add(step, scalars, whole)
         self._own = (step, summary) if scalars else None
+        self.is_new_call = False
 
     def put_back(self) -> None:
         """Shows again the steps after a gap that has been filled."""
@@ -151,7 +164,7 @@ class _EventFiles:
 
         A writer whose own steps haven't gone back has no reason to replace another's.
         """
-        if self._own is None or (summary and step != self._own[0] + 1):
+        if self._own is None or self.is_new_call or (summary and step != self._own[0] + 1):
             return hash((step, summary)) in self._dropped
         in_line = not self._shown or self._shown.get(self._own[0]) == self._own[1]
         return not in_line or (bool(summary) and step in self._shown)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits.api.stored import from_the_run, records_settings
+from samebits.api.tracking import CALL
 from samebits.audit.overlap import require_untrained, with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
@@ -132,11 +133,17 @@ def join(
 
 
 def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Event], None]:
+    call = object()
+
     def deliver(event: Event) -> None:
-        if on_event:
-            on_event(event)
-        if on_step and isinstance(event, StepRecord):
-            on_step(event)
+        token = CALL.set(call)
+        try:
+            if on_event:
+                on_event(event)
+            if on_step and isinstance(event, StepRecord):
+                on_step(event)
+        finally:
+            CALL.reset(token)
 
     return deliver
 

@@ -24,7 +24,7 @@ from samebits.optim.quanta import too_many_terms
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
 from samebits.store.description import describe
-from samebits.store.older_log import catch_up
+from samebits.store.older_log import LostAmendment, catch_up
 from samebits.text import printable
 
 _RECIPE: dict[str, type[config.Section]] = {
@@ -74,8 +74,12 @@ def amend(
         return replace(draft, after=after, by=None)
 
     log = RunLog.open(run)
-    if caught_up := catch_up(log.store, log.spec_after(())):
-        warnings.warn(caught_up, stacklevel=2)
+    try:
+        if caught_up := catch_up(log.store, log.spec_after(())):
+            warnings.warn(caught_up, stacklevel=2)
+    except LostAmendment:
+        if step is None:  # With one, this may be that amendment, given again.
+            raise
     return interject(open_store(run), entry)[1]
 
 

@@ -48,11 +48,13 @@ from samebits.store.checkpoints import manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
-from samebits.store.folders import list_folders, was_retired_here
+from samebits.store.folders import has_all_files, list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
-from samebits.store.reading import open_named, read_whole, when_kept
+from samebits.store.older_log import require_rows_known
+from samebits.store.reading import open_named, read_whole, was_retired, when_kept
 from samebits.store.retention import is_garbage
 from samebits.store.starting import keep_weights
+from samebits.store.steps import committed
 from samebits.text import printable
 
 _RATE_JUMP = 0.1  # a fork that changes the learning rate by more than this part says so
@@ -105,7 +107,11 @@ def prune(run: Run, steps: Iterable[int]) -> int:
             )
         store.each(store.delete, sorted(folders - shared))
 
-    if left := _left_by_a_prune(RunLog.open(run), wanted):
+    before = RunLog.open(run)
+    if not (left := _left_by_a_prune(before, wanted)):
+        entry(before)  # Its refusals say more.
+    _require_a_later_one(before, max(wanted))
+    if left:
         delete(left)
         return len(left)
     try:
@@ -117,6 +123,17 @@ def prune(run: Run, steps: Iterable[int]) -> int:
         gone = interject(store, entry)[1].checkpoints
     delete({checkpoint.folder for checkpoint in gone})
     return len(gone)
+
+
+def _require_a_later_one(run_log: RunLog, step: int) -> None:
+    """A backup of a live run may have only parts of the newest checkpoints."""
+    store = run_log.store
+    later = (each for each in reversed(run_log.state.checkpoints) if each.step > step)
+    if not any(has_all_files(store, each) or was_retired(store, each) for each in later):
+        raise Refused(
+            f"Can't prune step {step}: no later checkpoint has all its files, so the run may "
+            "resume from that one. Train until it has saved another."
+        )
 
 
 def _left_by_a_prune(run_log: RunLog, steps: set[int]) -> set[str]:
@@ -192,6 +209,8 @@ def fork(
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
     _require_steps_after(checkpoint, new)
+    if voided and not reshuffle:
+        require_rows_known(source, state, voided, new)
     inherited = with_ancestors(source, source.sources(amendments))
     sources = checked_sources(old, inherited, checkpoint.step, job, reshuffle)
     sources["settings"] = not_default(settings)  # for a start without the config
@@ -338,7 +357,7 @@ def _is_abandoned(source: RunLog, voided: Checkpoint) -> bool:
         history.append(record)
         if record.hash == head:
             break
-    return any(x.step == now.step and x.digest != now.digest for x in log.committed(history))
+    return any(x.step == now.step and x.digest != now.digest for x in committed(history))
 
 
 def misfits(old: Spec, new: Spec) -> Iterator[str]:

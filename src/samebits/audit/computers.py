@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits.arithmetic import kernels, selftest
-from samebits.audit.scratch import Hosts
+from samebits.audit.inputs import Mismatch
+from samebits.audit.scratch import Hosts, differs
 from samebits.audit.status import Run
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts, spread
@@ -62,6 +63,7 @@ class Computers:
             ranks = processes.default_ranks(wishes.tp, wishes.threads, hosts)
         processes.require_ranks(ranks)
         self.ranks, self._plain = ranks, plain
+        self._on_event = on_event
         self.hosts: Hosts | None = None
         if self.scratch or hosts > 1:
             settings = replace(_pop_settings(tables, min_hosts), layout=wishes)
@@ -74,15 +76,45 @@ class Computers:
     ) -> None:
         """Reports each step up to `last`. Then `on_block` gets the state."""
         steps = range(start[1].step + 1 if start else 1, last + 1)
-        if self._plain:
-            self._plainly(job, steps, start, on_step, on_block)
-        elif self.hosts and steps:
+        if self.hosts and steps:
             self.hosts.on_done = partial(_read_state, job, on_block)
             self.hosts.compute(job, last, start, on_step)
         else:
-            host = HostShape(self.ranks, machine.core_count(), machine.available_memory())
-            layout = choose_layout(job.spec, [host], self.wishes)
-            run_steps(job, layout, last, start, on_step, on_block)
+            here = self._plainly if self._plain else self._on_ranks
+            self._confirmed(partial(here, job, steps, start, on_block=on_block), on_step)
+
+    def _confirmed(self, compute: Callable[[OnStep], None], on_step: OnStep) -> None:
+        """A bad core may repeat its error. So a step differs only if neither half of the cores gets
+        past it. Each step is reported once."""
+        done = 0
+
+        def report(record: StepRecord) -> None:
+            nonlocal done
+            if record.step > done:
+                on_step(record)
+                done = record.step
+
+        try:
+            return compute(report)
+        except Mismatch as first:
+            mismatch = first
+        for half in machine.halves():
+            if self._on_event:
+                self._on_event(differs(mismatch.difference.step))
+            try:
+                with machine.confined_to(half):
+                    return compute(report)
+            except Mismatch as again:
+                if again.difference.step != mismatch.difference.step:
+                    mismatch = again
+        raise mismatch
+
+    def _on_ranks(
+        self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None
+    ) -> None:
+        host = HostShape(self.ranks, machine.core_count(), machine.available_memory())
+        layout = choose_layout(job.spec, [host], self.wishes)
+        run_steps(job, layout, steps.stop - 1, start, on_step, on_block)
 
     def _plainly(
         self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None

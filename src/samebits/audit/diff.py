@@ -33,7 +33,8 @@ class Diff(Struct, frozen=True):
     """`first` is both runs' record of the first step that differs, of the `common` that both have.
 
     `tensors` differ after step `checkpoint`, the first from there on that both runs have kept.
-    `spec` compares the specs of the step that differs, or else of the last in common.
+    `spec` compares the specs of the step that differs, or else of the last in common. That step
+    is the one `compared`, which may be a fork's origin. With none, the runs are not `equal`.
     """
 
     spec: tuple[str, ...]
@@ -43,10 +44,11 @@ class Diff(Struct, frozen=True):
     checkpoint: int | None
     tensors: tuple[TensorDifference, ...]
     amendments: tuple[tuple[Amended, ...], tuple[Amended, ...]] = ((), ())
+    compared: int | None = None
 
     @property
     def equal(self) -> bool:
-        return not self.spec and self.first is None
+        return self.compared is not None and not self.spec and self.first is None
 
 
 def diff(a: Run, b: Run) -> Diff:
@@ -54,7 +56,7 @@ def diff(a: Run, b: Run) -> Diff:
     logs = RunLog.open(a), RunLog.open(b)
     left, right = map(_records, logs)
     pairs = [(record, right[step]) for step, record in left.items() if step in right]
-    first = next((pair for pair in pairs if _differ(*pair, logs)), None)
+    first = next((pair for pair in pairs if _differ(*pair)), None)
     # An origin was computed under its parent's spec, so a fork's own is that of the next step.
     compared = first or (pairs[-1] if pairs else None)
     at = [compared[0].step if compared else log.state.step + 1 for log in logs]
@@ -68,19 +70,24 @@ def diff(a: Run, b: Run) -> Diff:
     amended = logs[0].state.amendments, logs[1].state.amendments
     lines = tuple(differences(specs[0], _placed_like(specs[0], specs[1], max(at))))
     common = sum(all(log.state.first_step < pair[0].step for log in logs) for pair in pairs)
-    return Diff(lines, lengths, common, first, step, tuple(tensors), amended)
+    last = compared[0].step if compared else None
+    return Diff(lines, lengths, common, first, step, tuple(tensors), amended, last)
 
 
 def _records(log: RunLog) -> dict[int, StepRecord]:
-    """By step. That of a fork's origin has only a digest."""
-    records = log.steps()
-    if origin := log.state.origin:
-        records.insert(0, StepRecord(origin.step, None, None, 0, 0.0, origin.digest))
-    return {record.step: record for record in records}
+    """By step. A fork's origin, and a checkpoint whose step's entry is lost, give only a digest."""
+    saved = filter(None, (log.state.origin, *log.state.checkpoints))
+    records = {each.step: _of_a_digest(each.step, each.digest) for each in saved}
+    records |= {record.step: record for record in log.steps()}
+    return dict(sorted(records.items()))
 
 
-def _differ(a: StepRecord, b: StepRecord, logs: tuple[RunLog, RunLog]) -> bool:
-    if any(log.state.first_step == a.step for log in logs):
+def _of_a_digest(step: int, digest: str) -> StepRecord:
+    return StepRecord(step, None, None, 0, 0.0, digest)
+
+
+def _differ(a: StepRecord, b: StepRecord) -> bool:
+    if _of_a_digest(a.step, a.digest) == a or _of_a_digest(b.step, b.digest) == b:
         return a.digest != b.digest
     return _bits(a) != _bits(b)
 

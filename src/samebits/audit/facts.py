@@ -31,7 +31,8 @@ from samebits.store import (
 )
 from samebits.store.description import read_sources, read_spec
 from samebits.store.hashed import FORMAT
-from samebits.store.log import committed, last_good_state, survey
+from samebits.store.log import last_good_state, survey
+from samebits.store.steps import committed
 
 EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "amendment", "end"]
 

@@ -5,12 +5,12 @@ from collections.abc import Iterator
 
 from samebits.audit.activity import condition_of, has_finished
 from samebits.audit.status import Run
-from samebits.audit.stretches import stretches_of
+from samebits.audit.stretches import NoParent, stretches_of
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import Amended, Rewound, RunLog, Steps
 from samebits.store.lease import read_lease
-from samebits.store.log import committed
+from samebits.store.steps import committed
 
 _POLL_SECONDS = 0.5
 
@@ -30,7 +30,11 @@ def steps_of(log: RunLog, first: int | None, last: int | None, parents: bool) ->
         raise Refused(f"first and last must be 1 or more, not {first} and {last}.")
     first = max(first or 1, log.state.step - last + 1 if last else 1)
     steps: list[StepRecord] = []
-    for stretch in stretches_of(log, [], first, log.state.first_step, ()) if parents else ():
+    try:
+        stretches = list(stretches_of(log, [], first, log.state.first_step, ())) if parents else []
+    except NoParent as error:
+        raise Refused(f"{error.problem} If it has moved, use `samebits log PARENT`.") from None
+    for stretch in stretches:
         steps += (step for n, step in stretch.steps.items() if stretch.first <= n <= stretch.last)
     return steps + [step for step in committed(log.history(first - 1)) if step.step >= first]
 
@@ -39,6 +43,8 @@ def step_record(log: RunLog, step: int) -> StepRecord | None:
     """One committed step, found without reading the steps after it."""
     if step > log.state.step:
         return None
+    if log.state.lost:  # A generation's entry, or a rewind's, may be among them.
+        return next((record for record in log.steps() if record.step == step), None)
     # Any record from before the last generation that began short of it has been voided.
     elections = log.records(reversed(log.state.elections))
     floor = next((each.index for each in elections if each.state and each.state.step < step), 0)

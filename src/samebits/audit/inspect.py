@@ -33,7 +33,7 @@ from samebits.job.finding import stages_of
 from samebits.reference.plain.interpreter import Leaf
 from samebits.results.record import StepRecord
 from samebits.store import RunLog
-from samebits.store.log import committed
+from samebits.store.steps import committed
 from samebits.system import machine, shared
 from samebits.text import count, duration
 

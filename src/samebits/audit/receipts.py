@@ -12,7 +12,7 @@ from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import Record
 from samebits.store.entries import Hash, Number
-from samebits.store.log import committed
+from samebits.store.steps import committed
 from samebits.text import printable
 from samebits.userfiles import expanded, read_text
 

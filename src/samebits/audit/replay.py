@@ -94,6 +94,10 @@ def replay(
     if sample and seed:
         pieces = [piece for stretch in stretches for piece in stretch.between_checkpoints()]
         stretches, among = sample_of(pieces, sample, seed), len(pieces)
+        # The auditor can't know which files the draw needs, but a pass must have used a script.
+        if job is not None or data is not None:
+            drawn = {(stretch.log, len(stretch.amendments)) for stretch in stretches}
+            stages = [stage for stage in stages if (stage.log, len(stage.amendments)) in drawn]
     equal: dict[int, StepRecord] = {}
 
     def matched(record: StepRecord) -> None:

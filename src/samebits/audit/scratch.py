@@ -6,7 +6,7 @@ So the hosts meet, save and recover as they do in training. The audited run is o
 import os
 import tempfile
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from dataclasses import dataclass, field
 
 import msgspec
@@ -24,10 +24,11 @@ from samebits.store.borrowing import BorrowingStore
 from samebits.store.checkpoints import manifest_name
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import entry_name
+from samebits.system import machine
 from samebits.training.local import Start
 
 _REQUEST = "replay.json"
-MOST_TRIES = 3  # of a stretch: one that a bad host spoils, and two that agree
+MOST_TRIES = 5  # of a stretch: on all cores, and then on each half in turn, with one spoiled
 
 
 class Request(Struct, frozen=True):
@@ -67,9 +68,13 @@ def _resolved(url: str) -> str:
     return (url if "://" in url else os.path.realpath(url)) + "/"
 
 
+def differs(step: int | None) -> Notice:
+    return Notice(f"Step {step} differs. Computing it again, on half of the cores.")
+
+
 @dataclass
 class _Tries:
-    """The last step that has matched the log, and the digests of those that earlier didn't."""
+    """The last step that has matched the log, and the digests that didn't on the other cores."""
 
     done: int
     results: set[str] = field(default_factory=set)
@@ -102,8 +107,8 @@ class Hosts:
     ) -> None:
         """Reports each step once and in order, whichever hosts computed it.
 
-        One of these hosts may be the one that is wrong. So a difference is held against the run
-        only if a second scratch run gets the same result.
+        One of these hosts may have a core that is wrong, and in the same way each time. So a
+        difference is held against the run only if two scratch runs with no core in common get it.
         """
         first = start[1].step + 1 if start else 1
         # A fork and its parent have no step in common, so the steps name a stretch.
@@ -116,17 +121,23 @@ class Hosts:
             began = RunLog(open_store(scratch.path(name))).state.origin
             if start and began and began.generation != start[1].generation:
                 name += f"-from-generation-{start[1].generation}"
+            halves = machine.halves() or [machine.cores()] * 2
+            results: list[set[str]] = [set(), set()]  # by half
             for number in range(1, MOST_TRIES + 1):
+                half = number % 2
+                tried.results = results[1 - half]
                 url = scratch.path(name + f"-try-{number}" * (number > 1))
                 try:
-                    return self._compute_in(url, job, last, start, on_step, tried)
+                    with machine.confined_to(halves[half]) if number > 1 else nullcontext():
+                        return self._compute_in(url, job, last, start, on_step, tried)
                 except _Unconfirmed as found:
-                    tried.results.add(found.digest)
+                    if number > 1:
+                        results[half].add(found.digest)
                     if self.on_event:
-                        self.on_event(Notice(f"Step {tried.done + 1} differs. Computing it again."))
+                        self.on_event(differs(tried.done + 1))
         raise Diverged(
-            f"The replay's own hosts don't agree with each other: {MOST_TRIES} tries each differed "
-            "from the log in another way. That says nothing about the run. Use other machines."
+            f"The replay's own hosts don't agree with each other: {MOST_TRIES} tries differed from "
+            "the log in different ways. That says nothing about the run. Use other machines."
         )
 
     def _compute_in(

@@ -7,7 +7,7 @@ from msgspec import Struct
 from samebits.audit.receipts import StepRange, spans
 from samebits.store import Record, Rewound, RunState
 from samebits.store.faults import Fault
-from samebits.store.log import committed
+from samebits.store.steps import committed
 
 
 class SpotCheckSummary(Struct, frozen=True):

@@ -34,6 +34,7 @@ from samebits.store.lease import read_lease
 from samebits.store.loading import Loading
 from samebits.store.log import no_run
 from samebits.store.records import read_record
+from samebits.store.settling import settled_log
 from samebits.text import count
 
 Run = str | PathLike[str]
@@ -106,7 +107,7 @@ class Status(Struct, frozen=True):
 
 def status(run: Run) -> Status:
     """The state of a run. It reads the lease, the log's tail and its generation entries."""
-    log = RunLog(open_store(run))
+    log = settled_log(open_store(run))
     lease, now, state = read_lease(log.store), time.time(), log.state
     if not state.entries:
         said = said_by(lease, now)

@@ -12,8 +12,15 @@ from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
 from samebits.store import Amended, Checkpoint, Parent, Record, RunLog
 from samebits.store.checkpoints import manifest_name
-from samebits.store.log import committed, last_good_state
+from samebits.store.log import last_good_state
 from samebits.store.retention import kept_for_good
+from samebits.store.steps import committed
+
+
+class NoParent(Refused):
+    def __init__(self, problem: str) -> None:
+        super().__init__(f"{problem} Give its place with --parent.")
+        self.problem = problem
 
 
 class Stretch(NamedTuple):
@@ -122,9 +129,9 @@ def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[Run
     try:
         log = RunLog.open(moved[0] if moved else parent.url)
     except Refused:
-        raise Refused(
+        raise NoParent(
             f"Steps up to {parent.step} are in the parent run, and there is none in "
-            f"{moved[0] if moved else parent.url}. Give its place with --parent."
+            f"{moved[0] if moved else parent.url}."
         ) from None
     history = []
     for record in log.history():
@@ -138,6 +145,7 @@ def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[Run
     digests |= {record.step: record.digest for record in committed(history)}
     if log.state.origin:
         digests[log.state.origin.step] = log.state.origin.digest
-    if digests.get(parent.step) != digest:
+    # A fork of a folder that the log doesn't name has no digest to be compared with.
+    if digests.get(parent.step, digest) != digest:
         raise Damaged(f"The fork doesn't start from step {parent.step} of {log.store.url}.")
     return log, history

@@ -27,10 +27,11 @@ from samebits.store import (
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.held_out import held_out_in
-from samebits.store.log import NoCheckpoint, drop_voided, last_good_state, survey
+from samebits.store.log import NoCheckpoint, last_good_state, survey
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
 from samebits.store.starting import StoredWeights
+from samebits.store.steps import drop_voided, with_lost_rewinds
 
 
 class Verification(Struct, frozen=True):
@@ -141,7 +142,7 @@ def _contradictions(records: Sequence[Record]) -> list[str]:
     """Finds a step that has two digests with no rewind between them."""
     digests: dict[int, str] = {}
     problems = []
-    for record in records:
+    for record in with_lost_rewinds(records):
         claims: list[tuple[int, str]] = []
         match record.entry:
             case Steps(records=steps):

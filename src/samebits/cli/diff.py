@@ -8,6 +8,7 @@ import msgspec
 
 from samebits.audit.diff import Diff, diff
 from samebits.cli import options
+from samebits.errors import Refused
 from samebits.text import count, printable
 
 
@@ -19,6 +20,8 @@ def command(a: str, b: str, as_json: bool) -> None:
     """Show where runs A and B differ. The exit code is 1 if they do."""
     found = diff(a, b)
     click.echo(msgspec.json.encode(found) if as_json else printable("\n".join(_lines(found))))
+    if found.compared is None and not found.spec:
+        raise Refused("The runs have no step in common. Train one of them as far as the other.")
     sys.exit(0 if found.equal else 1)
 
 
@@ -28,8 +31,12 @@ def _lines(found: Diff) -> Iterator[str]:
     yield "The specs differ:" if found.spec else "The specs are equal."
     yield from (f"  {line}" for line in found.spec)
     if found.first is None:
-        shared = f"The {count(found.common, 'step')} that both runs have: equal."
-        yield shared if found.common else "The runs have no step in common."
+        if found.common:
+            yield f"The {count(found.common, 'step')} that both runs have: equal."
+        elif found.compared is not None:
+            yield f"They have the same state after step {found.compared}, and no step in common."
+        elif found.spec:
+            yield "The runs have no step in common."
         if len(set(found.steps)) > 1:
             yield f"They are at steps {found.steps[0]} and {found.steps[1]}."
         return

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 
     from samebits.cloud.versions import Versions
 
+_MARKS = "cluster/settle"
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _EXISTS = "<Code>(PreconditionFailed|ConditionNotMet|BlobAlreadyExists)<"
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
@@ -65,11 +66,17 @@ class Bucket:
         That shows nothing if the object was forgotten just before, even if it is back afterwards.
         """
         before = self._head(name)
-        self.replace(f"cluster/settle/{zlib.crc32(name.encode()) % _SETTLE_NAMES}", b"\n")
+        self.replace(_mark_of(name), _word_for(name, before))
         if before is None:
             raise FileNotFoundError
         if self._head(name) != before:
             raise OSError("It changed while it was being made durable")
+
+    def is_settled(self, name: str) -> bool:
+        """For a log entry. A copy, or a run of an earlier release, has no marks to go by."""
+        if self.read(_mark_of(name), _SMALL_UPLOAD) == _word_for(name, self._head(name)):
+            return True
+        return not any(mark.startswith("log-") for mark in self.list(_MARKS, False))
 
     def replace(self, name: str, data: bytes) -> None:
         with self._translated():
@@ -234,6 +241,15 @@ class Bucket:
                     f"No request can be made for {self._url}: {error}. Check the endpoint, the "
                     "region and the keys for stray characters."
                 ) from None
+
+
+def _mark_of(name: str) -> str:
+    kind = "log-" if name.startswith("log/") else ""
+    return f"{_MARKS}/{kind}{zlib.crc32(name.encode()) % _SETTLE_NAMES}"
+
+
+def _word_for(name: str, head: "ObjectMeta | None") -> bytes:
+    return f"{name} {head['e_tag'] if head else None}\n".encode()
 
 
 @contextmanager

@@ -24,6 +24,9 @@ class Backend(Protocol):
         Raises `FileNotFoundError` on finding that there is none.
         """
 
+    def is_settled(self, name: str) -> bool:
+        """False if a log entry's writer is known not to have finished `settle`. It only reads."""
+
     def replace(self, name: str, data: bytes) -> None:
         """Overwrites the file atomically. It need not survive a loss of power."""
 

@@ -48,6 +48,9 @@ class Directory:
     def settle(self, name: str) -> None:
         _sync((self._root / name).parent)  # A file's bytes are synced before it has a name.
 
+    def is_settled(self, name: str) -> bool:
+        return True
+
     def replace(self, name: str, data: bytes) -> None:
         path = self._root / name
         with self._hidden(path, 0o666) as (hidden, file):

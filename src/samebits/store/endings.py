@@ -10,7 +10,9 @@ from samebits.store.entries import Checkpoint, Retired
 from samebits.store.files import Store
 from samebits.store.folders import list_folders
 from samebits.store.log import RunLog
+from samebits.store.records import entry_name
 from samebits.store.retention import is_garbage, kept_for_good
+from samebits.store.settling import is_settled
 
 _ATTEMPTS = 100
 
@@ -37,7 +39,10 @@ def sweep_finished(store: Store) -> None:
     """No generation will come to clear what a crash, or a host that woke too late, has left."""
     with suppress(SamebitsError):  # Files left over cost only space.
         store = store.with_patience(0)
-        state = RunLog(store).state
+        log = RunLog(store)
+        state = log.state
+        if not is_settled(log):  # Its leader died just after the last save.
+            store.settled(entry_name(state.entries - 1))
         if any(is_garbage(state, *folder) for folder in list_folders(store)):
             collect_garbage(store, state)
 

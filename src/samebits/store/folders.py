@@ -5,7 +5,7 @@ restore may bring back an older log.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -15,7 +15,6 @@ from samebits.store.checkpoints import (
     PENDING,
     VOIDED,
     Manifest,
-    manifest_name,
     read_manifest,
 )
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
@@ -53,10 +52,11 @@ def is_voided(store: Store, folder: str) -> bool:
     return store.size(f"{folder}/{VOIDED}") is not None
 
 
-def mark_voided(store: Store, checkpoints: Iterable[Checkpoint]) -> None:
-    for checkpoint in checkpoints:
-        if store.size(manifest_name(checkpoint)) is not None:
-            store.create(f"{checkpoint.folder}/{VOIDED}", [b"\n"])
+def mark_voided(store: Store, after: int) -> None:
+    """Those that the log doesn't name are given up too."""
+    for folder in list_folders(store):
+        if folder.step > after and store.size(f"{folder.name}/{MANIFEST}") is not None:
+            store.create(f"{folder.name}/{VOIDED}", [b"\n"])
 
 
 def checkpoint_in(store: Store, folder: str) -> tuple[Checkpoint, Manifest]:

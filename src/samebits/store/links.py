@@ -8,9 +8,11 @@ from msgspec import Struct
 
 from samebits.errors import Refused
 from samebits.store.files import Store
+from samebits.store.folders import list_folders
 from samebits.store.records import entry_name
 
 OWNER = "checkpoints/.owner"
+UNLINKED = "cluster/unlinked"
 
 
 class _Owner(Struct, frozen=True):
@@ -22,6 +24,13 @@ class _Owner(Struct, frozen=True):
     run: str
     found: tuple[str, ...]
     inode: int = 0
+
+
+def note_own_folder(store: Store, generation: int) -> None:
+    """What a run saves there stays its own if the folder is moved and linked later."""
+    is_plain = os.path.isdir(store.url) and not os.path.islink(store.path("checkpoints"))
+    if is_plain and _first_own(store) is None:
+        store.replace(f"{UNLINKED}/{_inode(store)}", b"%d" % generation)
 
 
 def claim_checkpoints(store: Store) -> frozenset[str]:
@@ -41,12 +50,25 @@ def claim_checkpoints(store: Store) -> frozenset[str]:
             f"delete the other's. Give this one its own: `rm {place} && cp -a "
             f"{shlex.quote(target)} {place}`."
         )
-    found, inode = owner.found, store.retry("read", ".", lambda: os.stat(run).st_ino)
+    found, inode = owner.found, _inode(store)
     if owner.inode != inode:
-        found = tuple(f"checkpoints/{name}" for name in store.list("checkpoints"))
+        folders = list_folders(store)
+        if not owner.inode and (first := _first_own(store)) is not None:
+            folders = [folder for folder in folders if folder.generation < first]
+        found = tuple(folder.name for folder in folders)
     if (mine := _Owner(run, found, inode)) != owner:
         store.replace(OWNER, msgspec.json.encode(mine))
     return frozenset(found)
+
+
+def _first_own(store: Store) -> int | None:
+    """The generation of that note. A copy of the run has another inode, and so none."""
+    note = store.read(f"{UNLINKED}/{_inode(store)}") or b""
+    return int(note) if note.isdigit() else None
+
+
+def _inode(store: Store) -> int:
+    return store.retry("read", ".", lambda: os.stat(store.url).st_ino)
 
 
 def _writes_to(run: str, target: str) -> bool:

@@ -36,7 +36,7 @@ from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
 from samebits.store.folders import has_all_files, is_pending, list_folders, mark_voided
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries, take_back
-from samebits.store.links import claim_checkpoints
+from samebits.store.links import claim_checkpoints, note_own_folder
 from samebits.store.records import (
     STATE_EVERY,
     Flaw,
@@ -50,6 +50,7 @@ from samebits.store.records import (
     read_record,
     scan,
 )
+from samebits.store.steps import committed
 
 _LIST_EVERY = 16  # entries
 
@@ -61,15 +62,19 @@ class NoCheckpoint(Refused):
 class RunLog:
     """One reader's and writer's view of a log. Not safe across threads.
 
-    `state` is the fold of the entries seen so far, and `head` the hash of the last of them.
+    `state` is the fold of the entries seen so far, and `head` the hash of the last of them. With
+    `entries`, it has seen only that many.
     """
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, entries: int | None = None) -> None:
         self.store = store
         self._writer = os.urandom(8).hex()
         self._written = ""  # the hash of the last entry that this writer made durable
         self._deletes = True
-        self._read_tail()
+        if entries is None:
+            self._read_tail()
+        else:
+            self._read_through(entries - 1)
 
     @classmethod
     def open(cls, url: str | os.PathLike[str]) -> "RunLog":
@@ -99,11 +104,13 @@ class RunLog:
             return False
         if isinstance(entry, Start | Generation | Retired):
             claim_checkpoints(self.store)
+        if isinstance(entry, Generation):
+            note_own_folder(self.store, entry.number)
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
-        if isinstance(entry, Rewound):
-            mark_voided(self.store, (c for c in self.state.checkpoints if c.step > entry.step))
+        if isinstance(entry, Rewound) and not entry.found:
+            mark_voided(self.store, entry.step)
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is None:
             return False
@@ -252,18 +259,21 @@ class RunLog:
         with _way_past(self.store):
             yield from _intact(self.store, kept)
 
-    def _read_tail(self) -> None:
+    def _read_through(self, last: int) -> None:
         self.state = RunState()
         self.head = ""
         with _way_past(self.store):
             tail: list[Record] = []
-            for record in _intact(self.store, range(last_index(self.store), -1, -1)):
+            for record in _intact(self.store, range(last, -1, -1)):
                 if record.state:
                     self.state, self.head = record.state, record.hash
                     break
                 tail.append(record)
             for record in reversed(tail):
                 self._accept(record)
+
+    def _read_tail(self) -> None:
+        self._read_through(last_index(self.store))
         # A listing can be stale. If it has moved on, a writer is at work that we may never catch.
         following = self.state.entries
         if (
@@ -282,25 +292,6 @@ def _intact(store: Store, slots: Iterable[int]) -> Iterator[Record]:
         if isinstance(found, Damaged):
             raise found
         yield found
-
-
-def committed(records: Iterable[Record]) -> list[StepRecord]:
-    """The steps that `records` commit and don't void, each as it was first recorded."""
-    steps: dict[int, StepRecord] = {}
-    for record in records:
-        if isinstance(record.entry, Steps):
-            for step in record.entry.records:
-                steps.setdefault(step.step, step)
-        drop_voided(steps, record)
-    return [steps[number] for number in sorted(steps)]
-
-
-def drop_voided(by_step: dict[int, Any], record: Record) -> None:
-    """Steps whose entry was lost come again after later ones, so their order says nothing."""
-    # A rewind's own entry may be lost too. The next state then shows it.
-    if record.state and (isinstance(record.entry, Rewound) or record.state.step + 1 in by_step):
-        for step in [step for step in by_step if step > record.state.step]:
-            del by_step[step]
 
 
 def no_run(store: Store) -> Refused:

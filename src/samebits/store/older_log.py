@@ -9,15 +9,20 @@ import shlex
 from collections.abc import Iterator
 from contextlib import suppress
 
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Refused
 from samebits.spec import Spec
-from samebits.store.checkpoints import Manifest, amendments_hash
+from samebits.store.checkpoints import Manifest, amendments_hash, read_manifest
 from samebits.store.contents import CheckpointReader
+from samebits.store.description import read_by_hash
 from samebits.store.entries import Checkpoint, Retired, Rewound, RunState, Steps
 from samebits.store.files import Store
 from samebits.store.folders import checkpoint_in, has_all_files, is_pending, is_voided, list_folders
 from samebits.store.log import RunLog
 from samebits.store.splices import require_one_history
+
+
+class LostAmendment(Damaged):
+    """The log lacks an amendment that its only checkpoints were trained with."""
 
 
 def catch_up(store: Store, spec: Spec) -> str | None:
@@ -39,7 +44,7 @@ def catch_up(store: Store, spec: Spec) -> str | None:
             f"checkpoint of step {newest.step} was trained with, so it is from an older backup."
         )
         if needed:
-            raise Damaged(f"{lost} {_ways_on(store, state, newest)}")
+            raise LostAmendment(f"{lost} {_ways_on(store, state, newest)}")
         return f"{lost} The run goes on from step {state.saved} without that amendment."
     same = [found for found, manifest in later if _has_the_logs_amendments(state, manifest)]
     best = next((found for found in same if needed and _is_whole(store, spec, found)), None)
@@ -59,12 +64,39 @@ def catch_up(store: Store, spec: Spec) -> str | None:
     return reason
 
 
+def require_rows_known(log: RunLog, state: RunState, origin: Checkpoint, new: Spec) -> None:
+    """For a fork, whose rows go on from those that `state` says its `origin` was trained on.
+
+    If that lacks an amendment, the fork's own spec or a file in `specs/` shows what it changed.
+    """
+    store, had = log.store, state.amendments_before(origin.step)
+    if read_manifest(store, origin).amendments in (None, amendments_hash(state, origin.step)):
+        return
+    known = {each.spec for each in (state.start, *had) if each}
+    specs = [new]
+    for hash in {name.removesuffix(".json") for name in store.files("specs")} - known:
+        with suppress(Damaged):
+            specs.append(Spec.decode(read_by_hash(store, "specs", hash)))
+    if any(_taking_of_rows(spec) != _taking_of_rows(log.spec_after(had)) for spec in specs):
+        raise Refused(
+            f"The log lacks an amendment that the checkpoint of step {origin.step} has, so it "
+            "doesn't show which rows were trained on. Give each lost amendment again, at the step "
+            f"that it began with: `samebits amend {shlex.quote(store.url)} --step STEP --set "
+            "KEY=VALUE`. Or accept rows that repeat or are left out, with --reshuffle."
+        )
+
+
+def _taking_of_rows(spec: Spec) -> tuple[object, ...]:
+    return spec.data, spec.mixture, spec.train.batch, spec.train.ramp
+
+
 def _ways_on(store: Store, state: RunState, newest: Checkpoint) -> str:
     folder, run = shlex.quote(store.path(newest.folder)), shlex.quote(store.url)
     return (
-        f"Restore a newer log, or go on in a new run: `samebits fork {folder} CONFIG --run NEW`, "
-        f"with the amended config. Or give up the later steps: `samebits rewind {run} --to "
-        f"{state.step}`."
+        "Restore a newer log, or give each lost amendment again, at the step that it began with: "
+        f"`samebits amend {run} --step STEP --set KEY=VALUE`. Or go on in a new run: `samebits "
+        f"fork {folder} CONFIG --run NEW`, with the amended config. Or give up the later steps: "
+        f"`samebits rewind {run} --to {state.step}`."
     )
 
 
@@ -101,8 +133,9 @@ def _past_the_end(log: RunLog, spec: Spec) -> Iterator[tuple[Checkpoint, Manifes
     stored = {checkpoint.folder for checkpoint in state.stored}
     folders = list_folders(store)
     later = [f for f in folders if f.step > state.step and f.name not in stored]
-    if not later or (since := _last_to_train(log)) is None:
+    if not later:
         return
+    since = _first_to_count(log)
     for folder in sorted(later, key=lambda each: (each.generation, each.step), reverse=True):
         # A later generation saves an earlier step only if the run went back.
         given_up = any(f.generation > folder.generation and f.step <= folder.step for f in folders)
@@ -115,11 +148,11 @@ def _past_the_end(log: RunLog, spec: Spec) -> Iterator[tuple[Checkpoint, Manifes
                     yield checkpoint, manifest
 
 
-def _last_to_train(log: RunLog) -> int | None:
-    """The last generation that committed a step. None if later steps were given up on purpose."""
+def _first_to_count(log: RunLog) -> int:
+    """The last generation that committed a step, or the next if a rewind has given steps up."""
     for record in log.newest_first():
         if isinstance(record.entry, Steps):
             return record.entry.generation
         if isinstance(record.entry, Rewound) and not (record.entry.lost or record.entry.found):
-            return None
+            return (record.state or log.state).generation + 1
     return 0

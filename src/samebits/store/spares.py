@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.folders import is_voided, unkept_checkpoints
+from samebits.store.folders import has_all_files, is_voided, unkept_checkpoints
 from samebits.store.log import RunLog
 
 
@@ -25,7 +25,10 @@ class Spares(Struct, frozen=True):
 def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     """Only one `before` a job's last step leaves it a step to take and to save."""
     state = log.state
-    found = sorted(unkept_checkpoints(log.store, state), key=lambda c: c.step)
+    found = list(unkept_checkpoints(log.store, state))
+    if state.lost:  # Skipping entries set aside those that lacked a file, which may be back.
+        found += (c for c in state.damaged if has_all_files(log.store, c))
+    found.sort(key=lambda checkpoint: checkpoint.step)
     within = [c for c in found if state.first_step < c.step <= min(state.step, before - 1)]
     logged = log.steps_after(within[0].step - 1) if within else {}
     proven = (c for c in within if c.step in logged and logged[c.step].digest == c.digest)
@@ -42,7 +45,7 @@ def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
     """The checkpoints to resume from. A spare comes before the kept ones of earlier steps."""
     order = list(reversed(state.checkpoints))
     for spare in spares.proven:
-        if spare not in state.stored and spare.step <= state.step:
+        if (spare in state.damaged or spare not in state.stored) and spare.step <= state.step:
             place = next((i for i, c in enumerate(order) if c.step < spare.step), len(order))
             order.insert(place, spare)
     return order

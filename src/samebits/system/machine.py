@@ -6,6 +6,8 @@ import os
 import re
 import socket
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from itertools import chain, groupby
 from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
@@ -17,12 +19,39 @@ BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 def cores() -> list[int]:
     """The CPUs that this process may run on, with the threads of one core side by side."""
+    return sorted(os.sched_getaffinity(0), key=lambda cpu: (_core_of(cpu), cpu))
 
-    def place(cpu: int) -> tuple[list[int], int]:
-        folder = Path(f"/sys/devices/system/cpu/cpu{cpu}/topology")
-        return _numbers(folder / "physical_package_id") + _numbers(folder / "core_id"), cpu
 
-    return sorted(os.sched_getaffinity(0), key=place)
+def halves() -> list[list[int]]:
+    """Two parts of those CPUs that have no core in common, or none if there is only one core."""
+    groups = [list(group) for _, group in groupby(cores(), key=lambda cpu: _core_of(cpu) or cpu)]
+    middle = len(groups) // 2
+    return [list(chain(*part)) for part in (groups[:middle], groups[middle:])] if middle else []
+
+
+@contextmanager
+def confined_to(cpus: Sequence[int]) -> Iterator[None]:
+    """Keeps this process's threads, and the processes that it starts, on these CPUs."""
+    ours, before = os.sched_getaffinity(0), {}
+    try:
+        for thread in _threads():
+            with suppress(ProcessLookupError):
+                before[thread] = os.sched_getaffinity(thread)
+                os.sched_setaffinity(thread, cpus)
+        yield
+    finally:
+        for thread in _threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread, before.get(thread, ours))
+
+
+def _threads() -> list[int]:
+    return [int(name) for name in os.listdir("/proc/self/task")]
+
+
+def _core_of(cpu: int) -> list[int]:
+    folder = Path(f"/sys/devices/system/cpu/cpu{cpu}/topology")
+    return _numbers(folder / "physical_package_id") + _numbers(folder / "core_id")
 
 
 def core_count() -> int:

@@ -1,0 +1,61 @@
+"""Which steps a log's entries commit, given its rewinds, and those among its lost entries."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from msgspec.structs import replace
+
+from samebits.results.record import StepRecord
+from samebits.store.entries import Generation, Rewound, RunState, Steps
+from samebits.store.records import Record
+
+
+def committed(records: Iterable[Record]) -> list[StepRecord]:
+    """The steps that `records` commit and don't void, each as it was first recorded."""
+    steps: dict[int, StepRecord] = {}
+    for record in with_lost_rewinds(records):
+        if isinstance(record.entry, Steps):
+            for step in record.entry.records:
+                steps.setdefault(step.step, step)
+        drop_voided(steps, record)
+    return [steps[number] for number in sorted(steps)]
+
+
+def drop_voided(by_step: dict[int, Any], record: Record) -> None:
+    """Steps whose entry was lost come again after later ones, so their order says nothing."""
+    if record.state and (isinstance(record.entry, Rewound) or record.state.step + 1 in by_step):
+        for step in [step for step in by_step if step > record.state.step]:
+            del by_step[step]
+
+
+def with_lost_rewinds(records: Iterable[Record]) -> Iterator[Record]:
+    """`records`, with a rewind in each gap that may have held one. Only the next state shows it."""
+    before: RunState | None = None
+    following = 0
+    since_gap: list[Record] = []
+    for record in records:
+        if before and (since_gap or record.index != following):
+            since_gap.append(record)
+        else:
+            yield record
+        if before and since_gap and record.state:
+            step = _last_certain(before, record.state, isinstance(record.entry, Generation))
+            yield replace(since_gap[0], entry=Rewound(step), state=replace(before, step=step))
+            yield from since_gap
+            since_gap = []
+        before = record.state or before
+        following = record.index + 1
+    yield from since_gap
+
+
+def _last_certain(before: RunState, after: RunState, begins: bool) -> int:
+    """The last step that the entries between two states can't have given other bits.
+
+    Unless the second state `begins` its generation, a new one began among those entries.
+    """
+    known = {(each.after, each.spec) for each in before.amendments}
+    steps = [each.after for each in after.amendments if (each.after, each.spec) not in known]
+    steps += [fault.kept for fault in after.checks.faults if fault not in before.checks.faults]
+    if not begins and after.current and after.elections != before.elections:
+        steps.append(after.current.checkpoint.step if after.current.checkpoint else 0)
+    return min([after.step, *(step for step in steps if step is not None)])

@@ -1,0 +1,73 @@
+"""An audit doesn't pass what it has not compared, and its advice can be followed."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused
+from samebits.job import resolve
+from tests.audit.runs import command
+
+
+def seeds_of(run):
+    """By the first step of the stretch that each draws."""
+    return {samebits.replay(run, 9, sample=1, seed=n, plain=True).steps[0].first: n for n in "abcd"}
+
+
+def test_a_sample_passes_no_job_that_its_stretches_lack(run, config):
+    samebits.amend(run, {"optimizer.lr": 0.5})
+    samebits.train_reference(config, run, until=14)
+    drawn = {
+        samebits.replay(run, 9, sample=1, seed=n, plain=True).steps[0].first: n for n in "abcd"
+    }
+    assert samebits.replay(run, 9, sample=1, seed=drawn[9], job=config, plain=True).ok
+    with pytest.raises(Refused, match="None of these steps had your job"):
+        samebits.replay(run, 9, sample=1, seed=drawn[13], job=config, plain=True)
+
+
+def test_a_sample_takes_the_files_of_all_its_range_but_no_other_dataset(run, config, tmp_path):
+    first, second = config.parent / "tokens.npy", tmp_path / "second.npy"
+    second.write_bytes(first.read_bytes()[:-2] + b"\1\0")
+    samebits.amend(run, {"data.files": str(second)}, reshuffle=True)
+    samebits.train_reference(config, run, until=14)
+    drawn = {
+        samebits.replay(run, 9, sample=1, seed=n, plain=True).steps[0].first: n for n in "abcd"
+    }
+    options = {"sample": 1, "seed": drawn[13], "plain": True}
+    assert samebits.replay(
+        run, 9, overrides={"data.files": [str(first), str(second)]}, **options
+    ).ok
+    with pytest.raises(Refused, match="other steps"):
+        samebits.replay(run, 9, data=resolve(config, (), dict)[0].data, **options)
+
+
+def test_runs_with_no_step_in_common_are_not_equal(run, config, tmp_path):
+    samebits.fork(run, config, fork := tmp_path / "fork", step=8)
+    done = command("diff", run, fork)
+    assert done.returncode == 0 and "same state" in done.stdout
+    samebits.rewind(run, 4)
+    assert not samebits.diff(run, fork).equal
+    done = command("diff", run, fork)
+    assert done.returncode == 2 and "no step in common" in done.stderr
+
+
+def test_log_advises_no_option_that_it_lacks(run, config, tmp_path):
+    samebits.fork(run, config, fork := tmp_path / "fork")
+    samebits.train_reference(config, fork, until=13)
+    moved = run.rename(tmp_path / "moved")
+    with pytest.raises(Refused, match=r"samebits log PARENT") as refusal:
+        samebits.committed_steps(fork, parents=True)
+    assert "--parent" not in str(refusal.value)
+    assert len(samebits.committed_steps(moved)) == 12
+
+
+def test_eval_says_how_to_score_a_held_out_file_that_has_moved(config, tmp_path):
+    kept = tmp_path / "kept.npy"
+    np.save(kept, np.load(config.parent / "tokens.npy")[::-1])
+    run = tmp_path / "run"
+    samebits.train_reference(config, run, until=4, overrides={"data.held_out": str(kept)})
+    loss = samebits.evaluate(run, step=4, ranks=1).loss
+    moved = kept.rename(tmp_path / "moved.npy")
+    with pytest.raises(Refused, match="samebits eval RUN FILE"):
+        samebits.evaluate(run, step=4, ranks=1)
+    assert samebits.evaluate(run, moved, step=4, ranks=1).loss == loss

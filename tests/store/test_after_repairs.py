@@ -1,0 +1,141 @@
+"""What commands do with a run that was restored from parts, or whose log has lost entries."""
+
+import shutil
+
+import pytest
+
+import samebits
+from samebits.audit.history import step_record
+from samebits.errors import Damaged, Refused
+from samebits.store import Rewound, RunLog
+from tests.jobs import small_job
+from tests.store.test_restores import (  # noqa: F401
+    backup_at,
+    digests,
+    files_of,
+    job,
+    prepare,
+    replace_folder,
+    run,
+    state_of,
+    train,
+    unchanged,
+)
+
+# ruff: noqa: F811
+
+
+def entry_files(run):
+    return sorted(run.glob("log/*/*.json"))
+
+
+def test_prune_spares_the_last_checkpoint_that_has_its_files(prepare, run):
+    prepare(run, 4)
+    prepare(run, 8)
+    for step in 6, 8:
+        max(files_of(run, [step])).unlink()
+    files = files_of(run, [4])
+    with pytest.raises(Refused, match="no later checkpoint has all its files"):
+        samebits.prune(run, [4])
+    assert unchanged(files) and prepare(run).reason == "finished"
+    assert samebits.prune(run, [4]) == 1
+
+
+@pytest.fixture
+def lost_batch(prepare, job, run, tmp_path):
+    """A backup whose log lacks the amendment of the batch that its checkpoints have."""
+    backup = backup_at(job, run, 2, tmp_path / "backup", until=5)
+    samebits.amend(run, {"train.batch": 4})
+    prepare(run, 10)
+    replace_folder(run, backup, "checkpoints")
+    return backup
+
+
+@pytest.mark.filterwarnings("ignore:The log doesn't keep")
+@pytest.mark.parametrize("known_from", ["the job", "the specs"])
+def test_a_fork_guesses_no_rows_that_a_lost_amendment_took(
+    lost_batch, job, run, tmp_path, known_from
+):
+    folder = lost_batch / state_of(run).latest.folder
+    if known_from == "the specs":
+        replace_folder(run, lost_batch, "specs")
+    else:
+        job = small_job(train__batch=4)
+    with pytest.raises(Refused, match="which rows"):
+        samebits.fork(folder, job, tmp_path / "fork")
+    assert samebits.fork(folder, job, tmp_path / "fork", reshuffle=True)[0].step == 10
+
+
+def test_a_lost_amendment_can_be_given_again(lost_batch, prepare, run):
+    with pytest.raises(Damaged, match=r"samebits amend \S+ --step"):
+        prepare(lost_batch)
+    samebits.amend(lost_batch, {"train.batch": 4}, step=6)
+    for each in run, lost_batch:
+        prepare(each)
+    assert state_of(lost_batch).current.checkpoint.step == 10
+    assert state_of(lost_batch).latest.digest == state_of(run).latest.digest
+
+
+@pytest.mark.parametrize("lost", [2, 3, 4, 7])
+def test_a_lost_rewind_leaves_no_abandoned_step(prepare, job, run, lost):
+    prepare(run, 4)
+    prepare(run, 8)
+    samebits.rewind(run, 4)
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    prepare(run)
+    log = RunLog.open(run)
+    true = {record.step: record.digest for record in log.steps()}
+    at = next(each.index for each in log.history() if isinstance(each.entry, Rewound))
+    for path in entry_files(run)[at : at + lost]:
+        path.write_bytes(b"")
+    samebits.skip_damaged(run)
+    log = RunLog.open(run)
+    listed = {record.step: record.digest for record in log.steps()}
+    assert listed.items() <= true.items() and {1, 4, 12} <= listed.keys()
+    assert all((found := step_record(log, n)) is None or found.digest == true[n] for n in true)
+    assert samebits.verify(run).ok and samebits.replay(run, job=job, plain=True).ok
+
+
+def test_diff_compares_a_checkpoint_whose_step_has_no_record(prepare, job, run, tmp_path):
+    prepare(plain := tmp_path / "plain")
+    prepare(run, 1)
+    samebits.amend(run, {"optimizer.lr": 0.01}, step=7)
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=None)
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)
+    assert samebits.diff(plain, backup).first[0].step == 12
+    assert samebits.diff(run, backup).equal
+
+
+@pytest.mark.filterwarnings("ignore:The log doesn't keep")
+def test_a_fork_of_a_folder_has_the_steps_that_its_parents_log_has(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
+    replace_folder(run, backup, "checkpoints")
+    samebits.fork(backup / state_of(run).latest.folder, job, fork := tmp_path / "fork")
+    prepare(fork)
+    listed = [record.step for record in samebits.committed_steps(fork, parents=True)]
+    assert listed == [1, 2, 3, 4, 10, 11, 12]
+    assert samebits.replay(fork, 1, 4, job=job, plain=True).ok
+
+
+def test_a_log_that_ends_in_a_rewind_takes_up_what_was_saved_after_it(
+    prepare, train, run, tmp_path, digests
+):
+    prepare(run, 5)
+    samebits.rewind(run, 4)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 10)
+    replace_folder(backup, run, "log")
+    train(run)
+    assert state_of(run).current.checkpoint.step == 10
+    assert state_of(run).latest.digest == digests[12]
+
+
+def test_checkpoints_that_are_restored_after_a_skip_are_used(prepare, train, run, tmp_path):
+    prepare(run, 8)
+    backup = (run / "checkpoints").rename(tmp_path / "backup")
+    entry_files(run)[-1].write_bytes(b"")
+    samebits.skip_damaged(run)
+    shutil.copytree(backup, run / "checkpoints")
+    train(run, 9)
+    assert state_of(run).current.checkpoint.step == 8 and samebits.verify(run).ok
