@@ -4,12 +4,8 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Stores**
 
-- Two seconds of a bare 412 on every request gave code 3, "shard is missing". One round on MinIO waited a minute in vain for a save.
-- With the log's disk full and `checkpoints/` linked elsewhere, `prune` deleted the folder and then gave 75.
-- Copying a backup that was itself trained over the run splices the log. `train` exited with 0, and `log` called it damaged.
-- An older log might take up a checkpoint that a wrong result had voided.
-- A `prune` that is killed after its entry refuses a rerun. A killed borrower's lease may show a dead job as training for a minute.
-- Errors of single keys in a bucket's delete may be ignored, and a failed STS call may put its token in the log.
+- One round on MinIO waited a minute in vain for a save.
+- A failed STS call may put its token in the log.
 
 **Spot checks**
 
@@ -17,12 +13,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - If a void lands on a checkpoint and the next step is amended, the search for older wrong steps has nothing to compare.
 - A restarted host escapes quarantine if its machine has other hosts in the job, or after a change of leader.
 - Nobody but their author has planted a fault in the adding of integer sums, let a rank's checks lapse, or altered frames.
-
-**Amendments and audits**
-
-- `replay --sample` passes a script that none of the drawn stretches had. `diff` exits with 0 for runs with no step in common.
-- `stored_job` ignores a given mixture's weights. `eval --step` gives no advice for a moved held-out file.
-- `log --parents` advises an option that it doesn't have.
 
 **Data**
 

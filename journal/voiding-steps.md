@@ -96,4 +96,4 @@ wrong ones before a check could tell.
 
 It used to blame the audited run for the first step that differed, even if one of the auditor's own hosts was the wrong one.
 Holding a difference until the replay's spot checks had cleared its step was not enough: a host may leave first, or the stretch may end.
-Now two scratch runs must agree on it. That doubles the cost of a stretch that differs, and of no other.
+Now two scratch runs must agree on it, [on different cores](bugs/auditors_bad_core_accuses_a_sound_run.md). That raises the cost of a stretch that differs, and of no other.

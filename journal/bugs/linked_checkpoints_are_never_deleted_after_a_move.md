@@ -2,15 +2,21 @@
 
 **Found by:** a model, testing the new sweep, with `store/linked_checkpoints_are_never_deleted_after_a_move`.
 
-**How it showed:** After `checkpoints/` was moved to another disk and linked, the checkpoints of that time stayed when the
-log retired them. So did those at each later renaming of the run.
+**How it showed:** After `checkpoints/` was moved to another disk and linked, the checkpoints of that time stayed when the log
+retired them. So did those at each later renaming of the run.
 
 **Cause:** A run never sweeps what a linked folder held when it first recorded itself there.
 
-**Fix:** A renamed run is now known by its inode. **Open** for the first time: a folder with no owner looks the same whether
-its run was just linked, or is a copy of a run that 0.3.0 trained through that link. Deleting would lose the other run's
-checkpoints, so they stay, and the guide says to delete them by hand.
+**Fix:** A run is known by its inode, also under a new name. While its `checkpoints/` is no link, it notes in `cluster/unlinked/`
+from which generation on it has saved there, and those stay its own after a move. A mark in `checkpoints/` itself would have shown
+up in every listing of that folder.
 
-**Test:** `tests/store/test_sweep.py`: `test_checkpoints_from_before_a_link_go_when_they_are_retired`, expected to fail.
+**Open** for those that 0.3.0 or earlier saved, and the fact is on no record. A run was trained with 0.3.0 through a link, and
+copied with `cp -a`. Every name, inode, link count, size and change time in the run and in the linked folder was the same before
+and after. So nothing that the run can see says whether the copy exists. The copy passed `verify` with the same files, and would
+lose its only checkpoints if they were deleted. They stay, and the guide says to delete them by hand.
 
-**Cost:** The space of the checkpoints that the run had then, once.
+**Test:** `tests/store/test_sweep.py`: `test_checkpoints_from_before_a_link_go_when_they_are_retired`, whose case of an earlier
+release is expected to fail.
+
+**Cost:** The space of those checkpoints, once.

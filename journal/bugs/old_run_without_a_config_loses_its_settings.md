@@ -9,6 +9,10 @@
 **Fix:** **Open.** They can't be recovered from the log, so the host says that, and how to give them. A refusal would strand a run
 whose config is lost, and no bit depends on them. Its retention was recorded, and holds.
 
+Two runs of 0.2.0 were trained to step 4, with `eval.every` of 7 and 14, and `eval.batches` of 1 and 2. Their specs, sources and checkpoints were the
+same bytes, and their logs differed only in times, hosts' names and addresses, and hashes. So no reader can tell them apart. A later log shows
+some steps that were scored, but not the rows, and a guess from it would report other held-out losses as the run's own.
+
 **Test:** `tests/audit/test_moved_inputs.py`.
 
 **Cost:** None.

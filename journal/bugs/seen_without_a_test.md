@@ -8,8 +8,7 @@
 | Three stalls of about a minute | [promise-check](../promise-check.md) |
 | A leader's loop stood still for 56 s on a crowded machine | [starvation](../starvation.md) |
 | A host took 1.7 GiB more than `plan`'s first figure, and kills by a cgroup were never tried | [cost-model](../cost-model.md) |
-| An auditor's core that repeats its error can accuse a sound run | [voiding-steps](../voiding-steps.md) |
-| `status` can show an entry that MinIO then forgets, and a save's durability on several drives is unproven | [formats](../../docs/reference/formats.md) |
+| A save's durability on a MinIO with several drives is unproven | [formats](../../docs/reference/formats.md) |
 
 Two problems of the tests are open too.
 

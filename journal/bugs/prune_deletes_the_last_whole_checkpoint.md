@@ -1,0 +1,13 @@
+# `prune` deleted a backup's last whole checkpoint
+
+**Found by:** a model that tested the operator's tools (`operator/prune_deletes_the_last_whole_checkpoint`).
+
+**How it showed:** A backup of a live run had only parts of its newest checkpoints. After a prune of an older one, `train` gave 3.
+
+**Cause:** It took the log's word for the newest.
+
+**Fix:** It is refused unless a later checkpoint has all its files.
+
+**Test:** `tests/store/test_after_repairs.py`.
+
+**Cost:** It reads the headers of one checkpoint's shards.
