@@ -33,16 +33,12 @@ POOL_TESTS = [
 ]
 CODER_TESTS = [
     "zero/test_integer_coding.py",
-    "zero/test_differences.py::test_arrays_of_any_length_come_back",
-    "zero/test_differences.py::test_every_difference_comes_back",
-    "zero/test_differences.py::test_streams_that_do_not_fit_are_refused",
-    "zero/tree/test_exponents.py::test_any_bits_come_back",
-    "zero/tree/test_exponents.py::test_bytes_that_do_not_fit_are_refused",
     *(
         f"test_fuzz.py::test_a_parser_accepts_or_refuses[{target}]"
         for target in ("weights", "packed_gradients", "integer_sums", "spot_check_pieces")
     ),
 ]
+RUN_TESTS = ["zero/test_differences.py", "zero/tree/test_exponents.py"]  # coders, in whole runs too
 CROSS = """
 [binaries]
 c = 'aarch64-linux-gnu-gcc'
@@ -94,8 +90,8 @@ def sanitized(folder, sanitizers, library, optimization):
 
 @pytest.mark.parametrize(
     "files",
-    [KERNEL_TESTS[:1], KERNEL_TESTS[1:] + POOL_TESTS, CODER_TESTS],
-    ids=["kernels", "edge cases and threads", "coders"],
+    [KERNEL_TESTS[:1], KERNEL_TESTS[1:] + POOL_TESTS, CODER_TESTS, RUN_TESTS],
+    ids=["kernels", "edge cases and threads", "coders", "whole runs"],
 )
 def test_the_sanitizers_find_nothing(tmp_path, files):
     module, runtime = sanitized(tmp_path / "build", "address,undefined", "libasan.so", 0)

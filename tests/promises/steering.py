@@ -33,14 +33,16 @@ class Steering(Storm):
         self.moments = self.random.sample(moments, len(moments))
         self.ways = self.random.sample(WAYS, len(WAYS))
         self._changes, self._forks, self._logged = [], 0, None
+        self._last_read = []
 
     def _prefix(self, machine):
         return super()._prefix(machine) + self._trapped
 
     def _host(self, role="host", field=None, settings=(), **options):
         """It has any config that the run has had. Or it has none, and so the logged layout."""
-        if role == "host" and self._changes and not self._store_is_out():
-            had = [{}, *(keys for after, keys in self._in_force() if (after or 0) < FAR)]
+        if role == "host" and self._changes:
+            in_force = self._last_read if self._store_is_out() else self._in_force()
+            had = [{}, *(keys for after, keys in in_force if (after or 0) < FAR)]
             settings = {k: v for k, v in self._choice(had).items() if "checkpoint" not in k}
             if self._layout is self._logged and self._choice([True, False, False]):
                 settings, options["alone"] = {}, True
@@ -63,6 +65,7 @@ class Steering(Storm):
         for amendment in RunLog.open(self.url).state.amendments:
             keys = keys | self._changes[int(amendment.reason)]
             found.append((amendment.after, keys))
+        self._last_read = found
         return found
 
     def _reference(self):
@@ -133,8 +136,10 @@ class Steering(Storm):
                 step + self._choice(range(2, 40 if way == "soon" else 120)),
             )
         elif way == "withdrawn":
-            self._ask_for(self._change(ahead=FAR), "--step", step + FAR)
+            self._ask_for(withdrawn := self._change(ahead=FAR), "--step", step + FAR)
             self._until(self._withdraw, "the store to take a withdrawal")
+            rate = {"optimizer.lr": withdrawn["optimizer.lr"]}
+            self._host("misfit", "optimizer.lr", rate)
         else:
             for _ in range(1 + (way == "twice")):
                 self._ask_for(self._change())
@@ -183,6 +188,8 @@ class Steering(Storm):
         self._catch_up()
         self.call("bad amend", "amend", self.url, "--set", self._choice(REFUSED), "--reason=bad")
         self.call("bad amend", "amend", self.url, *sets(self._change()), "--step=1", "--reason=bad")
+        skip = sets({"train.skip": [3, 40, self._highest() + 300]})  # before its own first step
+        self.call("bad amend", "amend", self.url, *skip, f"--step={FAR}", "--reason=bad")
         self._ask_for(self._change())
 
     def _amend_roughly(self):

@@ -17,7 +17,7 @@ import samebits
 from samebits.store import RunLog, open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
-from tests.processes import PATIENCE
+from tests.processes import PATIENCE, is_still
 from tests.promises.check import told
 from tests.promises.jobs import DISKS, HOSTS, JOBS, LINKS, TRACES, write_job
 from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
@@ -387,18 +387,21 @@ class Storm(Recorder):
             return [] if f"{folder}/manifest.json" in files else files
 
         def lose_one():
-            if not uncommitted():
-                return False
+            """Only a shard that came after the agents stopped is one that no leader has checked."""
             for client in hosts:
                 client.send(SIGSTOP, agents)
-            if files := uncommitted():
+            self._until(lambda: all(map(is_still, agents)), "the agents to stop", pause=0.002)
+            known, deadline, files = uncommitted(), self.now() + self.timeout / 16, []
+            while not files and self.now() < deadline:
+                files = [file for file in uncommitted() if file not in known]
+            if files:
                 self.note("fault", name="forget", file=f"checkpoints/{files[0]}")
                 store.delete(f"checkpoints/{files[0]}")
             for client in hosts:
                 client.send(SIGCONT, agents)
             return files
 
-        self._until(lose_one, "a shard with no manifest", pause=0)
+        self._until(lose_one, "a shard with no manifest")
 
     def _outage(self):
         """The store is out for long enough that hosts may give up."""
