@@ -90,8 +90,8 @@ def sanitized(folder, sanitizers, library, optimization):
 
 @pytest.mark.parametrize(
     "files",
-    [KERNEL_TESTS[:1], KERNEL_TESTS[1:] + POOL_TESTS, CODER_TESTS, RUN_TESTS],
-    ids=["kernels", "edge cases and threads", "coders", "whole runs"],
+    [KERNEL_TESTS[:1], KERNEL_TESTS[1:] + POOL_TESTS, CODER_TESTS, RUN_TESTS[:1], RUN_TESTS[1:]],
+    ids=["kernels", "edge cases and threads", "coders", "sent weights", "sent gradients"],
 )
 def test_the_sanitizers_find_nothing(tmp_path, files):
     module, runtime = sanitized(tmp_path / "build", "address,undefined", "libasan.so", 0)

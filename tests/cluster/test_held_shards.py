@@ -151,3 +151,6 @@ def test_only_a_host_without_a_disk_sets_memory_aside_for_its_shards(diskless):
     memory = (48 << 30) - unused(48 << 30, diskless=False)
     room = unused(memory, diskless)
     assert (room >= checkpoint_bytes(job.spec) // 16) == diskless
+    if diskless:
+        rooms = [unused(gib << 30, diskless) for gib in range(32, 49, 2)]
+        assert min(rooms) >= checkpoint_bytes(job.spec) // 16

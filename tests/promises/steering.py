@@ -108,7 +108,12 @@ class Steering(Storm):
             {"train.batch": draw([6, 8, 9, 13, 14])},
             {"train.seed": draw(range(1000))},
             {"optimizer.clip": draw([0.05, 0.5, 2.0])},
-            {"train.skip": [3, 40, *range(step + 300, step + 900, 13)]},
+            {
+                "train.skip": [
+                    *self._job["train"].get("skip", []),
+                    *range(step + 300, step + 900, 13),
+                ]
+            },
             {"checkpoint.every": draw([2, 5, 11])},
         ]
         if "sources" in self._job["data"]:
@@ -188,7 +193,8 @@ class Steering(Storm):
         self._catch_up()
         self.call("bad amend", "amend", self.url, "--set", self._choice(REFUSED), "--reason=bad")
         self.call("bad amend", "amend", self.url, *sets(self._change()), "--step=1", "--reason=bad")
-        skip = sets({"train.skip": [3, 40, self._highest() + 300]})  # before its own first step
+        early = self._highest() + 300  # It is before the amendment's own first step.
+        skip = sets({"train.skip": [*self._job["train"].get("skip", []), early]})
         self.call("bad amend", "amend", self.url, *skip, f"--step={FAR}", "--reason=bad")
         self._ask_for(self._change())
 

@@ -561,9 +561,10 @@ class Storm(Recorder):
 
     def _audit(self):
         reports = [e for e in self.events if e.get("name") == "status" and e["code"] == 0]
+        heads = [json.loads(report["lines"][0])["head"] for report in reports]
         status = self._status()
         if status:
-            head = json.loads(self._choice(reports)["lines"][0])["head"] if reports else status.head
+            head = self._choice([*filter(None, heads)] or [status.head])  # An empty log has none.
             self._ask("verify", "--head", head)
             self._ask("log")
             self._ask("entries")

@@ -1,6 +1,7 @@
 """What a writer may delete, what it vouches for, and what it does when its log changes."""
 
 import errno
+import itertools
 import os
 import shutil
 
@@ -101,6 +102,31 @@ def test_a_sweep_deletes_nothing_under_another_log_of_the_same_length(tmp_path):
     other.rename(run)
     collect_garbage(writer.store, writer.log.state, {"checkpoints/step-000000001-gen-000001"})
     assert steps_in(writer.store) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("deleted", [0, 1, 2])
+def test_a_folder_that_is_restored_in_the_middle_of_a_sweep_loses_nothing(
+    tmp_path, monkeypatch, deleted
+):
+    run, backup = tmp_path / "run", tmp_path / "backup"
+    writer = Writer(open_store(run)).save(1, 2)
+    shutil.copytree(run, backup)
+    writer.save(3, 4)
+    shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+    delete, turns = Directory.delete, itertools.count()
+
+    def restore_first(directory, name):
+        if next(turns) == deleted:
+            run.rename(tmp_path / "aside")
+            shutil.copytree(backup, run)
+        delete(directory, name)
+
+    monkeypatch.setattr(Directory, "delete", restore_first)
+    collect_garbage(writer.store, writer.log.state)
+    restored = open_store(run)
+    assert steps_in(restored) == [1, 2]
+    for checkpoint in RunLog(restored).state.checkpoints:
+        load(restored, checkpoint)
 
 
 def test_a_shard_that_is_there_already_is_compared(local, tmp_path):

@@ -6,7 +6,7 @@ either the old checkpoint or the new one, and at worst garbage, which is collect
 
 import os
 from collections.abc import Callable, Collection, Generator
-from functools import cache
+from functools import cache, partial
 from itertools import compress
 from typing import Any
 
@@ -147,19 +147,21 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         replaced = folder.step <= state.saved and has_newest()
         return replaced and was_retired_here(store, state, folder)
 
-    def delete(folder: Folder) -> None:
-        if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
-            store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
-        store.delete(folder.name)
-
     unkept = [f for f in list_folders(store) if is_garbage(state, *f) and f.name not in shared]
     garbage = list(compress(unkept, store.each(may_delete, unkept)))
-    if not _is_in_the_log(store, state):
-        return
-    store.each(delete, garbage)
-    if retired is None:  # A writer may have died just after its commit, or only emptied the mark.
-        store.each(store.delete, [f"{checkpoint.folder}/{PENDING}" for checkpoint in state.stored])
+    with store.pinned() as ours:
+        if not _is_in_the_log(ours, state):
+            return
+        ours.each(partial(_delete, ours), garbage)
+        if retired is None:  # A writer may have died just after its commit, or emptied the mark.
+            ours.each(ours.delete, [f"{each.folder}/{PENDING}" for each in state.stored])
     pack_folders(store, state.entries)
+
+
+def _delete(store: Store, folder: Folder) -> None:
+    if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
+        store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
+    store.delete(folder.name)
 
 
 def _is_in_the_log(store: Store, state: RunState) -> bool:

@@ -91,6 +91,15 @@ class Directory:
                     path.unlink()
                 return
 
+    @contextmanager
+    def pinned(self) -> Iterator["Directory"]:
+        """The folder that has this path now, even if another is put in its place meanwhile."""
+        folder = os.open(self._root, os.O_PATH | os.O_DIRECTORY)
+        try:
+            yield Directory(Path(f"/proc/self/fd/{folder}"))
+        finally:
+            os.close(folder)
+
     def _require_target(self, name: str) -> None:
         """A folder such as `checkpoints` may be a link to another disk, which may be away."""
         top = self._root / name.partition("/")[0]

@@ -10,7 +10,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, wraps
 from pathlib import Path
 from typing import Any, Literal, ParamSpec, TypeAlias, TypeVar
@@ -97,6 +97,17 @@ class Store:
         store = Store(self.url, patience, self.backend)
         store.timeout, store._accepted = self.timeout, self._accepted
         return store
+
+    @contextmanager
+    def pinned(self) -> Iterator["Store"]:
+        """This store, for deletions that must not follow its path into a restored folder."""
+        store, backend = self.with_patience(self.patience), self.backend
+        with ExitStack() as stack:
+            if isinstance(backend, Directory):
+                store.backend = self.retry(
+                    "list", "checkpoints", lambda: stack.enter_context(backend.pinned())
+                )
+            yield store
 
     @cached_property
     def backend(self) -> Backend:
