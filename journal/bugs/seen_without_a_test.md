@@ -10,8 +10,4 @@
 | A host took 1.7 GiB more than `plan`'s first figure, and kills by a cgroup were never tried | [cost-model](../cost-model.md) |
 | A save's durability on a MinIO with several drives is unproven | [formats](../../docs/reference/formats.md) |
 
-Two problems of the tests are open too.
-
-- Some fault tests were narrowed after they failed, and the cases aren't back: commits b263842, 7ce473a, 70e84b8, 432c5cc, 89efc69, 2f834ff, 44b248c,
-  604bf7d, 8074a17, bd82f43 and 7447902, a restore that races the sweep, and leftover folders.
-- An overflow test failed once, and a storm's `forget` round can fail a sound run.
+Two [tests that failed once](tests_that_failed_now_and_then.md) have no proven cause.
