@@ -94,3 +94,10 @@ def test_an_older_log_takes_up_no_voided_checkpoint(prepare, train, run, tmp_pat
     replace_folder(backup, run, "log")
     train(run, 9)
     assert state_of(run).current.checkpoint.step == 5
+
+
+def test_a_writer_that_was_fenced_marks_nothing_as_voided(run):
+    paused = Writer(open_store(run)).save(1)
+    Writer(open_store(run)).save(2)
+    assert not paused.log.append(Rewound(0))
+    assert not list(run.glob("checkpoints/*/voided"))

@@ -109,7 +109,8 @@ class RunLog:
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
-        if isinstance(entry, Rewound) and not entry.found:
+        # A writer that was fenced must not mark its successor's checkpoints.
+        if isinstance(entry, Rewound) and not entry.found and self._is_next_free():
             mark_voided(self.store, entry.step)
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is None:
@@ -120,6 +121,9 @@ class RunLog:
         self._accept(record)
         self._written = record.hash
         return True
+
+    def _is_next_free(self) -> bool:
+        return self.store.appeared(entry_name(self.state.entries)) is None
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""
