@@ -5,7 +5,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 **Stores**
 
 - One round on MinIO waited a minute in vain for a save.
-- A failed STS call may put its token in the log.
 
 **Spot checks**
 

@@ -7,7 +7,7 @@
 | Links between live hosts timed out five times on real machines, and the last fix is a guess | [late-or-cut](../late-or-cut.md) |
 | Three stalls of about a minute | [promise-check](../promise-check.md) |
 | A leader's loop stood still for 56 s on a crowded machine | [starvation](../starvation.md) |
-| A host took 1.7 GiB more than `plan`'s first figure, and kills by a cgroup were never tried | [cost-model](../cost-model.md) |
+| Kills by a cgroup were never tried, since we had no machine on which to make one. Tests send SIGKILL themselves | [schedulers-and-clouds](../schedulers-and-clouds.md) |
 | A save's durability on a MinIO with several drives is unproven | [formats](../../docs/reference/formats.md) |
 
 Two [tests that failed once](tests_that_failed_now_and_then.md) have no proven cause.
