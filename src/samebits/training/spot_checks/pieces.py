@@ -18,6 +18,7 @@ from samebits.arithmetic.floats import BF16, F32, Array, widened
 from samebits.arithmetic.kernels import NativeCall
 from samebits.graph.nodes import padded_size
 from samebits.results.spot_checks import Kind, Result
+from samebits.zero.integer import coding
 from samebits.zero.integer.operations import ADD, ADD_CODED, ENCODE, OPERATIONS
 
 MOST_BYTES = 1 << 23  # of a piece's arrays, as far as its kernel can be cut
@@ -129,7 +130,7 @@ class Capture:
             slot.on(self.inputs)[...] = x
 
     def hash(self) -> str:
-        return _hash(self.recipe.kind, self._outputs)
+        return _hash(self.recipe, self._outputs)
 
 
 class Redo:
@@ -150,7 +151,7 @@ class Redo:
                 _native.bind(recipe.kind.kernel, tuple(arrays), recipe.integers, recipe.reals)()
         except (TypeError, AttributeError, IndexError):
             raise ValueError(f"a call of {recipe.kind.kernel} lacks an array") from None
-        self.hash = _hash(recipe.kind, self._outputs)
+        self.hash = _hash(recipe, self._outputs)
 
     def is_defined(self) -> bool:
         """Whether all processors give these bits. They differ in their NaNs' bits, and in how far
@@ -214,10 +215,10 @@ def _window(arguments: Sequence[_Argument], split: str, most: float, random: Ran
     return window
 
 
-def _hash(kind: Kind, arrays: Sequence[Array]) -> str:
-    if kind.kernel == ENCODE:  # It fills only the start of its room.
-        room, count = arrays
-        arrays = [room[: count[0]]]
+def _hash(recipe: Recipe, arrays: Sequence[Array]) -> str:
+    if recipe.kind.kernel == ENCODE and (values := recipe.slots[-1]):
+        room, count = arrays  # It fills only the start of its room.
+        arrays = [coding.meaning(room[: count[0]], math.prod(values.shape))]
     state = xxh3_64()
     for array in arrays:
         state.update(np.ascontiguousarray(array).data)

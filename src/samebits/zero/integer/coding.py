@@ -4,9 +4,11 @@ native/integers.h has the code. journal/integer-sums.md compares it with Huffman
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 
 import numpy as np
 
+from samebits.arithmetic import _native
 from samebits.arithmetic.kernels import Array
 from samebits.zero.integer import operations
 
@@ -36,6 +38,18 @@ def add(sums: Sequence[Array], frame: memoryview) -> None:
         frame = frame[operations.add_coded(run, code) :]
     if frame != _SLACK:
         raise ValueError(f"{len(frame)} bytes are left over, and not {len(_SLACK)} zeros")
+
+
+def meaning(code: Array, values: int) -> Array:
+    """What one run's code stands for. Instruction sets may write different codes for the same.
+
+    Bytes that are not just one code stand for themselves.
+    """
+    sums = np.zeros(values, np.int32)
+    with suppress(ValueError):
+        if _native.add_integers(sums, memoryview(code.tobytes() + _SLACK)) == len(code):
+            return sums
+    return code
 
 
 def _most_bytes(values: int) -> int:
