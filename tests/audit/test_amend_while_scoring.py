@@ -4,8 +4,6 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
-
 import samebits
 from tests.processes import wait_for
 from tests.training.test_inherited import Line, Rows
@@ -24,9 +22,6 @@ class Waiting(Rows):
         return super().read(index)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Ranks read their orders before they score a step."
-)
 def test_an_amendment_during_a_held_out_pass_loses_no_step(tmp_path):
     run = tmp_path / "run"
 

@@ -24,12 +24,13 @@ class Kind(msgspec.Struct, frozen=True, array_like=True, order=True):
 
 class Result(msgspec.Struct, frozen=True):
     """One rank's result for a piece. It ended on `cpu`, but the host's other cores may have stolen
-    parts of it, and so only the host is known for sure."""
+    parts of it, and so only the host is known for sure. Hosts may share a `machine`."""
 
     host: int
     rank: int
     cpu: int
     hash: str
+    machine: int = 0
 
 
 class Difference(msgspec.Struct, frozen=True):
@@ -44,11 +45,14 @@ class Difference(msgspec.Struct, frozen=True):
 
     @property
     def wrong(self) -> Result | None:
-        """The result that two other hosts contradict, or None if nobody can tell."""
-        if self.third and self.third.hash == self.checker.hash:
-            return self.original
-        if self.third and self.third.hash == self.original.hash:
-            return self.checker
+        """The result that two other hosts contradict, or None if nobody can tell.
+
+        Two hosts of one machine may share its fault, so they can't outvote another machine.
+        """
+        third = self.third
+        for odd, other in (self.original, self.checker), (self.checker, self.original):
+            if third and third.hash == other.hash:
+                return None if third.machine == other.machine != odd.machine else odd
         return None
 
 

@@ -7,7 +7,7 @@ update's change. Odd and even steps then each have a working copy, and a `turn` 
 
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -51,6 +51,7 @@ class Worker:
     """Every rank of a layout must make the same calls, in the same order, but for `snapshot`.
 
     `spot_checks` is the part of the time to spend on those, and the same on every rank.
+    `machines` says which hosts share one, as in `Judges`.
     """
 
     def __init__(
@@ -61,13 +62,14 @@ class Worker:
         process: RankProcess,
         spot_checks: float = 0.0,
         turns: Turns | None = None,
+        machines: Sequence[int] = (),
     ) -> None:
         kernels.configure(layout.isa, layout.threads[memory.host])
         selftest.check()
         self.job, self.layout, self.process = job, layout, process
         self.mesh = mesh = process.mesh
         self.rank = rank = mesh.rank
-        self._checks = SpotChecks(layout, mesh, process.spin, spot_checks, turns)
+        self._checks = SpotChecks(layout, mesh, process.spin, spot_checks, turns, machines)
         self._spec = spec = job.spec
         self._memory, self._delay, self._span = memory, spec.train.delay, mesh.timeline.span
         ranks = layout.ranks_on(memory.host)
@@ -166,6 +168,11 @@ class Worker:
         score = partial(self._replica.score, dataset, batches, self._step)
         ours = self.compute.between_passes(score)
         return held_out.means(self._spec.graph, self._totals.all_reduce(ours).sums)
+
+    def all_flags(self, flags: int) -> int:
+        """Those of all ranks, OR-ed, after a held-out pass: orders may have come during it."""
+        ours = Totals(f"the orders after step {self._step}", self.rank, flags=flags)
+        return self._totals.all_reduce(ours).flags
 
     def weights(self) -> Mapping[str, Array]:
         """The working copy that this host reads in the next step, once all of it has arrived."""

@@ -27,14 +27,14 @@ MUON = Optimizer(kind="muon", lr=3e-3)
 LATE = {"optimizer": MUON, "gradients": "integer", "delay": 1}
 
 
-def rounds_with(layout, faults, optimizer=None, errs=lambda step: True):
+def rounds_with(layout, faults, optimizer=None, errs=lambda step: True, machines=()):
     """The rounds up to the first difference. `faults` has some ranks' phase and kernels."""
     job = job_of(*llama(), optimizer)
 
     def work(host, rank, memory, process):
         for phase, names in faults.get(rank, ()):
             bad_core.plant(phase, errs, names)
-        worker, rounds = Worker(job, layout, memory, process, ALWAYS), []
+        worker, rounds = Worker(job, layout, memory, process, ALWAYS, None, machines), []
         worker.initialize()
         for step in range(1, 2 * STEPS):
             if checked := worker.step(step).spot_checks:

@@ -13,7 +13,7 @@ import msgspec
 from samebits.cluster.host.holding import Holding
 from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.host.tracing import Tracer
-from samebits.cluster.protocol.colocation import ranks_beside
+from samebits.cluster.protocol.colocation import machines_of, ranks_beside
 from samebits.cluster.protocol.messages import (
     Failure,
     GenerationPlan,
@@ -148,7 +148,7 @@ class Rank:
         tracer = Tracer(timeline, context.store, plan, context.host, self._rank, self._fail)
         timeline.since("fork", context.began)
         with span("set up"):
-            checks = context.cluster.spot_checks, plan.turns
+            checks = context.cluster.spot_checks, plan.turns, machines_of(plan.hosts)
             worker = Worker(context.job, context.layout, context.memory, process, *checks)
         loading = None
         if plan.checkpoint:
@@ -176,14 +176,17 @@ class Rank:
             self._report(
                 Stepped(plan.generation, part.record, part.partial_digest, part.spot_checks)
             )
-            last = step == plan.until or bool(part.flags & STOP)
+            flags = part.flags
+            if is_scored(context.job, plan.evaluation, step):
+                flags |= worker.all_flags(context.orders.flags(last_saved))
+            last = step == plan.until or bool(flags & STOP)
             tracer.after(step)
             if last:
                 worker.compute.halt()
                 self._report(Stopping())
                 tracer.finish()
-            due = plan.saves_at(step) and not part.flags & TRIAL
-            if last or part.flags & SAVE or due:
+            due = plan.saves_at(step) and not flags & TRIAL
+            if last or flags & SAVE or due:
                 self._save(worker, step, last)
                 last_saved = step
             if last:

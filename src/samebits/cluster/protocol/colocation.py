@@ -21,6 +21,12 @@ def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
     return [shape(peer) for peer in hosts]
 
 
+def machines_of(hosts: Sequence[Peer]) -> list[int]:
+    """A number for each host's machine. `NAME/0` and `NAME/1` are parts of one."""
+    names = [peer.hostname.partition("/")[0] for peer in hosts]
+    return [names.index(name) for name in names]
+
+
 def ranks_beside(hosts: Sequence[Peer], layout: Layout, host: int) -> dict[int, int]:
     """The ranks on `host`'s computer, and how many threads each has."""
     return {

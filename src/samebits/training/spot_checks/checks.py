@@ -6,8 +6,6 @@ backward pass, while the last gradients cross the link, and the outcome joins th
 
 import time
 from collections.abc import Callable, Container, Sequence
-from functools import lru_cache
-from random import Random
 
 from msgspec.structs import replace
 
@@ -17,12 +15,12 @@ from samebits.results.spot_checks import Difference, Kind, Phase, Result, Round,
 from samebits.system import machine
 from samebits.training.spot_checks import pieces
 from samebits.training.spot_checks.debts import Debts
+from samebits.training.spot_checks.judges import Judges
 from samebits.training.spot_checks.pieces import Piece, Redo
 from samebits.training.spot_checks.sampler import Sample, Sampler
 from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule, cleared_by
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh, sent_by
-from samebits.zero.partition import relay_for
 
 BYTE_SECONDS = 2e-9  # to send and receive a byte, which other threads do, on a link that keeps up
 FRAME_SECONDS = 1e-4  # and for a round's frame and its ack, whatever their size
@@ -33,10 +31,17 @@ class SpotChecks:
     """`budget` is the part of the steps' time to spend. Make this before any kernel is bound."""
 
     def __init__(
-        self, layout: Layout, mesh: Mesh, spin: bool, budget: float, earlier: Turns | None
+        self,
+        layout: Layout,
+        mesh: Mesh,
+        spin: bool,
+        budget: float,
+        earlier: Turns | None,
+        machines: Sequence[int] = (),
     ) -> None:
         self._layout, self._mesh, self._budget = layout, mesh, budget
         self._host = layout.host_of(mesh.rank)
+        self._judges = Judges(layout, machines)
         self._sampler, self._schedule = Sampler(self._result), Schedule(budget, earlier)
         self._coverage, self._cleared = Coverage(earlier), 0
         kernels.watch(self._sampler.watched if budget else None)
@@ -82,7 +87,8 @@ class SpotChecks:
             return tally
         with self._mesh.timeline.span("spot checks"):
             began, agreed, difference = time.thread_time(), 0, None
-            received = [(x, each) for x in self._givers(step - 1) for each in self._take(x, step)]
+            givers = self._judges.givers(self._mesh.rank, step - 1)
+            received = [(giver, each) for giver in givers for each in self._take(giver, step)]
             for giver, piece in received:
                 with sent_by(giver, "pieces"):
                     redone = Redo(piece)
@@ -102,9 +108,11 @@ class SpotChecks:
     def conclude(
         self, step: int, total: Tally, all_reduce: Callable[[Tally], Tally]
     ) -> Round | None:
-        """Given everyone's tally. After a difference all ranks call `all_reduce` once."""
-        if (difference := total.difference) and (third := self._third(difference)) is not None:
-            difference = all_reduce(Tally(difference=self._ask(third, difference))).difference
+        """Given everyone's tally. After a difference all ranks call `all_reduce` alike."""
+        difference = total.difference
+        for third in self._judges.thirds(difference) if difference else ():
+            if difference and not difference.wrong:
+                difference = all_reduce(Tally(difference=self._ask(third, difference))).difference
         self._given = None
         if not (kinds := self._schedule.account(step - 1, total)):
             return None
@@ -127,7 +135,7 @@ class SpotChecks:
             began = time.thread_time()
             self._given = list(filter(None, self._held.values()))
             self._held = {}
-            if (checker := self._checker(self._mesh.rank, step)) != self._mesh.rank:
+            if (checker := self._judges.checker(self._mesh.rank, step)) != self._mesh.rank:
                 self._mesh.send(checker, step, "pieces", pieces.encode(self._given), bulk=True)
             self._cost = sample.seconds + time.thread_time() - began
         # The first step also lowers programs and touches memory, which earns no checks.
@@ -157,29 +165,11 @@ class SpotChecks:
         _, held_seconds = self._mesh.held  # for which the link was the limit
         return max(BYTE_SECONDS, held_seconds / max(1, self._mesh.sent_bytes))
 
-    def _checker(self, rank: int, step: int) -> int:
-        """A peer that `rank` already has on another host, or else another rank of its own."""
-        layout, turn = self._layout, _turn(step)
-        if hosts := layout.hosts_after(layout.host_of(rank)):
-            return relay_for(layout, rank, hosts[turn % len(hosts)])
-        return (rank + 1 + turn % max(1, layout.size - 1)) % layout.size
-
-    def _givers(self, step: int) -> list[int]:
-        layout, turn = self._layout, _turn(step)
-        hosts = layout.hosts_after(self._host)[::-1] or [self._host]
-        ranks = layout.ranks_on(hosts[turn % len(hosts)])
-        return [rank for rank in ranks if self._checker(rank, step) == self._mesh.rank]
-
     def _take(self, giver: int, step: int) -> list[Piece]:
         if giver == self._mesh.rank:
             return self._given or []
         with sent_by(giver, "pieces"):
             return pieces.decode(self._mesh.receive(giver, step - 1, "pieces").wait())
-
-    def _third(self, difference: Difference) -> int | None:
-        original, checker = difference.original, difference.checker
-        hosts = [host for host in self._layout.hosts_after(checker.host) if host != original.host]
-        return relay_for(self._layout, original.rank, hosts[0]) if hosts else None
 
     def _ask(self, third: int, difference: Difference) -> Difference | None:
         """The piece comes from its giver again, in case the checker's memory changed it."""
@@ -194,12 +184,10 @@ class SpotChecks:
             return replace(difference, third=self._result(Redo(piece).hash))
 
     def _result(self, hash: str) -> Result:
-        return Result(self._host, self._mesh.rank, machine.current_cpu(), hash)
-
-
-@lru_cache(maxsize=1)  # asked for each rank of a host, and seeding is slow
-def _turn(step: int) -> int:
-    return Random(step).getrandbits(30)
+        host = self._host
+        return Result(
+            host, self._mesh.rank, machine.current_cpu(), hash, self._judges.machines[host]
+        )
 
 
 def _size(some: Sequence[Piece]) -> int:
